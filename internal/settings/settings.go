@@ -1,0 +1,41 @@
+// Package settings holds what an operator may change with --set.
+package settings
+
+import "time"
+
+// Settings are fixed for the life of a process. Nodes may differ: nothing that
+// replicas must agree on is read from here while applying the log.
+type Settings struct {
+	RangeMaxBytes   int64         // range.max-bytes
+	RangeMinBytes   int64         // range.min-bytes
+	RangeMergeAfter time.Duration // range.merge-after
+	RangeSplitLoad  int64         // range.split-load, requests a second
+	RangeColdLoad   int64         // range.cold-load, requests a second
+	LogMaxEntries   int64         // log.max-entries
+	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
+	HistoryKeep     time.Duration // history.keep
+	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
+	NodeDeadAfter   time.Duration // node.dead-after
+	NodeMemory      int64         // node.memory
+	SnapshotBudget  int64         // snapshot.max-staged-bytes
+	SnapshotRate    int64         // snapshot.rate, bytes a second sent by one store
+}
+
+// Default returns the settings of a node started without --set.
+func Default() Settings {
+	return Settings{
+		RangeMaxBytes:   64 << 20,
+		RangeMinBytes:   256 << 10,
+		RangeMergeAfter: 5 * time.Minute,
+		RangeSplitLoad:  20_000,
+		RangeColdLoad:   250,
+		LogMaxEntries:   50_000,
+		LogMaxBytes:     2 << 30,
+		HistoryKeep:     2 * time.Minute,
+		RequestKeep:     24 * time.Hour,
+		NodeDeadAfter:   5 * time.Minute,
+		NodeMemory:      4 << 30,
+		SnapshotBudget:  1 << 30,
+		SnapshotRate:    128 << 20,
+	}
+}
