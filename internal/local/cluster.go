@@ -37,6 +37,9 @@ type Config struct {
 	Settings []string
 	// Certs is a folder made by `seam certs`. The default is --insecure.
 	Certs string
+	// Advertise may put a proxy in front of a new node's Listen address, and
+	// return the proxy's. It must not call the cluster's methods.
+	Advertise func(n *Node) (addr string, err error)
 	// Prepare may change a node's command before each of its starts.
 	Prepare func(n *Node, cmd *exec.Cmd)
 	// OnCrash hears of every exit that was not asked for, on another goroutine.

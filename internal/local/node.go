@@ -19,8 +19,8 @@ type Node struct {
 	Index int
 	// Name is node1 for index 0.
 	Name string
-	// Addr is --listen, HTTP is --http and Dir is --data.
-	Addr, HTTP, Dir string
+	// Addr is --advertise, Listen is --listen, HTTP is --http and Dir is --data.
+	Addr, Listen, HTTP, Dir string
 	// Log is the file that gathers the output of all its processes.
 	Log string
 
@@ -48,7 +48,8 @@ func (c *Cluster) newNode() (*Node, error) {
 		return nil, err
 	}
 	n.Name = "node" + strconv.Itoa(n.Index+1)
-	n.Addr, n.HTTP = loopback(n.ports.first), loopback(n.ports.first+1)
+	n.Listen, n.HTTP = loopback(n.ports.first), loopback(n.ports.first+1)
+	n.Addr = n.Listen
 	n.Dir = filepath.Join(c.cfg.Dir, n.Name)
 	n.Log = n.Dir + ".log"
 	_, err = os.Stat(n.Dir)
@@ -57,6 +58,11 @@ func (c *Cluster) newNode() (*Node, error) {
 	// by the port's next user.
 	n.witness = filepath.Join(sharedMemory(), fmt.Sprintf("seam-local-%d-%d", os.Getuid(), n.ports.first))
 	c.nodes = append(c.nodes, n)
+	if c.cfg.Advertise != nil {
+		if n.Addr, err = c.cfg.Advertise(n); err != nil {
+			return nil, err
+		}
+	}
 	return n, n.ForgetWitness()
 }
 
@@ -73,8 +79,8 @@ func (n *Node) String() string { return n.Name }
 func (n *Node) Command() *exec.Cmd {
 	cfg := n.cluster.cfg
 	seeds := n.cluster.Endpoints()
-	args := []string{"start", "--data", n.Dir, "--listen", n.Addr, "--http", n.HTTP, "--machine", n.Name,
-		"--join", strings.Join(seeds[:min(len(seeds), maxSeeds)], ","), "--witness-dir", n.witness}
+	args := []string{"start", "--data", n.Dir, "--listen", n.Listen, "--advertise", n.Addr, "--http", n.HTTP,
+		"--machine", n.Name, "--join", strings.Join(seeds[:min(len(seeds), maxSeeds)], ","), "--witness-dir", n.witness}
 	args = append(args, n.cluster.security()...)
 	if cfg.Zones > 0 {
 		args = append(args, "--zone", "zone"+strconv.Itoa(n.Index%cfg.Zones+1))

@@ -1,0 +1,180 @@
+package settings
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Definition describes one setting to an operator.
+type Definition struct {
+	Name, Meaning string
+	value         value
+}
+
+// Value returns the setting's value as --set would take it.
+func (d Definition) Value() string { return d.value.String() }
+
+// Definitions lists every setting, with its value in s.
+func (s *Settings) Definitions() []Definition {
+	return []Definition{
+		{"range.max-bytes", "a range larger than this splits", size{&s.RangeMaxBytes, 1 << 10}},
+		{"range.min-bytes", "a cold range with less live data than this merges with a neighbor", size{&s.RangeMinBytes, 0}},
+		{"range.merge-after", "how long a range must have been small and cold, or split by hand, before it merges", duration{&s.RangeMergeAfter, 0}},
+		{"range.split-load", "a range with more requests a second than this splits", count{&s.RangeSplitLoad, 1}},
+		{"range.cold-load", "a range that peaks below this many requests a second is cold", count{&s.RangeColdLoad, 1}},
+		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
+		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
+		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
+		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
+		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
+		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
+		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
+		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
+	}
+}
+
+// Parse applies assignments of the form NAME=VALUE to the defaults. The last
+// one for a name wins.
+func Parse(assignments []string) (Settings, error) {
+	s := Default()
+	definitions := s.Definitions()
+	given := map[string]bool{}
+	for _, a := range assignments {
+		name, text, ok := strings.Cut(a, "=")
+		if !ok {
+			return s, fmt.Errorf("setting %q has no value: write NAME=VALUE", a)
+		}
+		i := slices.IndexFunc(definitions, func(d Definition) bool { return d.Name == name })
+		if i < 0 {
+			return s, unknown(name, definitions)
+		}
+		if err := definitions[i].value.set(text); err != nil {
+			return s, fmt.Errorf("setting %s: %w", name, err)
+		}
+		given[name] = true
+	}
+	err := s.reconcile(given)
+	return s, err
+}
+
+// reconcile moves a default out of the way of a setting that was given, so
+// that any one setting works alone.
+func (s *Settings) reconcile(given map[string]bool) error {
+	if !given["range.min-bytes"] {
+		s.RangeMinBytes = min(s.RangeMinBytes, s.RangeMaxBytes/4)
+	}
+	if !given["range.max-bytes"] {
+		s.RangeMaxBytes = max(s.RangeMaxBytes, s.RangeMinBytes*4)
+	}
+	if !given["range.cold-load"] {
+		s.RangeColdLoad = min(s.RangeColdLoad, max(1, s.RangeSplitLoad/4))
+	}
+	if !given["range.split-load"] {
+		s.RangeSplitLoad = max(s.RangeSplitLoad, s.RangeColdLoad*4)
+	}
+	switch {
+	case s.RangeMinBytes > s.RangeMaxBytes:
+		return fmt.Errorf("range.min-bytes (%s) is above range.max-bytes (%s)", size{to: &s.RangeMinBytes}, size{to: &s.RangeMaxBytes})
+	case s.RangeColdLoad > s.RangeSplitLoad:
+		return fmt.Errorf("range.cold-load (%d) is above range.split-load (%d)", s.RangeColdLoad, s.RangeSplitLoad)
+	}
+	return nil
+}
+
+func unknown(name string, definitions []Definition) error {
+	var all, kin []string
+	family, _, _ := strings.Cut(name, ".")
+	for _, d := range definitions {
+		all = append(all, d.Name)
+		if strings.HasPrefix(d.Name, family+".") {
+			kin = append(kin, d.Name)
+		}
+	}
+	if len(kin) == 0 {
+		kin = all
+	}
+	return fmt.Errorf("unknown setting %q: try %s", name, strings.Join(kin, ", "))
+}
+
+// most bounds every number, so that no sum or small multiple of settings and
+// timestamps overflows. As a time it is 36 years.
+const most = math.MaxInt64 / 8
+
+type value interface {
+	fmt.Stringer
+	set(text string) error
+}
+
+type size struct {
+	to    *int64
+	least int64
+}
+
+func (v size) set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	switch {
+	case err != nil || n > most:
+		return fmt.Errorf("%q is not a size such as 64KiB", text)
+	case int64(n) < v.least:
+		return fmt.Errorf("%s is below the least value, %s", text, size{to: &v.least})
+	}
+	*v.to = int64(n)
+	return nil
+}
+
+func (v size) String() string {
+	n, unit := *v.to, ""
+	for _, next := range []string{"KiB", "MiB", "GiB", "TiB"} {
+		if n == 0 || n%1024 != 0 {
+			break
+		}
+		n, unit = n/1024, next
+	}
+	return strconv.FormatInt(n, 10) + unit
+}
+
+type count struct {
+	to    *int64
+	least int64
+}
+
+func (v count) set(text string) error {
+	n, err := strconv.ParseInt(text, 10, 64)
+	switch {
+	case err != nil || n > most:
+		return fmt.Errorf("%q is not a whole number such as 1000", text)
+	case n < v.least:
+		return fmt.Errorf("%s is below the least value, %d", text, v.least)
+	}
+	*v.to = n
+	return nil
+}
+
+func (v count) String() string { return strconv.FormatInt(*v.to, 10) }
+
+type duration struct {
+	to    *time.Duration
+	least time.Duration
+}
+
+func (v duration) set(text string) error {
+	d, err := time.ParseDuration(text)
+	switch {
+	case err != nil || d > most:
+		return fmt.Errorf("%q is not a time such as 5s, 10m or 1h", text)
+	case d < v.least:
+		return fmt.Errorf("%s is below the least value, %s", text, v.least)
+	}
+	*v.to = d
+	return nil
+}
+
+func (v duration) String() string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(v.to.String())
+}
