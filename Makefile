@@ -1,12 +1,34 @@
 TOOLS := bin/tools
+GOTEST := go test -timeout 15m
 
-.PHONY: build test generate
+.PHONY: build test test-race test-system lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
 
+# Needs only Go.
 test:
-	go test ./...
+	$(GOTEST) ./...
+
+# Also needs a C compiler.
+test-race:
+	$(GOTEST) -race ./...
+
+# The packages that have tests with other programs: etcdctl, Chromium, promtool.
+# On Debian and Ubuntu it installs those that are missing.
+test-system:
+	.ci/install-system-packages
+	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system \
+		$$(grep -rlE --include='*_test.go' '^//go:build system' . | xargs -n1 dirname | sort -u)
+
+lint: $(TOOLS)/buf
+	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }
+	go vet -tags system ./...
+	$(TOOLS)/staticcheck -tags system ./...
+	@rm -rf bin/generated && $(TOOLS)/buf generate -o bin/generated
+	@cd bin/generated && find . -type f | while read -r f; do \
+		cmp -s "$$f" "$(CURDIR)/$$f" || { echo "$$f is out of date: run make generate"; exit 1; }; \
+	done; status=$$?; rm -rf "$(CURDIR)/bin/generated"; exit $$status
 
 generate: $(TOOLS)/buf
 	$(TOOLS)/buf generate
