@@ -1,0 +1,109 @@
+package certs
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+)
+
+func generated(t *testing.T, hosts ...string) (string, *Source) {
+	t.Helper()
+	dir := t.TempDir()
+	if err := Generate(dir, hosts); err != nil {
+		t.Fatal(err)
+	}
+	node, err := Load(dir, Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir, node
+}
+
+// handshake returns the role that the server saw.
+func handshake(t *testing.T, server *Source, client *tls.Config, host string) (Role, error) {
+	t.Helper()
+	l, err := tls.Listen("tcp", "127.0.0.1:0", server.Server(tls.RequireAndVerifyClientCert))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	raw, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer raw.Close()
+	client = client.Clone()
+	client.ServerName = host
+	dialed := make(chan error, 1)
+	go func() { dialed <- tls.Client(raw, client).Handshake() }()
+	conn, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	err = errors.Join(conn.(*tls.Conn).Handshake(), <-dialed)
+	state := conn.(*tls.Conn).ConnectionState()
+	return RoleOf(&state), err
+}
+
+func clientOf(t *testing.T, dir string, prefer ...Role) *tls.Config {
+	t.Helper()
+	cfg, err := ClientTLS(dir, prefer...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cfg
+}
+
+func TestEachCertificateCarriesItsRole(t *testing.T) {
+	dir, node := generated(t, "db1:7000")
+	for _, want := range []Role{Client, Admin, Node} {
+		if got, err := handshake(t, node, clientOf(t, dir, want), "db1"); got != want || err != nil {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
+	}
+	os.Remove(keyPath(dir, "admin"))
+	if got, err := handshake(t, node, clientOf(t, dir, Admin, Client), "localhost"); got != Client || err != nil {
+		t.Errorf("without the admin's key: got %q, %v", got, err)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	dir, node := generated(t)
+	_, stranger := generated(t)
+	if _, err := handshake(t, node, node.Peer(), "any-proxy"); err != nil {
+		t.Errorf("a peer: %v", err)
+	}
+	impostor, _ := Load(dir, Admin)
+	for name, c := range map[string]struct {
+		server *Source
+		client *tls.Config
+	}{
+		"a host that is not named": {node, clientOf(t, dir)},
+		"no client certificate":    {node, &tls.Config{InsecureSkipVerify: true}},
+		"a foreign client":         {node, &tls.Config{InsecureSkipVerify: true, GetClientCertificate: stranger.clientCertificate}},
+		"a foreign server":         {stranger, node.Peer()},
+		"an admin as a server":     {impostor, node.Peer()},
+	} {
+		if _, err := handshake(t, c.server, c.client, "elsewhere"); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+func TestRenewalNeedsNoRestart(t *testing.T) {
+	dir, node := generated(t)
+	client := clientOf(t, dir)
+	if err := Generate(dir, []string{"added"}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := handshake(t, node, client, "added"); err != nil {
+		t.Fatalf("after renewal: %v", err)
+	}
+	os.WriteFile(keyPath(dir, "node"), []byte("half written"), 0o600)
+	if _, err := handshake(t, node, client, "added"); err != nil {
+		t.Fatalf("with a broken key on disk: %v", err)
+	}
+}

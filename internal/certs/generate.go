@@ -1,0 +1,138 @@
+// Package certs makes and loads a cluster's certificates. They live in one
+// folder: ca.crt, and ROLE.crt with ROLE.key for each role. Only Generate needs
+// ca.key. A certificate's role is its organizational unit.
+package certs
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Role is what the holder of a certificate may do.
+type Role string
+
+const (
+	// Client reads and writes data.
+	Client Role = "client"
+	// Admin may also change ranges and nodes, and take profiles.
+	Admin Role = "admin"
+	// Node may do what a client may, and take part in the cluster.
+	Node Role = "node"
+)
+
+const (
+	authority = "ca"
+	year      = 365 * 24 * time.Hour
+	// backdate lets machines whose clocks are behind accept a new certificate.
+	backdate = 24 * time.Hour
+)
+
+// Generate writes a certificate for each role into dir, replacing any there. The
+// node's is valid for hosts and for loopback. It keeps the folder's authority if
+// there is one, so running it again renews certificates or adds hosts.
+func Generate(dir string, hosts []string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	ca, err := ensureAuthority(dir)
+	if err != nil {
+		return err
+	}
+	for _, role := range []Role{Node, Admin, Client} {
+		template := &x509.Certificate{
+			Subject:     pkix.Name{CommonName: "seam " + string(role), OrganizationalUnit: []string{string(role)}},
+			KeyUsage:    x509.KeyUsageDigitalSignature,
+			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+			NotAfter:    time.Now().Add(5 * year),
+		}
+		if role == Node {
+			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+			for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+				addHost(template, host)
+			}
+		}
+		if err := issue(dir, string(role), template, ca); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func addHost(template *x509.Certificate, host string) {
+	if bare, _, err := net.SplitHostPort(host); err == nil {
+		host = bare
+	}
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = append(template.IPAddresses, ip)
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+}
+
+func ensureAuthority(dir string) (*tls.Certificate, error) {
+	if _, err := os.Stat(certPath(dir, authority)); errors.Is(err, fs.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject:  pkix.Name{CommonName: "seam authority " + rand.Text()[:8]},
+			KeyUsage: x509.KeyUsageCertSign,
+			NotAfter: time.Now().Add(20 * year),
+			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}
+		if err := issue(dir, authority, template, nil); err != nil {
+			return nil, err
+		}
+	}
+	ca, err := tls.LoadX509KeyPair(certPath(dir, authority), keyPath(dir, authority))
+	if err != nil {
+		return nil, fmt.Errorf("cannot sign with the authority in %s: %w", dir, err)
+	}
+	return &ca, nil
+}
+
+// issue writes a new key and its certificate, signed by ca or else by itself.
+func issue(dir, name string, template *x509.Certificate, ca *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	parent, signer := template, crypto.PrivateKey(key)
+	if ca != nil {
+		parent, signer = ca.Leaf, ca.PrivateKey
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	cert, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return fmt.Errorf("making the %s certificate: %w", name, err)
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := writePEM(keyPath(dir, name), "PRIVATE KEY", der, 0o600); err != nil {
+		return err
+	}
+	return writePEM(certPath(dir, name), "CERTIFICATE", cert, 0o644)
+}
+
+// writePEM replaces the file in one step, as a running node may be reading it.
+func writePEM(path, kind string, der []byte, mode os.FileMode) error {
+	if err := os.WriteFile(path+".new", pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+func certPath(dir, name string) string { return filepath.Join(dir, name+".crt") }
+func keyPath(dir, name string) string  { return filepath.Join(dir, name+".key") }

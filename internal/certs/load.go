@@ -1,0 +1,138 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+)
+
+// Source is one role's certificate and the authority, as they are on disk at
+// each handshake. While the files do not fit together, as in the middle of a
+// renewal, it keeps the last that did.
+type Source struct {
+	dir  string
+	role Role
+
+	mu    sync.Mutex
+	files [3]string // the contents that cert and roots came from
+	cert  *tls.Certificate
+	roots *x509.CertPool
+}
+
+// Load reads the files of a role.
+func Load(dir string, role Role) (*Source, error) {
+	s := &Source{dir: dir, role: role}
+	if err := s.reload(); err != nil {
+		return nil, fmt.Errorf("loading the %s certificate: %w", role, err)
+	}
+	return s, nil
+}
+
+func (s *Source) reload() error {
+	var files [3]string
+	name := string(s.role)
+	for i, path := range []string{certPath(s.dir, authority), certPath(s.dir, name), keyPath(s.dir, name)} {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		files[i] = string(data)
+	}
+	if s.cert != nil && files == s.files {
+		return nil
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(files[0])) {
+		return fmt.Errorf("%s holds no certificate", certPath(s.dir, authority))
+	}
+	cert, err := tls.X509KeyPair([]byte(files[1]), []byte(files[2]))
+	if err != nil {
+		return err
+	}
+	s.files, s.cert, s.roots = files, &cert, roots
+	return nil
+}
+
+func (s *Source) current() (*tls.Certificate, *x509.CertPool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.reload() // on failure the last good files stay
+	return s.cert, s.roots
+}
+
+// Server returns the configuration of a port that offers the given protocols.
+func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		cert, roots := s.current()
+		return &tls.Config{
+			Certificates: []tls.Certificate{*cert}, ClientCAs: roots, ClientAuth: auth,
+			NextProtos: protocols, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true,
+		}, nil
+	}}
+}
+
+// Peer returns the configuration with which one node dials another. It checks
+// the role in place of the host name: nodes trust each other alike, and a node's
+// advertised address may be a proxy's.
+func (s *Source) Peer() *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: s.clientCertificate,
+		InsecureSkipVerify:   true, // replaced by VerifyConnection
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, roots := s.current()
+			options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+			for _, cert := range state.PeerCertificates[1:] {
+				options.Intermediates.AddCert(cert)
+			}
+			var err error
+			if state.VerifiedChains, err = state.PeerCertificates[0].Verify(options); err != nil {
+				return err
+			}
+			if RoleOf(&state) != Node {
+				return errors.New("the peer's certificate is not a node's")
+			}
+			return nil
+		},
+	}
+}
+
+func (s *Source) clientCertificate(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	cert, _ := s.current()
+	return cert, nil
+}
+
+// ClientTLS returns a client's configuration, with the first of the roles whose
+// key is in dir. With no roles it tries Client and then Admin.
+func ClientTLS(dir string, prefer ...Role) (*tls.Config, error) {
+	if len(prefer) == 0 {
+		prefer = []Role{Client, Admin}
+	}
+	i := slices.IndexFunc(prefer, func(role Role) bool {
+		_, err := os.Stat(keyPath(dir, string(role)))
+		return err == nil
+	})
+	s, err := Load(dir, prefer[max(i, 0)])
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: s.roots, GetClientCertificate: s.clientCertificate}, nil
+}
+
+// RoleOf returns the role of the certificate that a server verified, or "" if
+// there was none. A certificate that names no role is a client's.
+func RoleOf(state *tls.ConnectionState) Role {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return ""
+	}
+	for _, unit := range state.VerifiedChains[0][0].Subject.OrganizationalUnit {
+		if role := Role(unit); role == Node || role == Admin {
+			return role
+		}
+	}
+	return Client
+}
