@@ -503,8 +503,9 @@ type InspectResponse struct {
 	Addr     string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Replicas []*ReplicaInfo         `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What the audit found.
-	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	StagedBytes   int64    `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	Problems      []string  `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	StagedBytes   int64     `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	Activity      *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,176 @@ func (x *InspectResponse) GetStagedBytes() int64 {
 	return 0
 }
 
+func (x *InspectResponse) GetActivity() *Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+// Activity counts what a node has done since it started, as its metrics do.
+type Activity struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Reads            uint64                 `protobuf:"varint,1,opt,name=reads,proto3" json:"reads,omitempty"`
+	FollowerReads    uint64                 `protobuf:"varint,2,opt,name=follower_reads,json=followerReads,proto3" json:"follower_reads,omitempty"`
+	Writes           uint64                 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	Splits           uint64                 `protobuf:"varint,4,opt,name=splits,proto3" json:"splits,omitempty"`
+	Merges           uint64                 `protobuf:"varint,5,opt,name=merges,proto3" json:"merges,omitempty"`
+	SnapshotsApplied uint64                 `protobuf:"varint,6,opt,name=snapshots_applied,json=snapshotsApplied,proto3" json:"snapshots_applied,omitempty"`
+	ReplicasSubsumed uint64                 `protobuf:"varint,7,opt,name=replicas_subsumed,json=replicasSubsumed,proto3" json:"replicas_subsumed,omitempty"`
+	ReadSeconds      *Histogram             `protobuf:"bytes,8,opt,name=read_seconds,json=readSeconds,proto3" json:"read_seconds,omitempty"`
+	WriteSeconds     *Histogram             `protobuf:"bytes,9,opt,name=write_seconds,json=writeSeconds,proto3" json:"write_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Activity) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *Activity) GetFollowerReads() uint64 {
+	if x != nil {
+		return x.FollowerReads
+	}
+	return 0
+}
+
+func (x *Activity) GetWrites() uint64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Activity) GetSplits() uint64 {
+	if x != nil {
+		return x.Splits
+	}
+	return 0
+}
+
+func (x *Activity) GetMerges() uint64 {
+	if x != nil {
+		return x.Merges
+	}
+	return 0
+}
+
+func (x *Activity) GetSnapshotsApplied() uint64 {
+	if x != nil {
+		return x.SnapshotsApplied
+	}
+	return 0
+}
+
+func (x *Activity) GetReplicasSubsumed() uint64 {
+	if x != nil {
+		return x.ReplicasSubsumed
+	}
+	return 0
+}
+
+func (x *Activity) GetReadSeconds() *Histogram {
+	if x != nil {
+		return x.ReadSeconds
+	}
+	return nil
+}
+
+func (x *Activity) GetWriteSeconds() *Histogram {
+	if x != nil {
+		return x.WriteSeconds
+	}
+	return nil
+}
+
+// Histogram counts samples that are at most each bound, and above the one
+// before. One more count is of those above the last bound.
+type Histogram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        []float64              `protobuf:"fixed64,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histogram) Reset() {
+	*x = Histogram{}
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histogram) ProtoMessage() {}
+
+func (x *Histogram) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
+func (*Histogram) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Histogram) GetBounds() []float64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Histogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Take leaders again.
@@ -584,7 +755,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +767,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +780,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -629,7 +800,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +812,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +825,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -680,7 +851,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +863,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +876,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -739,7 +910,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +922,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +935,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveResponse) GetNode() *NodeStatus {
@@ -817,13 +988,27 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04DEAD\x10\x02\x12\b\n" +
 	"\x04GONE\x10\x03\"&\n" +
 	"\x0eInspectRequest\x12\x14\n" +
-	"\x05audit\x18\x01 \x01(\bR\x05audit\"\xac\x01\n" +
+	"\x05audit\x18\x01 \x01(\bR\x05audit\"\xdb\x01\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
 	"\breplicas\x18\x03 \x03(\v2\x14.seam.v1.ReplicaInfoR\breplicas\x12\x1a\n" +
 	"\bproblems\x18\x04 \x03(\tR\bproblems\x12!\n" +
-	"\fstaged_bytes\x18\x05 \x01(\x03R\vstagedBytes\"&\n" +
+	"\fstaged_bytes\x18\x05 \x01(\x03R\vstagedBytes\x12-\n" +
+	"\bactivity\x18\x06 \x01(\v2\x11.seam.v1.ActivityR\bactivity\"\xd9\x02\n" +
+	"\bActivity\x12\x14\n" +
+	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12%\n" +
+	"\x0efollower_reads\x18\x02 \x01(\x04R\rfollowerReads\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\x12\x16\n" +
+	"\x06splits\x18\x04 \x01(\x04R\x06splits\x12\x16\n" +
+	"\x06merges\x18\x05 \x01(\x04R\x06merges\x12+\n" +
+	"\x11snapshots_applied\x18\x06 \x01(\x04R\x10snapshotsApplied\x12+\n" +
+	"\x11replicas_subsumed\x18\a \x01(\x04R\x10replicasSubsumed\x125\n" +
+	"\fread_seconds\x18\b \x01(\v2\x12.seam.v1.HistogramR\vreadSeconds\x127\n" +
+	"\rwrite_seconds\x18\t \x01(\v2\x12.seam.v1.HistogramR\fwriteSeconds\";\n" +
+	"\tHistogram\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
@@ -854,7 +1039,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(NodeStatus_State)(0),   // 0: seam.v1.NodeStatus.State
 	(*InitRequest)(nil),     // 1: seam.v1.InitRequest
@@ -864,32 +1049,37 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),      // 5: seam.v1.NodeStatus
 	(*InspectRequest)(nil),  // 6: seam.v1.InspectRequest
 	(*InspectResponse)(nil), // 7: seam.v1.InspectResponse
-	(*DrainRequest)(nil),    // 8: seam.v1.DrainRequest
-	(*DrainResponse)(nil),   // 9: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),   // 10: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),  // 11: seam.v1.RemoveResponse
-	(*ReplicaInfo)(nil),     // 12: seam.v1.ReplicaInfo
+	(*Activity)(nil),        // 8: seam.v1.Activity
+	(*Histogram)(nil),       // 9: seam.v1.Histogram
+	(*DrainRequest)(nil),    // 10: seam.v1.DrainRequest
+	(*DrainResponse)(nil),   // 11: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),   // 12: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),  // 13: seam.v1.RemoveResponse
+	(*ReplicaInfo)(nil),     // 14: seam.v1.ReplicaInfo
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	5,  // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
 	0,  // 1: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	12, // 2: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	5,  // 3: seam.v1.RemoveResponse.node:type_name -> seam.v1.NodeStatus
-	1,  // 4: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	3,  // 5: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	6,  // 6: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	8,  // 7: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	10, // 8: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	2,  // 9: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	4,  // 10: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	7,  // 11: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	9,  // 12: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	11, // 13: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 2: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	8,  // 3: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	9,  // 4: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	9,  // 5: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	5,  // 6: seam.v1.RemoveResponse.node:type_name -> seam.v1.NodeStatus
+	1,  // 7: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	3,  // 8: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	6,  // 9: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	10, // 10: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	12, // 11: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	2,  // 12: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	4,  // 13: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	7,  // 14: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	11, // 15: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	13, // 16: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -904,7 +1094,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

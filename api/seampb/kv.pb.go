@@ -1578,7 +1578,9 @@ type ReplicaInfo struct {
 	// From the leader: why the range is not absorbing its right neighbor.
 	MergeStatus string `protobuf:"bytes,8,opt,name=merge_status,json=mergeStatus,proto3" json:"merge_status,omitempty"`
 	// Stores that must answer before this restarted replica takes part again.
-	WaitingFor    []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Snapshots that the replica has installed since its node started.
+	Snapshots     uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1676,13 @@ func (x *ReplicaInfo) GetWaitingFor() []uint64 {
 		return x.WaitingFor
 	}
 	return nil
+}
+
+func (x *ReplicaInfo) GetSnapshots() uint32 {
+	if x != nil {
+		return x.Snapshots
+	}
+	return 0
 }
 
 type RoutesRequest struct {
@@ -2015,7 +2024,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x88\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa6\x02\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2027,7 +2036,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04load\x18\a \x01(\x01R\x04load\x12!\n" +
 	"\fmerge_status\x18\b \x01(\tR\vmergeStatus\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x03(\x04R\n" +
-	"waitingFor\"M\n" +
+	"waitingFor\x12\x1c\n" +
+	"\tsnapshots\x18\n" +
+	" \x01(\rR\tsnapshots\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -418,6 +418,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LiveBytes = m.LiveBytes
 	r.Load = m.Load
 	r.MergeStatus = m.MergeStatus
+	r.Snapshots = m.Snapshots
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1057,6 +1058,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Snapshots != that.Snapshots {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2174,6 +2178,11 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Snapshots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshots))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.WaitingFor) > 0 {
 		var pksize2 int
 		for _, num := range m.WaitingFor {
@@ -2857,6 +2866,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Snapshots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Snapshots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5677,6 +5689,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitingFor", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
+			}
+			m.Snapshots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Snapshots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
