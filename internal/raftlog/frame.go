@@ -1,0 +1,89 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// A frame is what one sync writes: a header and whole batches of records. It
+// is recovered entirely or not at all. The header is, in little-endian order:
+//
+//	 0  segment number   tells it from a frame left by the file's earlier use
+//	 8  position         of this header in the stream; exposes lost frames
+//	16  sequence         counts frames
+//	24  payload length
+//	32  format version
+//	36  payload checksum
+//	40  header checksum
+//
+// A frame is written only after the one before it is durable. So only the last
+// can be torn, and a sound header after a bad frame proves corruption.
+const (
+	headerBytes   = 44
+	formatVersion = 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+type header struct {
+	segment, position, sequence, length uint64
+	version, checksum                   uint32
+}
+
+// seal fills in the header at the front of a frame's bytes.
+func seal(frame []byte, segment, position, sequence uint64) {
+	le := binary.LittleEndian
+	le.PutUint64(frame, segment)
+	le.PutUint64(frame[8:], position)
+	le.PutUint64(frame[16:], sequence)
+	le.PutUint64(frame[24:], uint64(len(frame)-headerBytes))
+	le.PutUint32(frame[32:], formatVersion)
+	le.PutUint32(frame[36:], checksum(frame[headerBytes:]))
+	le.PutUint32(frame[40:], checksum(frame[:40]))
+}
+
+// parseHeader reads the header at the front of b, if a sound one of this
+// segment is there.
+func parseHeader(b []byte, segment uint64) (header, bool) {
+	le := binary.LittleEndian
+	if len(b) < headerBytes || le.Uint64(b) != segment || le.Uint32(b[40:]) != checksum(b[:40]) {
+		return header{}, false
+	}
+	return header{
+		segment:  segment,
+		position: le.Uint64(b[8:]),
+		sequence: le.Uint64(b[16:]),
+		length:   le.Uint64(b[24:]),
+		version:  le.Uint32(b[32:]),
+		checksum: le.Uint32(b[36:]),
+	}, true
+}
+
+// payload returns the records of the frame at the front of b, if they are whole.
+func (h header) payload(b []byte) ([]byte, bool) {
+	b = b[headerBytes:]
+	if h.length > uint64(len(b)) || checksum(b[:h.length]) != h.checksum {
+		return nil, false
+	}
+	return b[:h.length], true
+}
+
+// hasLaterHeader reports whether b holds a header of this segment anywhere but
+// at its front.
+func hasLaterHeader(b []byte, segment uint64) bool {
+	tag := binary.LittleEndian.AppendUint64(nil, segment)
+	for len(b) > headerBytes {
+		i := bytes.Index(b[1:], tag)
+		if i < 0 {
+			break
+		}
+		b = b[1+i:]
+		if _, ok := parseHeader(b, segment); ok {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,248 @@
+package raftlog
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Meta is what a replica keeps beside its entries. The log does not interpret it.
+type Meta struct {
+	Replica, Term, Vote, Commit             uint64
+	Life, FloorTerm, FloorIndex, Generation uint64
+	Start                                   []byte
+}
+
+// slot locates an encoded entry. The checksum guards reads made long after the
+// frame's own was verified.
+type slot struct {
+	position       uint64
+	size, checksum uint32
+}
+
+// What a range and an entry cost beyond their variable parts, generously.
+const (
+	rangeOverhead = 96
+	entryOverhead = 16
+)
+
+func (s slot) cost() int64 { return int64(s.size) + entryOverhead }
+
+type phase uint8
+
+const (
+	fresh phase = iota // no Batch has changed it
+	stored
+	dropped
+)
+
+// Range is one Raft log. One goroutine at a time, its owner, may use it and
+// the Batch that holds its changes.
+type Range struct {
+	log *Log
+	id  uint64
+
+	// mu is shared with Maintain, which changes only the positions in slots and
+	// the floors. The owner reads everything else without it.
+	mu    sync.Mutex
+	phase phase
+	state
+	slots deque[slot]
+	// terms has the first entry of each run of one term, starting with the run
+	// that holds the base.
+	terms []entryID
+
+	// cache is the last entries, until they are released.
+	cache    deque[*raftpb.Entry]
+	released uint64
+
+	// batch holds changes that are not yet queued, and will land at or after
+	// batchFloor. The last unplaced slots have positions within it.
+	batch      *Batch
+	batchFloor uint64
+	unplaced   int
+
+	// floor is a position from which the queued stream is enough to recover
+	// this range. It may rise to nextFloor once a new state record is queued.
+	floor, nextFloor uint64
+}
+
+func newRange(l *Log, id uint64) *Range {
+	return &Range{log: l, id: id, terms: []entryID{{}}}
+}
+
+// ID returns the range's ID.
+func (r *Range) ID() uint64 { return r.id }
+
+// Meta returns what was last set. The caller must not change its Start.
+func (r *Range) Meta() Meta { return r.meta }
+
+// FirstIndex is the first entry's index, or LastIndex+1 if there is none.
+func (r *Range) FirstIndex() uint64 { return r.base.index + 1 }
+
+// LastIndex is the last entry's index.
+func (r *Range) LastIndex() uint64 { return r.base.index + uint64(r.slots.len()) }
+
+// Term returns the term of an entry from FirstIndex-1 to LastIndex, and
+// otherwise the errors of raft.Storage.
+func (r *Range) Term(index uint64) (uint64, error) {
+	if index < r.base.index {
+		return 0, raft.ErrCompacted
+	}
+	if index > r.LastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return r.term(index), nil
+}
+
+func (r *Range) term(index uint64) uint64 { return r.terms[r.run(index)].term }
+
+// run returns the place in terms of the run that holds index.
+func (r *Range) run(index uint64) int {
+	last := len(r.terms) - 1
+	if r.terms[last].index <= index {
+		return last
+	}
+	return sort.Search(last, func(i int) bool { return r.terms[i+1].index > index })
+}
+
+// Entries returns the entries in [lo, hi): at least one, and no more than fit
+// in about maxSize bytes. The caller owns the slice, but not the entries.
+func (r *Range) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= r.base.index {
+		return nil, raft.ErrCompacted
+	}
+	if hi > r.LastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	if lo >= hi {
+		return nil, nil
+	}
+	// Holding the lock keeps Maintain from freeing a segment under the read.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slots := limitSlots(r.slots.all()[lo-r.FirstIndex():hi-r.FirstIndex()], maxSize)
+	entries := make([]*raftpb.Entry, len(slots))
+	cached := r.firstCached()
+	if lo >= cached {
+		copy(entries, r.cache.all()[lo-cached:])
+		return entries, nil
+	}
+	n := min(len(slots), int(cached-lo))
+	copy(entries[n:], r.cache.all())
+	if err := r.load(entries[:n], lo, slots[:n]); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func limitSlots(slots []slot, maxSize uint64) []slot {
+	var size uint64
+	for i, s := range slots {
+		if size += uint64(s.cost()); size > maxSize && i > 0 {
+			return slots[:i]
+		}
+	}
+	return slots
+}
+
+// load reads entries from the stream, with two allocations for all of them.
+func (r *Range) load(entries []*raftpb.Entry, index uint64, slots []slot) error {
+	encoded, err := r.log.readSlots(nil, slots)
+	if err != nil {
+		return err
+	}
+	d := decoder{rest: encoded}
+	slab := make([]struct {
+		entry raftpb.Entry
+		id    entryID
+		kind  raftpb.EntryType
+	}, len(entries))
+	for i := range slab {
+		s := &slab[i]
+		s.id = entryID{index: index, term: r.term(index)}
+		s.kind, s.entry.Data = d.entry()
+		s.entry.Index, s.entry.Term, s.entry.Type = &s.id.index, &s.id.term, &s.kind
+		entries[i] = &s.entry
+		index++
+	}
+	return nil
+}
+
+func (r *Range) firstCached() uint64 { return r.LastIndex() + 1 - uint64(r.cache.len()) }
+
+// Release lets go of the entries up to index in memory. Later reads of them
+// go to the files.
+func (r *Range) Release(index uint64) {
+	r.released = min(max(r.released, index), r.LastIndex())
+	r.evict(min(r.released, r.LastIndex()-uint64(r.unplaced)))
+}
+
+func (r *Range) evict(through uint64) {
+	if first := r.firstCached(); through >= first {
+		r.cache.dropFront(int(through - first + 1))
+	}
+}
+
+// Truncate drops the entries up to index, or all if there are fewer. It writes
+// nothing, so some of them may be back after a restart.
+func (r *Range) Truncate(index uint64) {
+	index = min(index, r.LastIndex())
+	if index <= r.base.index {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.evict(index)
+	n := int(index - r.base.index)
+	r.discount(r.slots.all()[:n])
+	r.slots.dropFront(n)
+	r.unplaced = min(r.unplaced, r.slots.len())
+	r.terms = slices.Delete(r.terms, 0, r.run(index))
+	r.base = entryID{index: index, term: r.terms[0].term}
+}
+
+// cutAfter drops the entries after index, which is at least the base's.
+func (r *Range) cutAfter(index uint64) {
+	n := int(r.LastIndex() - index)
+	if n == 0 {
+		return
+	}
+	r.discount(r.slots.all()[r.slots.len()-n:])
+	r.slots.dropBack(n)
+	r.cache.dropBack(min(n, r.cache.len()))
+	r.unplaced = max(0, r.unplaced-n)
+	r.released = min(r.released, index)
+	r.terms = r.terms[:r.run(index)+1]
+}
+
+// restart empties the log, so that it continues after base.
+func (r *Range) restart(base entryID) {
+	r.discount(r.slots.all())
+	r.slots, r.cache = deque[slot]{}, deque[*raftpb.Entry]{}
+	r.unplaced, r.released = 0, 0
+	r.base = base
+	r.terms = append(r.terms[:0], base)
+}
+
+// push adds the next entry to the index.
+func (r *Range) push(term uint64, s slot) {
+	r.slots.push(s)
+	if r.terms[len(r.terms)-1].term != term {
+		r.terms = append(r.terms, entryID{index: r.LastIndex(), term: term})
+	}
+}
+
+func (r *Range) discount(slots []slot) {
+	var cost int64
+	for _, s := range slots {
+		cost += s.cost()
+	}
+	r.log.live.Add(-cost)
+}
+
+// stateCost is what the range costs without its entries.
+func (r *Range) stateCost() int64 { return rangeOverhead + int64(len(r.meta.Start)) }

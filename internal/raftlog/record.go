@@ -1,0 +1,103 @@
+package raftlog
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A record is a kind and then unsigned varints. All but kindStart begin with a
+// range's ID.
+const (
+	// kindState has the index and term before the first entry, and the Meta.
+	// Every range has one in the part of the stream that is kept.
+	kindState = iota + 1
+	// kindReset is a kindState that also discards all entries.
+	kindReset
+	// kindCommit has a new Meta.Commit.
+	kindCommit
+	// kindAppend has an index, a term, a count and that many entries, which
+	// replace all entries from that index on.
+	kindAppend
+	// kindMove is like kindAppend, but is a copy of entries that the range
+	// already has, and leaves later ones alone.
+	kindMove
+	// kindDrop forgets the range.
+	kindDrop
+	// kindStart has the position before which nothing is needed any more.
+	kindStart
+)
+
+func appendUvarints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}
+
+// state is the content of a kindState or kindReset record.
+type state struct {
+	// base is the entry before the first.
+	base entryID
+	meta Meta
+}
+
+type entryID struct{ index, term uint64 }
+
+func appendState(b []byte, kind, id uint64, s state) []byte {
+	m := &s.meta
+	b = appendUvarints(b, kind, id, s.base.index, s.base.term, m.Replica, m.Term, m.Vote, m.Commit,
+		m.Life, m.FloorTerm, m.FloorIndex, m.Generation, uint64(len(m.Start)))
+	return append(b, m.Start...)
+}
+
+// appendEntry encodes what the record's own fields do not say about an entry.
+func appendEntry(b []byte, e *raftpb.Entry) []byte {
+	b = appendUvarints(b, uint64(e.GetType()), uint64(len(e.Data)))
+	return append(b, e.Data...)
+}
+
+// decoder reads records. After it runs out of sound input it yields zeros.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) uvarint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.rest, d.bad = nil, true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+// bytes returns a part of the input, or nil for an empty one.
+func (d *decoder) bytes() []byte {
+	n := d.uvarint()
+	if n > uint64(len(d.rest)) {
+		d.rest, d.bad = nil, true
+	}
+	if n == 0 || d.bad {
+		return nil
+	}
+	b := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) state() state {
+	return state{
+		base: entryID{index: d.uvarint(), term: d.uvarint()},
+		meta: Meta{
+			Replica: d.uvarint(), Term: d.uvarint(), Vote: d.uvarint(), Commit: d.uvarint(),
+			Life: d.uvarint(), FloorTerm: d.uvarint(), FloorIndex: d.uvarint(), Generation: d.uvarint(),
+			Start: append([]byte(nil), d.bytes()...),
+		},
+	}
+}
+
+func (d *decoder) entry() (raftpb.EntryType, []byte) {
+	return raftpb.EntryType(d.uvarint()), d.bytes()
+}

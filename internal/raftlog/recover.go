@@ -1,0 +1,158 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// recovery is the state of reading the segment files in order.
+type recovery struct {
+	replay *replay
+	// chain is the latest run of segments with no frame missing between them.
+	chain []*segment
+	// end and sequence follow the last sound frame, which is kept in last.
+	end, sequence uint64
+	last          []byte
+	// damaged is a segment, since that frame, in which a bad frame is followed
+	// by a sound header.
+	damaged *segment
+	buf     []byte
+}
+
+func (l *Log) recover() error {
+	numbers, err := l.listSegments()
+	if err == nil && len(numbers) == 0 {
+		// The high bit is clear so that numbers never wrap around.
+		numbers = []uint64{l.opts.Seed>>2 | 1<<62}
+		err = l.create(numbers[0])
+	}
+	if err != nil {
+		return err
+	}
+	var rec recovery
+	for _, number := range numbers {
+		file, err := l.fs.OpenReadWrite(l.segmentPath(number), writeCategory)
+		if err != nil {
+			return err
+		}
+		s := &segment{number: number, file: file}
+		l.segments = append(l.segments, s)
+		if err := rec.read(s); err != nil {
+			return fmt.Errorf("segment %016x: %w", number, err)
+		}
+	}
+	switch {
+	case rec.damaged != nil:
+		return corrupt("segment %016x is damaged before its tail", rec.damaged.number)
+	case len(rec.chain) == 0:
+		return corrupt("no segment has a sound frame")
+	case rec.chain[0].start > rec.replay.start:
+		return corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
+	}
+	if err := rec.replay.install(l); err != nil {
+		return err
+	}
+	l.end.Store(rec.end)
+	l.sequence.Store(rec.sequence)
+	l.demand.seen = rec.end
+	l.nextNumber = numbers[len(numbers)-1] + 1
+	return l.settle(&rec)
+}
+
+// create makes the first segment, with an empty frame. The file gets its name
+// only when whole, so that a log without a sound frame is always a damaged one.
+func (l *Log) create(number uint64) error {
+	temporary := l.fs.PathJoin(l.path, "first.tmp")
+	file, err := l.fs.OpenReadWrite(temporary, writeCategory)
+	if err != nil {
+		return err
+	}
+	s := segment{file: file, size: l.smallestSegment()}
+	first := make([]byte, headerBytes)
+	seal(first, number, 0, 0)
+	if err = s.fill(); err == nil {
+		err = s.write(first, 0)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return l.fs.Rename(temporary, l.segmentPath(number))
+}
+
+// read replays a segment's frames, up to the first that is not sound.
+func (rec *recovery) read(s *segment) error {
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	s.size = info.Size()
+	rec.buf = slices.Grow(rec.buf[:0], int(s.size))[:s.size]
+	if _, err := io.ReadFull(s.file, rec.buf); err != nil {
+		return err
+	}
+	rest, last := rec.buf, []byte(nil)
+	for {
+		h, ok := parseHeader(rest, s.number)
+		if !ok {
+			break
+		}
+		if h.version != formatVersion {
+			return fmt.Errorf("%w: version %d", ErrNewerFormat, h.version)
+		}
+		records, ok := h.payload(rest)
+		if !ok {
+			break
+		}
+		if last == nil {
+			rec.begin(s, h.position)
+		}
+		if h.position != rec.end {
+			return corrupt("the frame at position %d claims to be at %d", rec.end, h.position)
+		}
+		if err := rec.replay.apply(records, h.position+headerBytes); err != nil {
+			return err
+		}
+		n := headerBytes + len(records)
+		last, rest = rest[:n], rest[n:]
+		rec.end, rec.sequence = h.position+uint64(n), h.sequence
+	}
+	if last != nil {
+		rec.last = append(rec.last[:0], last...)
+	}
+	if hasLaterHeader(rest, s.number) {
+		rec.damaged = s
+	}
+	return nil
+}
+
+// begin notes a segment's first frame. A gap before it is no error yet: a crash
+// may bring back any of the segments that had been freed.
+func (rec *recovery) begin(s *segment, position uint64) {
+	if len(rec.chain) == 0 || position != rec.end {
+		rec.replay, rec.chain = newReplay(), nil
+	}
+	s.start, rec.end, rec.damaged = position, position, nil
+	rec.chain = append(rec.chain, s)
+}
+
+// settle makes what was recovered durable, and deletes the other files.
+func (l *Log) settle(rec *recovery) (err error) {
+	for _, s := range l.segments {
+		if !slices.Contains(rec.chain, s) {
+			err = errors.Join(err, l.remove(s))
+		}
+	}
+	l.segments = rec.chain
+	if err != nil {
+		return err
+	}
+	// Only the last frame can have missed its sync. It is written again because
+	// a sync that failed leaves pages in the cache that look clean.
+	s := rec.chain[len(rec.chain)-1]
+	if err := s.write(rec.last, int64(rec.end-s.start)-int64(len(rec.last))); err != nil {
+		return err
+	}
+	return l.dir.Sync()
+}

@@ -1,0 +1,137 @@
+package raftlog
+
+import (
+	"errors"
+	"syscall"
+)
+
+const (
+	// quietSegmentBytes is the size of a quiet log's files.
+	quietSegmentBytes = 1 << 20
+	// maxSpareFactor is how far the spares may exceed the reserve, so that an
+	// uneven load does not make and delete files by turns.
+	maxSpareFactor = 3
+	// fillBytes is how much of a new file is written for each sync. More would
+	// queue up in the device, ahead of the writers' syncs.
+	fillBytes = 256 << 10
+)
+
+// demand tracks how much is written from one Maintain to the next.
+type demand struct {
+	seen uint64
+	// peak follows a rise at once, and a fall slowly.
+	peak int64
+}
+
+func (d *demand) observe(end uint64) {
+	d.peak = max(int64(end-d.seen), d.peak-d.peak/8)
+	d.seen = end
+}
+
+// reserve is how many bytes of spares should be ready.
+func (l *Log) reserve() int64 {
+	return max(2*l.demand.peak, l.smallestSegment())
+}
+
+func (l *Log) smallestSegment() int64 {
+	return pageEnd(min(quietSegmentBytes, l.opts.SegmentBytes))
+}
+
+// provide brings the spares to the size that the load calls for, reusing freed
+// segments where it can, and deletes the rest of them.
+func (l *Log) provide(freed []*segment) error {
+	reserve := l.reserve()
+	size := max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
+
+	l.mu.Lock()
+	var surplus, recycled []*segment
+	have := totalSize(l.spares)
+	for have > maxSpareFactor*reserve {
+		s := l.spares[len(l.spares)-1]
+		l.spares, surplus = l.spares[:len(l.spares)-1], append(surplus, s)
+		have -= s.size
+	}
+	l.mu.Unlock()
+	for _, s := range freed {
+		if s.size >= size/4 && have+s.size <= maxSpareFactor*reserve {
+			recycled, have = append(recycled, s), have+s.size
+		} else {
+			surplus = append(surplus, s)
+		}
+	}
+
+	err := l.recycle(recycled)
+	for _, s := range surplus {
+		err = errors.Join(err, l.remove(s))
+	}
+	for ; err == nil && have < reserve; have += size {
+		err = l.addSpare(size)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		// The log works without spares, and compaction may yet make room.
+		l.opts.Logger.Warn("no disk space for a spare raft log segment", "error", err)
+		return nil
+	}
+	return err
+}
+
+// recycle renames freed segments to new numbers, which makes their frames stale.
+func (l *Log) recycle(segments []*segment) (err error) {
+	if len(segments) == 0 {
+		return nil
+	}
+	for _, s := range segments {
+		old := s.number
+		s.number = l.nextNumber
+		l.nextNumber++
+		err = errors.Join(err, l.fs.Rename(l.segmentPath(old), l.segmentPath(s.number)))
+	}
+	return l.offer(err, segments...)
+}
+
+func (l *Log) addSpare(size int64) error {
+	s := &segment{number: l.nextNumber, size: size}
+	l.nextNumber++
+	var err error
+	if s.file, err = l.fs.OpenReadWrite(l.segmentPath(s.number), writeCategory); err != nil {
+		return err
+	}
+	if err := s.fill(); err != nil {
+		return errors.Join(err, l.remove(s))
+	}
+	return l.offer(nil, s)
+}
+
+// fill writes a new file's blocks. Merely allocating them would leave the file
+// system to record, at each sync, that some now hold data.
+func (s *segment) fill() error {
+	zeros := make([]byte, min(fillBytes, s.size))
+	for left := s.size; left > 0; left -= fillBytes {
+		clear(zeros) // Write may change its argument.
+		if _, err := s.file.Write(zeros[:min(fillBytes, left)]); err != nil {
+			return err
+		}
+		if err := s.file.SyncData(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offer makes segments spares once their names are durable. If preparing them
+// failed, it closes them instead, and the next Open deletes them.
+func (l *Log) offer(err error, segments ...*segment) error {
+	if err == nil {
+		err = l.dir.Sync()
+	}
+	if err != nil {
+		for _, s := range segments {
+			err = errors.Join(err, s.file.Close())
+		}
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spares = append(l.spares, segments...)
+	return nil
+}
