@@ -1,0 +1,45 @@
+// Package eval says what a request means: which are valid, what a write does to
+// the versions of its key, and what a read returns.
+//
+// Every replica evaluates every write, so an outcome may depend only on what is
+// replicated. In particular it never depends on how far this replica's sweeps
+// have got: what lies behind a horizon is ignored, whether it is there or not.
+package eval
+
+import "github.com/seamkv/seam/internal/mvcc"
+
+// State is what a range must remember between writes, besides its data.
+type State struct {
+	// The timestamps are replicated and only rise. A split copies them, and a
+	// merge takes the larger of each.
+
+	// Last is the timestamp of the last command (R1).
+	Last int64
+	// Horizon is the earliest time that can be read, or that a write can be born at.
+	Horizon int64
+	// RequestHorizon is the time at or before which request IDs are forgotten.
+	RequestHorizon int64
+	// RecordsUntil is the latest birth of a write that left a record as a replay.
+	RecordsUntil int64
+
+	// Tombstones go with this replica's data. Another replica may have swept
+	// some away, or deleted the same keys one by one.
+	Tombstones mvcc.Tombstones
+
+	// The rest are local estimates of what mvcc.Tally counts.
+	LiveBytes, GarbageBytes, GarbageSince, RequestsSince int64
+	// SizeStale is set when only a sweep can tell how much is live.
+	SizeStale bool
+}
+
+// addGarbage counts data that a horizon of ts will make garbage.
+func (s *State) addGarbage(size, ts int64) {
+	s.GarbageBytes += size
+	s.GarbageSince = mvcc.Earliest(s.GarbageSince, ts)
+}
+
+// retire counts a live version that is replaced or deleted at ts.
+func (s *State) retire(liveSize, ts int64) {
+	s.LiveBytes = max(s.LiveBytes-liveSize, 0)
+	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
+}

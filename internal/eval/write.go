@@ -1,0 +1,112 @@
+package eval
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/mvcc"
+)
+
+// maxPointDeletes is the most keys that a span delete visits while its range waits.
+const maxPointDeletes = 32
+
+// Write applies w, whose key is within bounds, at a timestamp no earlier than
+// proposed, to which it raises s.Last. It fills in out unless that is nil. An
+// error is a failure of the disk; a refusal is in out.
+func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed int64, w *seampb.Write, out *seampb.Response) error {
+	s.Last = max(proposed, s.Last+1)
+	a := attempt{b: b, s: s, bounds: bounds, w: w}
+	if len(w.RequestId) > 0 {
+		return a.byRequestID(out)
+	}
+	s.Last = max(s.Last, w.Born+1)
+	a.nonce = w.Nonce
+	return a.byNonce(out)
+}
+
+// attempt is one arrival of a write. Its timestamp is s.Last.
+type attempt struct {
+	b      *mvcc.Batch
+	s      *State
+	bounds keys.Span
+	w      *seampb.Write
+	nonce  uint64 // what its version is marked with
+}
+
+func (a *attempt) deletesSpan() bool { return a.w.Mutation.Kind == seampb.Mutation_DELETE_SPAN }
+
+// evaluate applies a write that is known not to have been applied.
+func (a *attempt) evaluate(out *seampb.Response) error {
+	if a.deletesSpan() {
+		return a.deleteSpan(out)
+	}
+	key, ts := a.w.Key, a.s.Last
+	present, err := a.b.Get(key, ts, a.s.Tombstones)
+	if err != nil {
+		return err
+	}
+	o := decide(a.w.Mutation, present)
+	if out != nil {
+		o.report(a.w, present, ts, out)
+	}
+	switch o.change {
+	case seampb.Mutation_PUT:
+		a.put(present, o.value)
+	case seampb.Mutation_ADD:
+		var digits [20]byte
+		a.put(present, strconv.AppendInt(digits[:0], o.total, 10))
+	case seampb.Mutation_DELETE:
+		a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce)
+	}
+	return nil
+}
+
+func (a *attempt) put(present mvcc.Version, value []byte) {
+	key, ts := a.w.Key, a.s.Last
+	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + 1, Nonce: a.nonce, Value: value}
+	if present.Live() {
+		v.Created = present.Created
+		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
+	}
+	a.s.LiveBytes += mvcc.LiveSize(key, value)
+	a.b.Put(key, v)
+}
+
+func (a *attempt) delete(key []byte, liveSize int64, nonce uint64) {
+	ts := a.s.Last
+	a.s.retire(liveSize, ts)
+	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
+	a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
+}
+
+// deleteSpan deletes a few keys one by one, and more with a tombstone. Replicas
+// may choose differently, as garbage counts too, and no read can tell. That is
+// also why the response cannot say how many keys there were.
+func (a *attempt) deleteSpan(out *seampb.Response) error {
+	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
+	span, ts := asked.Intersect(a.bounds), a.s.Last
+	live, few, err := a.b.LiveKeys(span, a.s.Tombstones, maxPointDeletes)
+	if err != nil {
+		return err
+	}
+	if few {
+		for _, k := range live {
+			a.delete(k.Key, k.Size, 0)
+		}
+	} else {
+		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
+		a.s.addGarbage(0, ts)
+	}
+	out.Timestamp, out.Resume = ts, resumeAfter(a.bounds, asked)
+	return nil
+}
+
+// resumeAfter returns where a span goes on after a range, or nil if it does not.
+func resumeAfter(bounds, span keys.Span) []byte {
+	if keys.CompareEnds(bounds.End, span.End) < 0 {
+		return bytes.Clone(bounds.End)
+	}
+	return nil
+}

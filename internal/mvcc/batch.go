@@ -1,0 +1,186 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// maxPointClear is the most entries that Clear deletes one by one. A range
+// deletion slows every read until it is flushed, so small spans do without.
+const maxPointClear = 2048
+
+// Batch is a set of changes that commit atomically. Its reads see its own
+// writes. It is used by one goroutine; batches that are open at the same time
+// must change different keys.
+type Batch struct {
+	e *Engine
+	// Pebble's batches in memory cannot fail, so their errors are ignored.
+	writes     *pebble.Batch
+	cleared    []removal
+	key, value []byte // scratch
+	found      []byte // the value last read
+}
+
+// NewBatch returns an empty batch, which holds nothing that must be released.
+func (e *Engine) NewBatch() *Batch { return &Batch{e: e, writes: e.db.NewIndexedBatch()} }
+
+// Empty reports whether Commit would do nothing.
+func (b *Batch) Empty() bool { return b.writes.Empty() }
+
+// Commit makes the changes visible, though not yet durable, and empties b.
+func (b *Batch) Commit() error { return b.commit(pebble.NoSync) }
+
+func (b *Batch) commit(durability *pebble.WriteOptions) error {
+	if b.Empty() {
+		return nil
+	}
+	if err := b.e.commit(b.writes, durability); err != nil {
+		return err
+	}
+	b.writes.Reset()
+	for _, r := range b.cleared {
+		b.e.removed.add(r)
+	}
+	b.cleared = nil
+	return nil
+}
+
+// SetMeta stores a value in a small keyspace apart from the versioned one.
+func (b *Batch) SetMeta(key, value []byte) {
+	b.key = appendMetaKey(b.key[:0], key)
+	_ = b.writes.Set(b.key, value, nil)
+}
+
+// DeleteMeta undoes SetMeta.
+func (b *Batch) DeleteMeta(key []byte) {
+	b.key = appendMetaKey(b.key[:0], key)
+	_ = b.writes.Delete(b.key, nil)
+}
+
+// Put adds a version, which must be the key's newest.
+func (b *Batch) Put(key []byte, v Version) {
+	b.key = appendVersionKey(b.key[:0], key, v.Timestamp)
+	b.value = appendVersion(b.value[:0], v)
+	_ = b.writes.Set(b.key, b.value, nil)
+}
+
+// Get returns what key held at a timestamp, or the zero Version. Its Value is
+// valid until the next read from b.
+func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error) {
+	b.key = appendVersionKey(b.key[:0], key, at)
+	ts, data, err := seek(b.writes, b.key, b.found[:0])
+	if b.found = data; err != nil || ts == 0 {
+		return Version{}, err
+	}
+	v, err := decodeVersion(ts, data)
+	return tombstones.visible(key, v, at), err
+}
+
+// FindNonce returns the timestamp of the version of key, later than after, that
+// has a nonce, or 0.
+func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) {
+	it, err := b.writes.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return 0, err
+	}
+	b.key = appendVersionKey(b.key[:0], key, never)
+	for ok := it.SeekPrefixGE(b.key); ok && timestampOf(it.Key()) > after; ok = it.Next() {
+		v, err := decodeVersion(timestampOf(it.Key()), it.Value())
+		if err != nil || v.Nonce == nonce {
+			return v.Timestamp, errors.Join(err, it.Close())
+		}
+	}
+	return 0, it.Close()
+}
+
+// RecordID names one of a key's records. A record is a note that a write was
+// applied; it is stored with the key, and so goes wherever the key goes.
+type RecordID struct {
+	// Named records expire with a sweep's RequestHorizon, others with its Horizon.
+	Named bool
+	ID    [recordIDSize]byte
+}
+
+func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
+	kind := byte(kindAttempt)
+	if id.Named {
+		kind = kindRequest
+	}
+	return appendTimestamp(append(appendKey(dst, key, kind), id.ID[:]...), ts)
+}
+
+// PutRecord stores a record. It does not overwrite an expired one of the same
+// name, which a sweep may be about to delete.
+func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
+	b.key = appendRecordKey(b.key[:0], key, id, ts)
+	_ = b.writes.Set(b.key, data, nil)
+}
+
+// Record returns the newest record with an ID, if it is later than after. The
+// data is valid until the next read from b.
+func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
+	b.key = appendRecordKey(b.key[:0], key, id, never)
+	ts, data, err := seek(b.writes, b.key, b.found[:0])
+	b.found = data
+	return data, ts > max(after, 0), err
+}
+
+// LiveKey is a key that has a value.
+type LiveKey struct {
+	Key  []byte
+	Size int64 // as LiveSize counts it
+}
+
+// LiveKeys lists the keys in span that have a value now. It gives up, and ok is
+// false, if anything is stored under more than limit keys, live or not.
+func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
+	it, err := iterate(b.writes, span)
+	if err != nil {
+		return nil, false, err
+	}
+	c := cursor{it: it}
+	err = c.eachKey(never, func(key []byte, v Version) bool {
+		if tombstones.visible(key, v, never).Live() {
+			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
+		}
+		limit--
+		return limit >= 0
+	})
+	return live, limit >= 0, errors.Join(err, it.Close())
+}
+
+// Clear deletes everything that is stored under span by now.
+func (b *Batch) Clear(span keys.Span) error {
+	it, err := iterate(b.writes, span)
+	if err != nil {
+		return err
+	}
+	var stored [][]byte
+	var size int64
+	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
+		stored = append(stored, bytes.Clone(it.Key()))
+		size += int64(len(it.Key()) + len(it.Value()))
+	}
+	if err := it.Close(); err != nil || len(stored) == 0 {
+		return err
+	}
+	lower, upper := storedSpan(span)
+	if len(stored) > maxPointClear {
+		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
+		if err != nil {
+			return err
+		}
+		size = max(size, int64(onDisk))
+		_ = b.writes.DeleteRange(lower, upper, nil)
+	} else {
+		for _, key := range stored {
+			_ = b.writes.Delete(key, nil)
+		}
+	}
+	b.cleared = append(b.cleared, removal{lower, upper, size})
+	return nil
+}

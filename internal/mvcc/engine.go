@@ -1,0 +1,166 @@
+// Package mvcc stores the versions of keys on Pebble. It knows nothing of
+// ranges: callers name spans, and keep each span's Tombstones themselves.
+//
+// A Batch writes, Engine.Get reads one key, and a View pins a span to scan,
+// export or sweep it. An Import receives an export, and Engine.Install puts it
+// in place of whatever was there.
+//
+// Commits are not synced, since the Raft log can repeat them, but they become
+// durable in order: a crash loses only a suffix.
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// ErrCorrupt is wrapped by errors about bytes that cannot be decoded.
+var ErrCorrupt = errors.New("mvcc: corrupt data")
+
+// Options configure an Engine. The zero value is a small one.
+type Options struct {
+	// CacheBytes is the memory for cached data.
+	CacheBytes int64
+	// MemTableBytes is the size of one write buffer. A few exist at a time.
+	MemTableBytes int64
+	Logger        *slog.Logger
+	// Fatal is called once, from any goroutine, if the disk fails or is found
+	// corrupt. It must not block. From then on every write returns that error.
+	Fatal func(error)
+}
+
+// Engine is one store's data. It is safe for concurrent use.
+type Engine struct {
+	db      *pebble.DB
+	fs      vfs.FS
+	opts    Options
+	tuning  *pebble.Options
+	failure atomic.Pointer[error]
+	removed removals
+	load    load
+}
+
+// Open opens the engine in dir, and creates it if there is none.
+func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
+	e := &Engine{fs: fs, opts: opts.withDefaults()}
+	e.tuning = e.pebbleOptions()
+	db, err := pebble.Open(dir, e.tuning)
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	}
+	e.db = db
+	e.load.watch(db)
+	return e, nil
+}
+
+// Close closes the engine. Every View must have been closed.
+func (e *Engine) Close() error {
+	e.load.watch(nil)
+	return errors.Join(e.db.Close(), e.err())
+}
+
+// Sync makes durable everything that was committed before the call.
+func (e *Engine) Sync() error {
+	b := e.db.NewBatch()
+	defer b.Close()
+	if err := b.LogData(nil, nil); err != nil {
+		return err
+	}
+	return e.commit(b, pebble.Sync)
+}
+
+func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
+	if err := e.err(); err != nil {
+		return err
+	}
+	if err := b.Commit(durability); err != nil {
+		e.fail(err)
+	}
+	return e.err()
+}
+
+func (e *Engine) fail(err error) {
+	if e.failure.CompareAndSwap(nil, &err) {
+		e.opts.Fatal(err)
+	}
+}
+
+func (e *Engine) err() error {
+	if err := e.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Get returns what key held at a timestamp, or nil. The item has no Key, and is
+// the caller's to keep.
+func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item, error) {
+	var buf [128]byte
+	ts, data, err := seek(e.db, appendVersionKey(buf[:0], key, at), nil)
+	if err != nil || ts == 0 {
+		return nil, err
+	}
+	v, err := decodeVersion(ts, data)
+	return tombstones.visible(key, v, at).Item(), err
+}
+
+// seek finds the first entry at or after stored that differs from it only in
+// its timestamp, and appends its value to buf. The timestamp is 0 if there is none.
+func seek(r pebble.Reader, stored, buf []byte) (ts int64, value []byte, err error) {
+	it, err := r.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return 0, buf, err
+	}
+	if it.SeekPrefixGE(stored) {
+		ts, buf = timestampOf(it.Key()), append(buf, it.Value()...)
+	}
+	return ts, buf, it.Close()
+}
+
+// ScanMeta calls fn, in order, for the metadata whose keys have a prefix. The
+// arguments are valid only during the call.
+func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
+	lower := appendMetaKey(nil, prefix)
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: prefixEnd(lower)})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = fn(it.Key()[1:], it.Value())
+	}
+	return errors.Join(err, it.Close())
+}
+
+// prefixEnd returns the first key after all that have a prefix, which must not
+// be all 0xff.
+func prefixEnd(prefix []byte) []byte {
+	last := len(prefix) - 1
+	for prefix[last] == 0xff {
+		last--
+	}
+	return append(prefix[:last:last], prefix[last]+1)
+}
+
+// HasData reports whether anything at all is stored under span.
+func (e *Engine) HasData(span keys.Span) (bool, error) {
+	it, err := iterate(e.db, span)
+	if err != nil {
+		return false, err
+	}
+	found := it.First()
+	return found, it.Close()
+}
+
+// iterate opens an iterator over everything stored under span.
+func iterate(r pebble.Reader, span keys.Span) (*pebble.Iterator, error) {
+	lower, upper := storedSpan(span)
+	return r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+}

@@ -1,0 +1,68 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// A chunk of an export is its format, whether it is the last, its number, some
+// stored keys and values, and a checksum of all that. So a receiver notices a
+// chunk that is damaged, repeated or missing, even at the end.
+const (
+	chunkFormat   = 1
+	checksumSize  = 4
+	chunkLastFlag = 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// export is the progress of a view's export.
+type export struct {
+	next   []byte // the stored key to go on from
+	chunks int64
+	done   bool
+}
+
+// Export returns the next chunk of everything stored under the view's span. A
+// chunk ends with the entry that takes it to maxBytes. Every chunk must reach
+// Import.Add, in order, and that includes the one of an empty span.
+func (v *View) Export(maxBytes int) (chunk []byte, done bool, err error) {
+	x := &v.export
+	if x.done {
+		return nil, true, errors.New("mvcc: the export is over")
+	}
+	chunk = binary.AppendUvarint([]byte{chunkFormat, 0}, uint64(x.chunks))
+	ok := v.resume(x.next)
+	for full := false; ok && !full; ok = v.it.Next() {
+		chunk = appendBytes(appendBytes(chunk, v.it.Key()), v.it.Value())
+		full = len(chunk) >= maxBytes
+	}
+	if err := v.it.Error(); err != nil {
+		return nil, false, err
+	}
+	if ok {
+		x.next = append(x.next[:0], v.it.Key()...)
+	} else {
+		chunk[1], x.done = chunkLastFlag, true
+	}
+	x.chunks++
+	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), x.done, nil
+}
+
+// openChunk checks a chunk's frame, and returns the entries inside it.
+func openChunk(chunk []byte, number int64) (entries []byte, last bool, err error) {
+	end := len(chunk) - checksumSize
+	if end < 2 || crc32.Checksum(chunk[:end], castagnoli) != binary.LittleEndian.Uint32(chunk[end:]) {
+		return nil, false, fmt.Errorf("%w: checksum of chunk %d", ErrCorrupt, number)
+	}
+	if chunk[0] != chunkFormat {
+		return nil, false, fmt.Errorf("%w: chunk in format %d", ErrCorrupt, chunk[0])
+	}
+	d := decoder{rest: chunk[2:end]}
+	if got := d.number(); d.failed || got != number {
+		return nil, false, fmt.Errorf("%w: chunk %d in place of %d", ErrCorrupt, got, number)
+	}
+	return d.rest, chunk[1] == chunkLastFlag, nil
+}

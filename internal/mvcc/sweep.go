@@ -1,0 +1,182 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// SweepOptions must be the same for every step of a pass, except for MaxKeys.
+type SweepOptions struct {
+	// Last is the time at which live bytes are counted.
+	Last int64
+	// Horizon is the earliest time that can still be read. Unnamed records at or
+	// before it have expired.
+	Horizon int64
+	// RequestHorizon is the same for named records.
+	RequestHorizon int64
+	// MaxKeys is the most stored entries that the step looks at; 0 is no limit.
+	MaxKeys int
+}
+
+// Tally is what a whole pass left behind.
+type Tally struct {
+	LiveBytes int64
+	// GarbageBytes is what a later pass could remove, named records aside, and
+	// GarbageSince the earliest horizon at which it could remove any, or 0.
+	GarbageBytes, GarbageSince int64
+	// RequestsSince is the timestamp of the oldest named record, or 0.
+	RequestsSince int64
+}
+
+// Garbage is what one step of a sweep found, for Engine.Collect.
+type Garbage struct {
+	stored []byte // the stored keys, each after its length
+	sizes  []uint32
+	extent removal
+}
+
+// Len returns the number of entries to delete.
+func (g *Garbage) Len() int { return len(g.sizes) }
+
+func (g *Garbage) add(stored []byte, valueSize int) {
+	g.stored = appendBytes(g.stored, stored)
+	g.sizes = append(g.sizes, uint32(valueSize))
+	g.extent.bytes += int64(len(stored) + valueSize)
+}
+
+// sweep is the state of a pass.
+type sweep struct {
+	next  []byte // the stored key to go on from
+	done  bool
+	tally Tally
+
+	// The rest is about the key that the pass has reached.
+	owner, key []byte
+	newer      int64 // the timestamp of the version before this one, or never
+	// A deletion at or before the horizon hides the versions after it, so it is
+	// held back until they have all been listed.
+	held []byte
+}
+
+// Sweep takes the next step of a pass over the view, and returns the versions
+// that no read at or after the horizon can see, and the expired records. The
+// steps must be collected in order, but the pass may be dropped after any.
+func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error) {
+	s, g := &v.sweep, new(Garbage)
+	if s.done {
+		return g, true, nil
+	}
+	g.extent.lower, g.extent.upper = storedSpan(v.span)
+	ok := v.resume(s.next)
+	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
+		if err := s.visit(v.it.Key(), v.it.Value(), v.tombstones, opts, g); err != nil {
+			return nil, false, err
+		}
+		ok = v.it.Next()
+	}
+	if err := v.it.Error(); err != nil {
+		return nil, false, err
+	}
+	if ok {
+		s.next = append(s.next[:0], v.it.Key()...)
+	} else {
+		s.release(g)
+		s.done = true
+	}
+	return g, s.done, nil
+}
+
+// Tally is complete once Sweep is done.
+func (v *View) Tally() Tally { return v.sweep.tally }
+
+func (s *sweep) visit(stored, value []byte, tombstones Tombstones, opts SweepOptions, g *Garbage) error {
+	e, err := parseEntry(stored)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(e.owner, s.owner) {
+		s.release(g)
+		s.owner = append(s.owner[:0], e.owner...)
+		s.key = appendUserKey(s.key[:0], e.owner)
+		s.newer = never
+	}
+	switch {
+	case e.kind == kindVersion:
+		return s.visitVersion(stored, value, tombstones, opts, g)
+	case e.kind == kindAttempt && e.timestamp > opts.Horizon:
+		s.leave(value, e.timestamp)
+	case e.kind == kindRequest && e.timestamp > opts.RequestHorizon:
+		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
+	default:
+		g.add(stored, len(value))
+	}
+	return nil
+}
+
+func (s *sweep) visitVersion(stored, value []byte, tombstones Tombstones, opts SweepOptions, g *Garbage) error {
+	v, err := decodeVersion(timestampOf(stored), value)
+	if err != nil {
+		return err
+	}
+	// The version gives the key a value from its timestamp up to end.
+	replaced, end := s.newer, v.Timestamp
+	s.newer = v.Timestamp
+	if v.Live() {
+		end = min(replaced, tombstones.firstAfter(s.key, v.Timestamp))
+	}
+	if v.Timestamp <= opts.Last && opts.Last < end {
+		s.tally.LiveBytes += LiveSize(s.key, v.Value)
+	}
+	switch {
+	case end == never:
+	case end > opts.Horizon:
+		s.leave(v.Value, end)
+	case !v.Live() && replaced > opts.Horizon:
+		s.held = append(s.held, stored...)
+	default:
+		g.add(stored, len(value))
+	}
+	return nil
+}
+
+// leave counts an entry that a later horizon will make garbage.
+func (s *sweep) leave(value []byte, horizon int64) {
+	s.tally.GarbageBytes += GarbageSize(s.key, value)
+	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, horizon)
+}
+
+func (s *sweep) release(g *Garbage) {
+	if len(s.held) > 0 {
+		g.add(s.held, nonceSize)
+		s.held = s.held[:0]
+	}
+}
+
+// Earliest returns the earlier of two timestamps, either of which may be 0 for none.
+func Earliest(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// Collect deletes what a step of a sweep found. Writes may have gone on since
+// the view was pinned, but no Install: the sender may have kept older versions
+// under a deletion that this sweep takes to be the last of its key.
+func (e *Engine) Collect(g *Garbage) error {
+	if g.Len() == 0 {
+		return nil
+	}
+	b := e.db.NewBatch()
+	defer b.Close()
+	d := decoder{rest: g.stored}
+	for _, size := range g.sizes {
+		_ = b.DeleteSized(d.bytes(), size, nil)
+	}
+	if err := e.commit(b, pebble.NoSync); err != nil {
+		return err
+	}
+	e.removed.add(g.extent)
+	return nil
+}

@@ -1,0 +1,71 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	// Pebble stalls writes at these counts of L0 sublevels and of memtables.
+	stallSublevels = 40
+	stallMemTables = 4
+)
+
+func (o Options) withDefaults() Options {
+	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
+	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Fatal == nil {
+		o.Fatal = func(error) {}
+	}
+	return o
+}
+
+// pebbleOptions holds the choices measured in journal/engine-tuning.md.
+func (e *Engine) pebbleOptions() *pebble.Options {
+	memTable := e.opts.MemTableBytes
+	o := &pebble.Options{
+		FS:                          e.fs,
+		Comparer:                    comparer,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		Logger:                      pebbleLogger{e},
+		CacheSize:                   e.opts.CacheBytes,
+		MemTableSize:                uint64(memTable),
+		MemTableStopWritesThreshold: stallMemTables,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       stallSublevels,
+		LBaseMaxBytes:               8 * memTable,
+		MaxOpenFiles:                10_000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { e.opts.Logger.Error("storage engine", "err", err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
+			FlushEnd:        func(pebble.FlushInfo) { e.load.changed() },
+			CompactionEnd:   func(pebble.CompactionInfo) { e.load.changed() },
+			WALCreated:      func(pebble.WALCreateInfo) { e.load.changed() },
+		},
+	}
+	o.TargetFileSizes[0] = max(memTable/16, 256<<10)
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
+	o.EnsureDefaults()
+	return o
+}
+
+// pebbleLogger turns Pebble's fatal errors into a failed Engine, not an exit.
+type pebbleLogger struct{ e *Engine }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.e.opts.Logger.Debug(fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.e.opts.Logger.Error(fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.e.fail(fmt.Errorf(format, args...)) }

@@ -1,0 +1,134 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// View is a span as it was when it was pinned, whatever is cleared or installed
+// later (R4). It is used by one goroutine at a time. It can make one export and
+// one sweep, and any number of scans.
+//
+// It is an open iterator, because a pebble.Snapshot silently loses a span that
+// is excised.
+type View struct {
+	cursor
+	span       keys.Span
+	tombstones Tombstones
+	export     export
+	sweep      sweep
+}
+
+// Pin opens a view, which must be closed.
+func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
+	it, err := iterate(e.db, span)
+	if err != nil {
+		return nil, err
+	}
+	return &View{cursor: cursor{it: it}, span: span, tombstones: tombstones}, nil
+}
+
+// Close releases the view. It may be called again.
+func (v *View) Close() {
+	if v.it != nil {
+		_ = v.it.Close() // the call that met an error has returned it
+		v.it = nil
+	}
+}
+
+// Scan calls fn, in order, for the keys that had a value at a timestamp, until
+// it returns false. The item and its bytes are valid only during the call.
+func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
+	item := new(seampb.Item)
+	return v.eachKey(at, func(key []byte, version Version) bool {
+		if !v.tombstones.visible(key, version, at).Live() {
+			return true
+		}
+		item.Key, item.Value = key, version.Value
+		item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
+		return fn(item)
+	})
+}
+
+// SplitKey returns the first live key with at least leftBytes of live data, and
+// at least one live key, before it, and how much there is. It may find none.
+func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err error) {
+	err = v.Scan(at, func(item *seampb.Item) bool {
+		if actual >= max(leftBytes, 1) {
+			key = bytes.Clone(item.Key)
+			return false
+		}
+		actual += LiveSize(item.Key, item.Value)
+		return true
+	})
+	return key, actual, err
+}
+
+// cursor walks an iterator key by key.
+type cursor struct {
+	it          *pebble.Iterator
+	key, target []byte // scratch
+}
+
+// eachKey calls fn for each key under which anything is stored, with its newest
+// version at a timestamp, or the zero Version.
+func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) error {
+	for ok := c.it.First(); ok; {
+		e, err := parseEntry(c.it.Key())
+		if err != nil {
+			return err
+		}
+		c.key = appendUserKey(c.key[:0], e.owner)
+		c.target = append(append(c.target[:0], e.owner...), kindVersion)
+		prefix := len(c.target)
+
+		if e.kind == kindVersion && e.timestamp > at {
+			c.target = appendTimestamp(c.target, at)
+			if ok = c.advance(); !ok && c.it.Error() != nil {
+				break
+			}
+		}
+		var v Version
+		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
+			if v, err = decodeVersion(timestampOf(c.it.Key()), c.it.Value()); err != nil {
+				return err
+			}
+		}
+		if !fn(c.key, v) {
+			break
+		}
+		c.target = append(c.target[:prefix-1], kindLast)
+		ok = ok && c.advance()
+	}
+	return c.it.Error()
+}
+
+// advance moves to the first entry at or after the target. Most keys have few
+// versions, so it tries some steps before it pays for a seek.
+func (c *cursor) advance() bool {
+	for range 8 {
+		if bytes.Compare(c.it.Key(), c.target) >= 0 {
+			return true
+		}
+		if !c.it.Next() {
+			return false
+		}
+	}
+	return c.it.SeekGE(c.target)
+}
+
+// resume moves to the first entry at or after a stored key, or to the very
+// first if that is nil.
+func (c *cursor) resume(stored []byte) bool {
+	switch {
+	case stored == nil:
+		return c.it.First()
+	case c.it.Valid() && bytes.Equal(c.it.Key(), stored):
+		return true
+	}
+	return c.it.SeekGE(stored)
+}
