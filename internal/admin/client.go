@@ -1,0 +1,249 @@
+// Package admin is the operator's client. Unlike the data client it speaks to
+// particular nodes, and puts what they say of themselves into one picture.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	// hedgeAfter is how long an endpoint has before the next is asked as well.
+	hedgeAfter = 200 * time.Millisecond
+	// idleAfter is how long an unused connection stays open.
+	idleAfter = 30 * time.Second
+	// scheme has gRPC dial an address as it is given.
+	scheme = "passthrough:///"
+)
+
+// Client connects to nodes as it needs them. It is safe for concurrent use.
+type Client struct {
+	endpoints []string
+	creds     credentials.TransportCredentials
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn
+}
+
+// New returns a client that asks endpoints about the cluster. Without a TLS
+// configuration it connects in the clear.
+func New(endpoints []string, config *tls.Config) *Client {
+	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}
+	if config != nil {
+		c.creds = credentials.NewTLS(config)
+	}
+	return c
+}
+
+// Close ends all connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+	c.conns = nil
+}
+
+func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns == nil {
+		return nil, errors.New("the client is closed")
+	}
+	if conn := c.conns[addr]; conn != nil {
+		return conn, nil
+	}
+	conn, err := grpc.NewClient(scheme+addr,
+		grpc.WithTransportCredentials(c.creds),
+		grpc.WithNoProxy(),
+		grpc.WithIdleTimeout(idleAfter),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err == nil {
+		c.conns[addr] = conn
+	}
+	return conn, err
+}
+
+// Error is a node's refusal or silence.
+type Error struct {
+	Addr    string
+	Code    codes.Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Addr + ": " + e.Message }
+
+// Code returns the gRPC code of an error from this package.
+func Code(err error) codes.Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return status.Code(err)
+}
+
+// call runs fn on a connection to addr, and names addr in its error.
+func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (result T, err error) {
+	conn, err := c.conn(addr)
+	if err != nil {
+		return result, err
+	}
+	if result, err = fn(conn); err != nil {
+		s := status.Convert(err)
+		return result, &Error{addr, s.Code(), plain(s)}
+	}
+	return result, nil
+}
+
+// callAny returns the first answer from an endpoint. If there is none, it
+// prefers a refusal to a silence, as the more telling.
+func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		result T
+		err    error
+	}
+	answers := make(chan answer, len(c.endpoints))
+	var none T
+	var refusal, silence error
+	for asked, failed := 0, 0; failed < len(c.endpoints); {
+		var hedge <-chan time.Time
+		if asked < len(c.endpoints) {
+			go func(addr string) {
+				result, err := call(c, addr, func(conn *grpc.ClientConn) (T, error) { return fn(ctx, conn) })
+				answers <- answer{result, err}
+			}(c.endpoints[asked])
+			asked++
+			hedge = time.After(hedgeAfter)
+		}
+		select {
+		case <-hedge:
+		case a := <-answers:
+			switch Code(a.err) {
+			case codes.OK:
+				return a.result, nil
+			case codes.Unavailable, codes.DeadlineExceeded:
+				silence = cmp.Or(silence, a.err)
+			default:
+				refusal = cmp.Or(refusal, a.err)
+			}
+			failed++
+		}
+	}
+	return none, cmp.Or(refusal, silence, errors.New("there are no endpoints"))
+}
+
+// Init founds a cluster. Only one node is ever asked to: the first that answers.
+func (c *Client) Init(ctx context.Context) (*seampb.InitResponse, error) {
+	addr, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (string, error) {
+		_, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+		if status.Code(err) == codes.FailedPrecondition {
+			err = nil
+		}
+		return strings.TrimPrefix(conn.Target(), scheme), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InitResponse, error) {
+		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{})
+	})
+}
+
+// Status describes the cluster as one of the endpoints knows it.
+func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
+	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
+		return seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+	})
+}
+
+// Remove starts, follows or calls off the removal of a node.
+func (c *Client) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
+	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RemoveResponse, error) {
+		return seampb.NewAdminClient(conn).Remove(ctx, req)
+	})
+}
+
+// Drain moves leaders off the node at addr, or lets them return.
+func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.DrainResponse, error) {
+		return seampb.NewAdminClient(conn).Drain(ctx, req)
+	})
+}
+
+// Inspect describes the replicas of the node at addr.
+func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error) {
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InspectResponse, error) {
+		return seampb.NewAdminClient(conn).Inspect(ctx, req)
+	})
+}
+
+// Read makes one attempt at a read on the node at addr, and nowhere else.
+func (c *Client) Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.Response, error) {
+		stream, err := seampb.NewKVClient(conn).Stream(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// Why a send failed is told by the next receive.
+		_ = stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Tag: 1, Read: read}}})
+		for {
+			batch, err := stream.Recv()
+			switch {
+			case err != nil:
+				return nil, err
+			case len(batch.Responses) == 0:
+			case batch.Responses[0].Error != nil:
+				return nil, errors.New(batch.Responses[0].Error.Message)
+			default:
+				return batch.Responses[0], nil
+			}
+		}
+	})
+}
+
+func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
+	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
+		return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+	})
+}
+
+// plain words gRPC's account of a failed connection for an operator.
+func plain(s *status.Status) string {
+	switch m := s.Message(); {
+	case s.Code() == codes.DeadlineExceeded:
+		return "no answer in time"
+	case s.Code() != codes.Unavailable:
+		return m
+	case strings.Contains(m, "connection refused"):
+		return "connection refused"
+	case strings.Contains(m, "does not look like a TLS handshake"):
+		return "the node does not use TLS: use --insecure"
+	case strings.Contains(m, "error reading server preface") && !strings.Contains(m, "tls:"):
+		return "the node hung up: if it uses TLS, use --certs"
+	default:
+		return strings.NewReplacer(`connection error: desc = `, "", "transport: ", "", `"`, "", `\`, "").Replace(m)
+	}
+}

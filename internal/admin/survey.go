@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+const (
+	// answerWithin is how long a survey waits for one node.
+	answerWithin = 3 * time.Second
+	// A survey that catches a range in the middle of a change is repeated.
+	surveyTries = 4
+	surveyPause = 100 * time.Millisecond
+)
+
+// Survey is what the nodes said of themselves, at about the same time.
+type Survey struct {
+	Status *seampb.StatusResponse
+	// Nodes are in the order of Status.Nodes.
+	Nodes []*Node
+	// Ranges are the newest known for each key, in key order.
+	Ranges []*Range
+
+	byStore map[uint64]*Node
+}
+
+// Node is one node's part in a survey.
+type Node struct {
+	*seampb.NodeStatus
+	// Exactly one of Report and Err is set.
+	Report *seampb.InspectResponse
+	Err    error
+}
+
+// Range is one range's part in a survey.
+type Range struct {
+	*seampb.Descriptor
+	// Leader is the store that says it leads in the highest term known, or 0.
+	Leader uint64
+	// Info is the leader's account, or else the furthest replica's, or nil.
+	Info *seampb.ReplicaInfo
+	// Replicas are by store. They include those of stores that are members no longer.
+	Replicas map[uint64]*seampb.ReplicaInfo
+}
+
+// Survey asks every live node for its replicas. Nodes answer at different
+// moments, so it tries a few times for ranges that all have leaders and tile the
+// keyspace.
+func (c *Client) Survey(ctx context.Context) (*Survey, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]*Node, len(status.Nodes))
+	for i, n := range status.Nodes {
+		nodes[i] = &Node{NodeStatus: n}
+		if n.State != seampb.NodeStatus_LIVE {
+			nodes[i].Err = errors.New(strings.ToLower(n.State.String()))
+		}
+	}
+	var hints *seampb.RoutesResponse
+	for try := 1; ; try++ {
+		c.inspectAll(ctx, nodes)
+		s := Assemble(status, nodes, hints.GetRoutes())
+		if s.settled() || try == surveyTries {
+			return s, ctx.Err()
+		}
+		// A range with no replica in reach is known only to the directory.
+		if len(s.Seams()) > 0 {
+			if hints, err = c.routes(ctx); err != nil {
+				return nil, err
+			}
+		}
+		time.Sleep(surveyPause)
+	}
+}
+
+func (c *Client) inspectAll(ctx context.Context, nodes []*Node) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, n := range nodes {
+		if n.Err != nil {
+			continue
+		}
+		wg.Go(func() {
+			n.Report, n.Err = c.Inspect(ctx, n.Addr, &seampb.InspectRequest{})
+			if n.Err == nil && n.Report.Store != n.Store {
+				n.Report, n.Err = nil, fmt.Errorf("%s is now store %d", n.Addr, n.Report.Store)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Assemble makes a survey of the nodes' reports, and of routes known otherwise.
+func Assemble(status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Route) *Survey {
+	s := &Survey{Status: status, Nodes: nodes, byStore: map[uint64]*Node{}}
+	newest := map[uint64]*seampb.Route{}
+	learn := func(r *seampb.Route) {
+		// An uninitialized replica knows its range's ID and no more.
+		if d := r.GetRange(); len(d.GetMembers()) > 0 && (newest[d.Id] == nil || directory.Newer(r, newest[d.Id])) {
+			newest[d.Id] = r
+		}
+	}
+	replicas := map[uint64]map[uint64]*seampb.ReplicaInfo{}
+	for _, n := range nodes {
+		s.byStore[n.Store] = n
+		for _, info := range n.Report.GetReplicas() {
+			id := info.GetRoute().GetRange().GetId()
+			if replicas[id] == nil {
+				replicas[id] = map[uint64]*seampb.ReplicaInfo{}
+			}
+			replicas[id][n.Store] = info
+			learn(info.Route)
+		}
+	}
+	for _, r := range hints {
+		learn(r)
+	}
+	table := directory.New()
+	for _, r := range newest {
+		table.Learn(r)
+	}
+	for _, r := range table.Span(keys.Span{}, 0) {
+		s.Ranges = append(s.Ranges, newRange(r.Range, replicas[r.Range.Id]))
+	}
+	return s
+}
+
+func newRange(d *seampb.Descriptor, replicas map[uint64]*seampb.ReplicaInfo) *Range {
+	r := &Range{Descriptor: d, Replicas: replicas}
+	var term uint64
+	for _, m := range d.Members {
+		if info := replicas[m.Store]; info != nil {
+			term = max(term, info.Route.Term)
+			if r.Info == nil || info.Applied > r.Info.Applied {
+				r.Info = info
+			}
+		}
+	}
+	for _, m := range d.Members {
+		if info := replicas[m.Store]; info != nil && info.Route.Leader == m.Store && info.Route.Term == term {
+			r.Leader, r.Info = m.Store, info
+		}
+	}
+	return r
+}
+
+// Node returns the node that has a store, or nil.
+func (s *Survey) Node(store uint64) *Node { return s.byStore[store] }
+
+// Addr returns a store's address, or its ID if the address is unknown. Store 0
+// is nobody, and has the empty address.
+func (s *Survey) Addr(store uint64) string {
+	if n := s.Node(store); n != nil && n.Addr != "" {
+		return n.Addr
+	}
+	if store == 0 {
+		return ""
+	}
+	return strconv.FormatUint(store, 10)
+}
+
+// Seams describes each place where one range does not start at the end of the last.
+func (s *Survey) Seams() (faults []string) {
+	if len(s.Ranges) == 0 {
+		return []string{"there are no ranges"}
+	}
+	gap := func(start, end []byte) {
+		faults = append(faults, fmt.Sprintf("no range holds %v", keys.Span{Start: start, End: end}))
+	}
+	if first := s.Ranges[0]; len(first.Start) > 0 {
+		gap(nil, first.Start)
+	}
+	for i, right := range s.Ranges[1:] {
+		if left := s.Ranges[i]; left.Span().Overlaps(right.Span()) {
+			faults = append(faults, fmt.Sprintf("range %d %v overlaps range %d %v", left.Id, left.Span(), right.Id, right.Span()))
+		} else if bytes.Compare(left.End, right.Start) < 0 {
+			gap(left.End, right.Start)
+		}
+	}
+	if last := s.Ranges[len(s.Ranges)-1]; len(last.End) > 0 {
+		gap(last.End, nil)
+	}
+	return faults
+}
+
+func (s *Survey) settled() bool {
+	for _, r := range s.Ranges {
+		if r.Leader == 0 {
+			return false
+		}
+	}
+	return len(s.Seams()) == 0
+}
