@@ -1,0 +1,170 @@
+// Package checker judges a record of what clients sent to a cluster and got
+// back against the promises listed in docs/promises.md.
+//
+// It knows nothing of how Seam works and imports none of it. It asks three
+// things of whoever makes the record: no value is empty or written twice to one
+// key, a counter is changed only by adds, and the amounts added to a counter
+// are so scattered that no two sets of them have the same sum. Then every
+// answer names the writes that led to it, even those whose outcome was lost.
+package checker
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// History is the record of one run. Every key in it was absent at the start.
+type History struct {
+	// Began is the wall clock at the moment from which all other times count.
+	Began     time.Time
+	Demands   Demands
+	Ops       []*Op
+	Faults    []Fault
+	Aftermath *Aftermath
+}
+
+// Kind is what an operation asked for.
+type Kind string
+
+// The kinds of operation.
+const (
+	Put        Kind = "put"
+	Swap       Kind = "swap"   // put if the key holds Expect
+	Create     Kind = "create" // put if the key is absent
+	Delete     Kind = "delete"
+	DeleteSpan Kind = "delete-span"
+	Add        Kind = "add"
+	Get        Kind = "get"
+	Scan       Kind = "scan"
+)
+
+// Outcome is what the client learned of an operation.
+type Outcome string
+
+// The outcomes of an operation.
+const (
+	OK      Outcome = "ok"
+	Refused Outcome = "refused" // its condition or floor did not hold
+	Failed  Outcome = "failed"  // it certainly changed nothing
+	Unknown Outcome = "unknown" // it was applied, or will be, at most once
+)
+
+// Op is one request and its answer.
+type Op struct {
+	Client int `json:"client"`
+	// Via is "go" for the Go client, or else the address that was sent an etcd request.
+	Via    string        `json:"via"`
+	Call   time.Duration `json:"call"`
+	Return time.Duration `json:"return"`
+
+	Kind      Kind   `json:"kind"`
+	Key       string `json:"key"`
+	End       string `json:"end,omitempty"` // of a span; empty is open
+	Value     string `json:"value,omitempty"`
+	Expect    string `json:"expect,omitempty"`
+	Delta     int64  `json:"delta,omitempty"`
+	Floor     *int64 `json:"floor,omitempty"`
+	RequestID string `json:"request_id,omitempty"`
+	Limit     int    `json:"limit,omitempty"`
+	// A read is current unless it is At a timestamp, or leaves the choice of a Recent one to the replica.
+	At     int64 `json:"at,omitempty"`
+	Recent bool  `json:"recent,omitempty"`
+	// Final marks the scans that read everything back after the faults have ended.
+	Final bool `json:"final,omitempty"`
+
+	Outcome Outcome `json:"outcome"`
+	Err     string  `json:"err,omitempty"`
+	// TS is when a write committed, or the moment that a read saw; 0 if not reported.
+	TS    int64 `json:"ts,omitempty"`
+	Total int64 `json:"total,omitempty"` // after an add, or unchanged if it was refused
+	// Previous is what a write found in its key, if that was reported.
+	Previous *Row  `json:"previous,omitempty"`
+	Rows     []Row `json:"rows,omitempty"`
+	More     bool  `json:"more,omitempty"`
+}
+
+// Row is one version of a key. An empty value means that the key is absent.
+type Row struct {
+	Key   string `json:"k,omitempty"`
+	Value string `json:"v,omitempty"`
+	TS    int64  `json:"ts,omitempty"`
+}
+
+// Fault is something done to the cluster. It explains a history, and is not judged.
+type Fault struct {
+	At   time.Duration `json:"at"`
+	What string        `json:"what"`
+}
+
+// IsRead reports whether the operation can change nothing.
+func (op *Op) IsRead() bool { return op.Kind == Get || op.Kind == Scan }
+
+func (op *Op) isCurrent() bool { return op.At == 0 && !op.Recent }
+
+// Class groups the operations that are counted together, as in "etcd scan-at".
+func (op *Op) Class() string {
+	class := "etcd " + string(op.Kind)
+	if op.Via == "go" {
+		class = "go " + string(op.Kind)
+	}
+	switch {
+	case op.At != 0:
+		class += "-at"
+	case op.Recent:
+		class += "-recent"
+	}
+	return class
+}
+
+// String describes the operation on one line, leaving out a scan's rows.
+func (op *Op) String() string {
+	var b strings.Builder
+	field := func(present bool, format string, args ...any) {
+		if present {
+			fmt.Fprintf(&b, format, args...)
+		}
+	}
+	field(true, "[%.6fs %.6fs] client %d via %s: %s %s", op.Call.Seconds(), op.Return.Seconds(), op.Client, op.Via, op.Kind, op.Key)
+	field(op.Kind == Scan || op.Kind == DeleteSpan, "..%s", op.End)
+	field(op.Value != "", " = %s", op.Value)
+	field(op.Expect != "", " if %s", op.Expect)
+	field(op.Kind == Add, " %+d", op.Delta)
+	if op.Floor != nil {
+		field(true, " floor %d", *op.Floor)
+	}
+	field(op.RequestID != "", " id %s", op.RequestID)
+	field(op.Limit != 0, " limit %d", op.Limit)
+	field(op.At != 0, " at %d", op.At)
+	field(op.Recent, " recent")
+	field(true, " -> %s", op.Outcome)
+	field(op.TS != 0, " @%d", op.TS)
+	answered := op.Outcome == OK || op.Outcome == Refused
+	field(answered && op.Kind == Add, " total %d", op.Total)
+	field(answered && op.Kind == Scan, " %d rows", len(op.Rows))
+	field(answered && op.Kind == Get, " %v", op.row(op.Key))
+	field(op.More, " and more")
+	field(op.Previous != nil, " was %v", op.Previous)
+	field(op.Err != "", " (%s)", op.Err)
+	return b.String()
+}
+
+// row is what a read said of a key.
+func (op *Op) row(key string) Row {
+	for _, r := range op.Rows {
+		if r.Key == key {
+			return r
+		}
+	}
+	return Row{}
+}
+
+func (r Row) String() string {
+	switch {
+	case r.Value == "":
+		return "nothing"
+	case r.TS == 0:
+		return r.Value
+	}
+	return fmt.Sprintf("%s@%d", r.Value, r.TS)
+}

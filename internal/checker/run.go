@@ -1,0 +1,98 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Demands say how much must happen in a run for it to prove anything.
+type Demands struct {
+	// Successes is the least number of successful operations of each class.
+	Successes map[string]int `json:"successes,omitempty"`
+	// Counters is the least growth of each metric, summed over the nodes.
+	Counters map[string]int64 `json:"counters,omitempty"`
+	// Recovery is how long the cluster may take to serve again once healed.
+	Recovery time.Duration `json:"recovery"`
+}
+
+// Aftermath is the state of the cluster after the faults have ended.
+type Aftermath struct {
+	// Recovery is how long it took until every range served reads and writes
+	// through every node, unless NotRecovered says why that never happened.
+	Recovery     time.Duration `json:"recovery"`
+	NotRecovered string        `json:"not_recovered,omitempty"`
+	// Unmet is what the run's script expected of the cluster and did not get.
+	Unmet string `json:"unmet,omitempty"`
+	// Ranges is the output of seam range list.
+	Ranges []Range `json:"ranges"`
+	// CheckFailure is the complaint of seam check or seam status, if they had one.
+	CheckFailure string `json:"check_failure,omitempty"`
+	// Exits describes each node process that ended without being told to.
+	Exits       []string         `json:"exits,omitempty"`
+	StagedBytes int64            `json:"staged_bytes"`
+	Counters    map[string]int64 `json:"counters,omitempty"`
+}
+
+// Range is the span of one range. Empty strings are the keyspace's open ends.
+type Range struct {
+	Start string `json:"start"`
+	End   string `json:"end"`
+}
+
+// checkRun judges all that is not an answer to a client.
+func (v *Verdict) checkRun(h *History) {
+	for _, class := range slices.Sorted(maps.Keys(h.Demands.Successes)) {
+		if got, want := v.Outcomes[class][OK], h.Demands.Successes[class]; got < want {
+			v.fail(Sufficient, fmt.Sprintf("%q succeeded %d times, and the run needs %d", class, got, want))
+		}
+	}
+	after := h.Aftermath
+	if after == nil {
+		v.fail(Recovery, "the history ends before the cluster was examined")
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(h.Demands.Counters)) {
+		if got, want := after.Counters[name], h.Demands.Counters[name]; got < want {
+			v.fail(Sufficient, fmt.Sprintf("%s grew by %d, and the run needs %d", name, got, want))
+		}
+	}
+	if after.NotRecovered != "" {
+		v.fail(Recovery, "the healed cluster does not serve: "+after.NotRecovered)
+	} else if after.Recovery > h.Demands.Recovery {
+		v.fail(Recovery, fmt.Sprintf("the healed cluster took %v to serve, and may take %v", after.Recovery, h.Demands.Recovery))
+	}
+	if after.Unmet != "" {
+		v.fail(Script, after.Unmet)
+	}
+	if err := Tile(after.Ranges); err != nil {
+		v.fail(Tiling, err.Error())
+	}
+	if after.CheckFailure != "" {
+		v.fail(SelfCheck, strings.TrimSpace(after.CheckFailure))
+	}
+	for _, exit := range after.Exits {
+		v.fail(NoExit, exit)
+	}
+	if after.StagedBytes != 0 {
+		v.fail(Staged, fmt.Sprintf("%d bytes of snapshots are still staged", after.StagedBytes))
+	}
+}
+
+// Tile returns an error unless every key belongs to exactly one of the ranges,
+// which are in key order.
+func Tile(ranges []Range) error {
+	reached := ""
+	for i, r := range ranges {
+		if r.Start != reached || i > 0 && reached == "" || r.End != "" && r.End == r.Start {
+			return fmt.Errorf("range [%q, %q) follows a boundary at %q", r.Start, r.End, reached)
+		}
+		reached = r.End
+	}
+	if len(ranges) == 0 || reached != "" {
+		return fmt.Errorf("no range holds the keys from %q on", reached)
+	}
+	return nil
+}
