@@ -1,0 +1,263 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A link's receiver says how many bytes it has read, ackDelay after reading
+// any. A sender that is owed such a receipt and gets none for stallTimeout
+// drops the connection and dials again. Left alone, TCP would double its pauses
+// for as long as a partition lasted, and stay silent about as long after it.
+const (
+	ackDelay     = 200 * time.Millisecond
+	stallTimeout = ackDelay + 600*time.Millisecond
+	redialPause  = 50 * time.Millisecond
+
+	// maxQueued is the backlog for one peer beyond which frames are dropped.
+	maxQueued = 16 << 20
+	// maxSpare is the largest buffer that a link keeps for reuse.
+	maxSpare   = 2 << 20
+	readBuffer = 64 << 10
+)
+
+// Links sends and receives the frames of one lane. A frame arrives at most once,
+// and in order unless a connection was replaced.
+type Links struct {
+	e    *Endpoint
+	lane Lane
+	idle time.Duration
+
+	links sync.Map // store ID to *link
+
+	sent, dropped, dials, open atomic.Int64
+}
+
+// Stats counts a lane's outgoing traffic.
+type Stats struct {
+	SentBytes, DroppedBytes, Dials, Connections int64
+}
+
+// NewLinks opens a lane. Connections close when they have been unused for idle.
+// Incoming frames go to receive, from one goroutine for each peer, and are valid
+// only during the call; an error ends the connection.
+func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uint64, frame []byte) error) *Links {
+	ls := &Links{e: e, lane: lane, idle: idle}
+	e.Handle(lane, func(c *Conn) {
+		if err := ls.serve(c, receive); err != nil {
+			e.port.log.Warn("bad frame from a peer", "peer", c.Peer.Addr, "lane", lane, "err", err)
+		}
+	})
+	return ls
+}
+
+// Stats returns the lane's counters.
+func (ls *Links) Stats() Stats {
+	return Stats{ls.sent.Load(), ls.dropped.Load(), ls.dials.Load(), ls.open.Load()}
+}
+
+// Send queues m for a store, or drops it. It encodes m before it returns.
+func (ls *Links) Send(to uint64, m Message) {
+	found, ok := ls.links.Load(to)
+	if !ok {
+		found, _ = ls.links.LoadOrStore(to, &link{Links: ls, to: to, wake: make(chan struct{}, 1)})
+	}
+	found.(*link).enqueue(m)
+}
+
+// link is the way to one peer. Its writer runs while it has a connection or a backlog.
+type link struct {
+	*Links
+	to   uint64
+	wake chan struct{}
+
+	mu      sync.Mutex
+	queue   []byte // whole frames
+	running bool
+}
+
+func (l *link) enqueue(m Message) {
+	size := m.SizeVT()
+	l.mu.Lock()
+	backlog := len(l.queue)
+	if backlog >= maxQueued || size > maxFrame {
+		l.mu.Unlock()
+		l.dropped.Add(int64(size))
+		return
+	}
+	l.queue = appendFrame(l.queue, m, size)
+	if !l.running {
+		l.running = l.e.spawn(l.run)
+	}
+	l.mu.Unlock()
+	if backlog == 0 {
+		l.rouse()
+	}
+}
+
+func (l *link) rouse() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the backlog, and makes spare the next.
+func (l *link) take(spare []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	backlog := l.queue
+	l.queue = spare[:0]
+	return backlog
+}
+
+// retire ends the writer's run unless there is a backlog.
+func (l *link) retire() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) > 0 && l.e.ctx.Err() == nil {
+		return false
+	}
+	l.queue, l.running = nil, false
+	return true
+}
+
+func (l *link) run() {
+	for !l.retire() {
+		l.dials.Add(1)
+		began := time.Now()
+		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to)
+		if err != nil {
+			l.dropped.Add(int64(len(l.take(nil))))
+			sleep(l.e.ctx, redialPause)
+			continue
+		}
+		// A slow opening suggests a long round trip.
+		l.pump(&watchedConn{Conn: conn, idle: l.idle, stall: stallTimeout + min(2*time.Since(began), stallTimeout)})
+	}
+}
+
+// pump writes until the connection ends. Whatever was queued during one write
+// goes out in the next, so batches grow with load and no frame waits for a timer.
+func (l *link) pump(c *watchedConn) {
+	l.open.Add(1)
+	defer l.open.Add(-1)
+	var ended atomic.Bool
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		c.watch()
+		ended.Store(true)
+		l.rouse()
+	})
+	defer watcher.Wait()
+	defer c.Close()
+
+	var buf []byte
+	for ; !ended.Load(); <-l.wake {
+		if buf = l.take(buf); len(buf) == 0 {
+			continue
+		}
+		if err := c.write(buf); err != nil {
+			l.dropped.Add(int64(len(buf)))
+			return
+		}
+		l.sent.Add(int64(len(buf)))
+		if cap(buf) > maxSpare {
+			buf = nil
+		}
+	}
+}
+
+// watchedConn is a sender's connection. Its read deadline is when it will count
+// as stalled if a receipt is owed, and as idle if not.
+type watchedConn struct {
+	*Conn
+	idle, stall time.Duration
+
+	mu   sync.Mutex
+	sent uint64
+	owed bool
+}
+
+func (c *watchedConn) write(buf []byte) error {
+	c.mu.Lock()
+	c.sent += uint64(len(buf))
+	if !c.owed {
+		c.owed = true
+		c.SetReadDeadline(time.Now().Add(c.stall))
+	}
+	c.mu.Unlock()
+	_, err := c.Write(buf)
+	return err
+}
+
+// watch reads receipts, and closes the connection when they stop.
+func (c *watchedConn) watch() {
+	defer c.Close()
+	var receipt [8]byte
+	for {
+		c.mu.Lock()
+		patience := c.idle
+		if c.owed = binary.BigEndian.Uint64(receipt[:]) != c.sent; c.owed {
+			patience = c.stall
+		}
+		c.SetReadDeadline(time.Now().Add(patience))
+		c.mu.Unlock()
+		if _, err := io.ReadFull(c, receipt[:]); err != nil {
+			if tcp, ok := c.raw.(*net.TCPConn); ok {
+				tcp.SetLinger(0) // or the kernel would deliver a stalled backlog long after
+			}
+			return
+		}
+	}
+}
+
+// serve returns an error only if the peer sent nonsense.
+func (ls *Links) serve(c *Conn, receive func(from uint64, frame []byte) error) error {
+	frames := bufio.NewReaderSize(newAckingReader(c, ls.idle), readBuffer)
+	for {
+		frame, err := readFrame(frames, maxFrame)
+		if errors.Is(err, errOversized) {
+			return err
+		} else if err != nil || ls.e.isBanned(c.Peer.Store) {
+			return nil
+		}
+		if err := receive(c.Peer.Store, frame); err != nil {
+			return err
+		}
+	}
+}
+
+// ackingReader sends the receipts for what is read through it.
+type ackingReader struct {
+	conn  *Conn
+	read  atomic.Uint64
+	armed atomic.Bool
+	timer *time.Timer
+}
+
+func newAckingReader(c *Conn, idle time.Duration) *ackingReader {
+	r := &ackingReader{conn: c}
+	r.armed.Store(true)
+	r.timer = time.AfterFunc(ackDelay, func() {
+		r.armed.Store(false)
+		c.SetDeadline(time.Now().Add(2 * idle)) // in case the sender's close is lost
+		c.Write(binary.BigEndian.AppendUint64(nil, r.read.Load()))
+	})
+	return r
+}
+
+func (r *ackingReader) Read(p []byte) (int, error) {
+	n, err := r.conn.Read(p)
+	r.read.Add(uint64(n))
+	if n > 0 && r.armed.CompareAndSwap(false, true) {
+		r.timer.Reset(ackDelay)
+	}
+	return n, err
+}

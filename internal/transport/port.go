@@ -1,0 +1,136 @@
+// Package transport connects nodes to each other.
+//
+// A Port is the node's one address. It tells clients from peers by their first
+// bytes, after TLS if there is any. Peers talk to the Endpoint of the port's
+// current store: each connection opens with a hello that names a lane, and then
+// carries frames. Links send frames one way, never block, and may drop; Network
+// is the store's pair of them.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/certs"
+)
+
+// openingTimeout is how long a new connection has to say what it is.
+const openingTimeout = 5 * time.Second
+
+// Port listens for TCP and UDP on one address.
+type Port struct {
+	tcp   net.Listener
+	udp   *net.UDPConn  // nil if the port number was taken
+	certs *certs.Source // nil for plain text
+	log   *slog.Logger
+
+	clients  *clientListener
+	endpoint atomic.Pointer[Endpoint]
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+}
+
+// Listen opens a port. With a source of certificates, every connection uses
+// mutual TLS.
+func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{tcp: tcp, certs: source, log: log}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.clients = newClientListener(p.ctx, tcp.Addr())
+
+	bound := tcp.Addr().(*net.TCPAddr)
+	if p.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(bound.AddrPort())); err != nil {
+		log.Warn("gossip will use TCP alone", "port", bound.Port, "err", err)
+	} else {
+		p.wg.Go(p.readPackets)
+	}
+	p.wg.Go(p.accept)
+	return p, nil
+}
+
+// Addr returns the address that was bound.
+func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
+
+// Clients returns the connections that are not from peers, for a gRPC server
+// that uses Credentials.
+func (p *Port) Clients() net.Listener { return p.clients }
+
+// Close stops listening. Endpoints and accepted clients are closed by their owners.
+func (p *Port) Close() {
+	p.cancel()
+	p.tcp.Close()
+	if p.udp != nil {
+		p.udp.Close()
+	}
+	p.wg.Wait()
+}
+
+func (p *Port) accept() {
+	for {
+		conn, err := p.tcp.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // out of descriptors, most likely
+			p.log.Warn("cannot accept a connection", "err", err)
+			sleep(p.ctx, 100*time.Millisecond)
+			continue
+		}
+		p.wg.Go(func() {
+			keep := context.AfterFunc(p.ctx, func() { conn.Close() })
+			defer keep()
+			if err := p.dispatch(conn); err != nil {
+				p.log.Debug("refused a connection", "from", conn.RemoteAddr(), "err", err)
+				conn.Close()
+			}
+		})
+	}
+}
+
+// dispatch hands a new connection to the endpoint or to the clients' server.
+func (p *Port) dispatch(raw net.Conn) error {
+	raw.SetDeadline(time.Now().Add(openingTimeout))
+	conn := raw
+	var state *tls.ConnectionState
+	if p.certs != nil {
+		secure := tls.Server(raw, p.certs.Server(tls.RequireAndVerifyClientCert, "h2"))
+		if err := secure.Handshake(); err != nil {
+			return err
+		}
+		conn, state = secure, new(secure.ConnectionState())
+	}
+	head := make([]byte, len(magic))
+	if _, err := io.ReadFull(conn, head); err != nil {
+		return err
+	}
+	if string(head) != magic {
+		raw.SetDeadline(time.Time{})
+		return p.clients.offer(&clientConn{Conn: conn, head: head, tls: state})
+	}
+	if state != nil && certs.RoleOf(state) != certs.Node {
+		return errors.New("peer traffic needs a node's certificate")
+	}
+	e := p.endpoint.Load()
+	if e == nil {
+		return errors.New("the store is not running")
+	}
+	return e.accept(&Conn{Conn: conn, raw: raw})
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

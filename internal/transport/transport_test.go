@@ -1,0 +1,289 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/transport/proxytest"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+const patience = 20 * time.Second
+
+// raw is a message that is its own encoding.
+type raw []byte
+
+func (r raw) SizeVT() int                                  { return len(r) }
+func (r raw) MarshalToSizedBufferVT(b []byte) (int, error) { return copy(b, r), nil }
+
+func attach(t testing.TB, store uint64, addr string, source *certs.Source) *Endpoint {
+	t.Helper()
+	p, err := Listen(addr, source, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := p.Attach(store, p.Addr().String())
+	e.SetCluster("test")
+	t.Cleanup(func() { e.Close(); p.Close() })
+	return e
+}
+
+// peer is an endpoint with one lane, whose frames go to got.
+type peer struct {
+	*Endpoint
+	*Links
+	got chan string
+}
+
+func newPeer(t testing.TB, store uint64, idle time.Duration) *peer {
+	p := &peer{Endpoint: attach(t, store, "127.0.0.1:0", nil), got: make(chan string, 1<<16)}
+	p.Links = p.NewLinks(Lane_STORE, idle, func(_ uint64, frame []byte) error {
+		p.got <- string(frame)
+		return nil
+	})
+	return p
+}
+
+func pair(t testing.TB, idle time.Duration) (a, b *peer) {
+	a, b = newPeer(t, 1, idle), newPeer(t, 2, idle)
+	a.SetAddrOf(2, b.Addr())
+	return a, b
+}
+
+func next[T any](t testing.TB, from chan T) (v T) {
+	t.Helper()
+	select {
+	case v = <-from:
+	case <-time.After(patience):
+		t.Fatal("nothing arrived")
+	}
+	return v
+}
+
+func eventually(t *testing.T, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// insist sends text until it arrives.
+func insist(t *testing.T, from, to *peer, text string) {
+	t.Helper()
+	eventually(t, text, func() bool {
+		from.Send(to.Store(), raw(text))
+		for len(to.got) > 0 {
+			if <-to.got == text {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestFramesArriveInOrderAndTeachTheWayBack(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	var want []string
+	for i := range 500 {
+		want = append(want, strings.Repeat(string(rune('a'+i%26)), i*i%9000+i/499*3*readBuffer))
+		a.Send(2, raw(want[i]))
+	}
+	for i := range want {
+		if got := next(t, b.got); got != want[i] {
+			t.Fatalf("frame %d has %d bytes, want %d", i, len(got), len(want[i]))
+		}
+	}
+	b.Send(1, raw("back"))
+	next(t, a.got)
+}
+
+func TestBlackHoledConnectionIsReplaced(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t, time.Minute)
+	proxy := proxytest.Start(t, b.Addr())
+	b.addr = proxy.Addr()
+	a.SetAddrOf(2, proxy.Addr())
+	insist(t, a, b, "before")
+	proxy.Cut()
+	eventually(t, "a redial", func() bool {
+		a.Send(2, raw("lost"))
+		return a.Stats().Dials > 1
+	})
+	proxy.Heal() // connections that were cut stay dead
+	insist(t, a, b, "after")
+}
+
+func TestIdleConnectionClosesAndReopens(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t, 300*time.Millisecond)
+	for _, text := range []string{"first", "second"} {
+		a.Send(2, raw(text))
+		if got := next(t, b.got); got != text {
+			t.Fatalf("got %q", got)
+		}
+		eventually(t, "the connection to close", func() bool { return a.Stats().Connections == 0 })
+	}
+}
+
+func TestMovedPeerIsFound(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	insist(t, a, b, "before")
+	b.Close()
+	b = newPeer(t, 2, time.Minute)
+	b.SetAddrOf(1, a.Addr())
+	insist(t, b, a, "I have moved")
+	insist(t, a, b, "after")
+}
+
+func TestBacklogIsBounded(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	proxy := proxytest.Start(t, b.Addr())
+	proxy.Cut()
+	a.SetAddrOf(2, proxy.Addr())
+	for range 3 * maxQueued >> 20 {
+		a.Send(2, make(raw, 1<<20))
+	}
+	if dropped := a.Stats().DroppedBytes; dropped < maxQueued {
+		t.Errorf("dropped only %d bytes", dropped)
+	}
+}
+
+func TestBulkDoesNotHoldUpTheRest(t *testing.T) {
+	a, b := attach(t, 1, "127.0.0.1:0", nil), attach(t, 2, "127.0.0.1:0", nil)
+	a.SetAddrOf(2, b.Addr())
+	got := make(chan *wire.Batch, 2)
+	NewNetwork(b, func(batch *wire.Batch) {
+		if got <- batch; batch.Bulk {
+			<-t.Context().Done()
+		}
+	})
+	network := NewNetwork(a, nil)
+	network.Send(&wire.Batch{From: 1, To: 2, Bulk: true})
+	next(t, got)
+	network.Send(&wire.Batch{From: 1, To: 2})
+	if next(t, got).Bulk {
+		t.Error("a batch arrived twice")
+	}
+}
+
+func TestHelloIsChecked(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	b.Handle(Lane_GREETING, func(*Conn) {})
+	refused := func(want string, lane Lane, store uint64) {
+		t.Helper()
+		if _, err := a.Dial(t.Context(), lane, store, b.Addr()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	refused("is store 2, not 3", Lane_STORE, 3)
+	refused("nothing serves", Lane_NEWS, 2)
+	b.Ban(1)
+	refused("declared gone", Lane_STORE, 2)
+	a.SetCluster("other")
+	refused(`in "other"`, Lane_STORE, 2)
+	a.SetCluster("")
+	b.SetCluster("")
+	refused("in cluster", Lane_STORE, 2)
+	if _, err := a.Dial(t.Context(), Lane_GREETING, 0, b.Addr()); err != nil {
+		t.Errorf("greeting: %v", err)
+	}
+}
+
+func TestNonsenseEndsOnlyItsConnection(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	var hello bytes.Buffer
+	writeHello(&hello, &Hello{Lane: Lane_STORE, Cluster: "test", Store: 9})
+	for name, opening := range map[string]string{
+		"a newer version":    magic + "\x02\x00\x00\x00\x00",
+		"an oversized hello": magic + "\x01\x00\x10\x00\x00",
+		"a malformed hello":  magic + "\x01\x00\x00\x00\x01\xff",
+		"an oversized frame": hello.String() + "\xff\xff\xff\xff",
+	} {
+		conn, err := net.Dial("tcp", b.Addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.SetDeadline(time.Now().Add(patience))
+		conn.Write([]byte(opening))
+		if _, err := io.ReadAll(conn); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		conn.Close()
+	}
+	insist(t, a, b, "still here")
+}
+
+func TestOnlyNodeCertificatesMakePeers(t *testing.T) {
+	load := func(dir string, role certs.Role) *certs.Source {
+		source, err := certs.Load(dir, role)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return source
+	}
+	ours, theirs := t.TempDir(), t.TempDir()
+	if err := errors.Join(certs.Generate(ours, nil), certs.Generate(theirs, nil)); err != nil {
+		t.Fatal(err)
+	}
+	server := attach(t, 1, "127.0.0.1:0", load(ours, certs.Node))
+	server.Handle(Lane_STORE, func(*Conn) {})
+	server.Handle(Lane_GREETING, func(*Conn) {})
+	for name, source := range map[string]*certs.Source{
+		"node": load(ours, certs.Node), "admin": load(ours, certs.Admin), "client": load(ours, certs.Client),
+		"foreign node": load(theirs, certs.Node), "plain text": nil,
+	} {
+		for _, lane := range []Lane{Lane_GREETING, Lane_STORE} {
+			_, err := attach(t, 2, "127.0.0.1:0", source).Dial(t.Context(), lane, 1, server.Addr())
+			if (err == nil) != (name == "node") {
+				t.Errorf("%s on %v: %v", name, lane, err)
+			}
+		}
+	}
+}
+
+func TestPacketsStayInTheirCluster(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	b.HandlePackets(func(packet []byte) { b.got <- string(packet) })
+	_, port, _ := net.SplitHostPort(b.Addr())
+	a.SetCluster("else")
+	a.SendPacket(b.Addr(), []byte("foreign"))
+	a.SetCluster("test")
+	eventually(t, "the name to resolve", func() bool { return a.SendPacket("localhost:"+port, []byte("ours")) })
+	if got := next(t, b.got); got != "ours" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func FuzzOpening(f *testing.F) {
+	var hello bytes.Buffer
+	writeHello(&hello, &Hello{Lane: Lane_BULK, Cluster: "c", Store: 1, Addr: "a:1"})
+	f.Add(appendFrame(hello.Bytes()[len(magic):], raw("a frame longer than the buffer"), 30))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := bytes.NewReader(data)
+		if _, err := readHello(r); err != nil {
+			return
+		}
+		rest := data[len(data)-r.Len():]
+		for frames := bufio.NewReaderSize(r, 16); ; {
+			frame, err := readFrame(frames, 1<<10)
+			if err != nil {
+				return
+			}
+			var whole bool
+			if rest, whole = bytes.CutPrefix(rest, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)); !whole {
+				t.Fatalf("read a frame that was not sent: %q", frame)
+			}
+		}
+	})
+}
