@@ -1,0 +1,240 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A call is one request, through all its attempts.
+//
+// At any moment it has one owner, which must move it on: a running goroutine, a
+// connection, the local node, a stall or a timer. Only a blocked caller whose
+// context ends acts from outside: it marks the call finished and leaves it to
+// the owner to drop. mu orders that against the owner's use of the caller's
+// slices and of doubt.
+type call struct {
+	mu   sync.Mutex
+	wake chan struct{} // tells a blocked caller that resp and err are set
+	callState
+}
+
+type callState struct {
+	c     *Client
+	ctx   context.Context
+	began time.Duration
+	done  func(Result, error) // nil if a caller is blocked
+	resp  *seampb.Response
+	err   error
+
+	// req points into the fields after it, which saves allocating them.
+	req      seampb.Request
+	read     seampb.Read
+	write    seampb.Write
+	mutation seampb.Mutation
+	floor    int64
+	branches int
+	target   target
+
+	finished bool
+	inFlight bool
+	doubt    bool // a write of which some attempt may have been applied
+
+	route    *seampb.Route // by which the last attempt was sent
+	sent     time.Duration
+	spin     uint32 // random: the replica to begin with
+	turn     int    // failures since route was news
+	failures int
+	last     *seampb.Error
+	scout    bool // others wait in route's stall for this attempt's result
+}
+
+var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
+
+func (c *Client) newCall(ctx context.Context) *call {
+	k := callPool.Get().(*call)
+	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
+	return k
+}
+
+func (k *call) recycle() {
+	k.callState = callState{}
+	callPool.Put(k)
+}
+
+func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {
+	r := &k.read
+	r.Key, r.Shape, r.Mode, r.Timestamp, r.Confirmed = key, shape, o.mode, o.timestamp, o.confirmed
+	k.req.Read, k.target = r, o.target
+}
+
+func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
+	w := &k.write
+	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.wantPrevious, max(rand.Uint64(), 1)
+	if o.requestID != "" {
+		w.RequestId = []byte(o.requestID)
+	}
+	for m := chain; m != nil; m = m.Otherwise {
+		k.branches++
+	}
+	k.req.Write, k.target = w, target{leader: true}
+}
+
+var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this client", ErrOverloaded)
+
+func (k *call) start() {
+	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) {
+		k.finish(nil, errTooManyPending)
+		return
+	}
+	k.attempt()
+}
+
+// wait runs the call for a blocked caller.
+func (k *call) wait() (*seampb.Response, error) {
+	k.start()
+	select {
+	case <-k.wake:
+	case <-k.ctx.Done():
+		if err := k.abandon(); err != nil {
+			return nil, err
+		}
+		<-k.wake
+	}
+	resp, err := k.resp, k.err
+	k.recycle()
+	return resp, err
+}
+
+// abandon ends the call from outside, or returns nil if it has just finished.
+func (k *call) abandon() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.finished {
+		return nil
+	}
+	k.finished = true
+	k.c.pending.Add(-1)
+	k.doubt = k.doubt || k.inFlight && k.req.Write != nil
+	return k.giveUp(k.ctx.Err())
+}
+
+func (k *call) finish(resp *seampb.Response, err error) {
+	k.mu.Lock()
+	abandoned := k.finished
+	k.finished = true
+	k.mu.Unlock()
+	if k.scout && resp != nil {
+		k.c.stalls.release(k.route)
+	}
+	if abandoned {
+		return
+	}
+	k.c.pending.Add(-1)
+	done := k.done
+	if done == nil {
+		k.resp, k.err = resp, err
+		k.wake <- struct{}{}
+		return
+	}
+	result, err := resultOf(k.req.Key(), k.branches, resp, err)
+	k.recycle()
+	done(result, err)
+}
+
+// expired returns why the call must not go on, or nil.
+func (k *call) expired(now time.Duration) error {
+	if k.c.life.Err() != nil {
+		return ErrClosed
+	}
+	if now-k.began > k.c.config.Timeout {
+		if _, ok := k.ctx.Deadline(); !ok {
+			return context.DeadlineExceeded
+		}
+	}
+	return k.ctx.Err()
+}
+
+// giveUp returns the error of a call that ends without an answer.
+func (k *call) giveUp(reason error) error {
+	last := k.last
+	if last.GetMessage() == "" && k.route == nil {
+		last = k.c.search.failure.Load()
+	}
+	switch {
+	case k.doubt && last.GetMessage() != "":
+		return fmt.Errorf("%w: %s (%w)", ErrUnknownOutcome, last.Message, reason)
+	case k.doubt:
+		return fmt.Errorf("%w (%w)", ErrUnknownOutcome, reason)
+	case errors.Is(reason, ErrClosed):
+		return reason
+	}
+	return fmt.Errorf("%w (%w)", errorOf(last), reason)
+}
+
+// attempt sends the request once more, or parks the call if no replica can be
+// reached.
+func (k *call) attempt() {
+	k.mu.Lock()
+	local, failure, err := k.send()
+	k.mu.Unlock()
+	switch {
+	case err != nil:
+		k.finish(nil, err)
+	case failure != nil:
+		k.failed(failure)
+	case local != nil:
+		k.c.config.Local.Submit(local, k)
+	}
+}
+
+// send runs under mu. It returns a request for the local node, the failure of
+// this attempt, the error that ends the call, or nothing if the call has a new
+// owner or is abandoned.
+func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) {
+	if k.finished {
+		return nil, nil, nil
+	}
+	k.sent = k.c.mono()
+	if reason := k.expired(k.sent); reason != nil {
+		return nil, nil, k.giveUp(reason)
+	}
+	n, failure := k.pick()
+	if n == nil {
+		return nil, failure, nil
+	}
+	if w := k.req.Write; w != nil {
+		// (nonce, born) is fixed by the first attempt that may have been applied.
+		if w.Replay = k.doubt; !k.doubt {
+			w.Born = k.c.Now()
+		}
+	}
+	k.inFlight = true
+	if n.local {
+		return k.req.CloneVT(), nil, nil
+	}
+	return nil, n.send(k), nil
+}
+
+// Respond takes the local node's answer. It runs inside the store, so a retry
+// must leave this goroutine.
+func (k *call) Respond(resp *seampb.Response) {
+	if resp.Error != nil || k.done != nil {
+		go k.answered(resp)
+		return
+	}
+	k.answered(resp)
+}
+
+func (k *call) answered(resp *seampb.Response) {
+	if resp.Error != nil {
+		k.failed(resp.Error)
+		return
+	}
+	k.finish(resp, nil)
+}

@@ -1,0 +1,160 @@
+// Package client is Seam's Go client.
+//
+// A Client sends each request straight to a replica of its key's range, shares
+// one connection to each node among all goroutines, and retries through
+// elections, splits, merges and lost connections until the request's context
+// ends. A write applies at most once however often it is retried.
+//
+// Keys are not empty and at most [MaxKeySize] long. A span is the keys from a
+// start up to but not including an end; an empty start or end leaves that side
+// open. Timestamps are close to Unix nanoseconds, and those of one key's
+// versions strictly increase.
+//
+// # Errors
+//
+// Test errors with [errors.Is]. A write that fails with [ErrUnknownOutcome] may
+// have been applied, or may yet be. One that fails in any other way changed
+// nothing. To be able to retry in either case, even from another process, name
+// the write with [RequestID].
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// The longest key and the longest value, in bytes.
+const (
+	MaxKeySize   = keys.MaxKeySize
+	MaxValueSize = keys.MaxValueSize
+)
+
+const (
+	defaultTimeout    = 15 * time.Second
+	defaultMaxPending = 1 << 18
+)
+
+// Config says how to reach a cluster. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the host:port addresses of some nodes. One that answers is
+	// enough: the client learns the others' advertised addresses from it.
+	Endpoints []string
+	// TLS secures every connection. If nil, connections are in plain text.
+	TLS *tls.Config
+	// Zone makes follower reads prefer the replicas in that zone.
+	Zone string
+	// Timeout is how long a request is retried if its context has no deadline.
+	// The default is 15 seconds.
+	Timeout time.Duration
+	// MaxPending bounds the unfinished requests; any more fail at once with
+	// ErrOverloaded. The default is 262,144.
+	MaxPending int
+	// Local is for a client that runs inside a node, and stands in for Endpoints.
+	Local Local
+}
+
+// Local is a shortcut to the node that a client runs in.
+type Local interface {
+	// Addr is the node's advertised address.
+	Addr() string
+	// Now is the cluster's clock.
+	Now() int64
+	// Routes is the KV service's call of that name.
+	Routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error)
+	// Submit starts a request, which it may keep. It calls respond exactly once,
+	// from any goroutine, with a response that the client may keep.
+	Submit(req *seampb.Request, respond Responder)
+}
+
+// Responder receives the response to a request given to a [Local]. Respond
+// does not block and does not call back into the Local.
+type Responder interface {
+	Respond(*seampb.Response)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and
+// batches best when a whole process shares one.
+type Client struct {
+	config Config
+	dial   dialer
+	epoch  time.Time
+
+	// life ends with Close.
+	life context.Context
+	stop context.CancelFunc
+
+	routes *directory.Table
+	nodes  addressBook
+	search search
+	stalls stalls
+
+	clockOffset atomic.Int64 // the cluster's clock minus mono
+	pending     atomic.Int64
+}
+
+// New returns a client. It connects on first use; see [Client.Connect].
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 && config.Local == nil {
+		return nil, fmt.Errorf("%w: no endpoints", ErrInvalid)
+	}
+	for _, addr := range config.Endpoints {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("%w: endpoint %q is not host:port", ErrInvalid, addr)
+		}
+	}
+	if config.Timeout <= 0 {
+		config.Timeout = defaultTimeout
+	}
+	if config.MaxPending <= 0 {
+		config.MaxPending = defaultMaxPending
+	}
+	c := &Client{config: config, dial: grpcDialer(config.TLS), epoch: time.Now(), routes: directory.New()}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.nodes.init(c)
+	return c, nil
+}
+
+// Connect checks that some node answers. Unlike a request, it gives up as soon
+// as every known node has refused. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	if _, err := c.fetchRoutes(ctx, keys.Span{}, 1, 0); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// Close closes all connections. Unfinished requests fail with [ErrClosed].
+func (c *Client) Close() error {
+	c.stop()
+	return nil
+}
+
+// Now estimates the cluster's clock, as a timestamp. Until a node has answered
+// it is this machine's clock.
+func (c *Client) Now() int64 {
+	if c.config.Local != nil {
+		return c.config.Local.Now()
+	}
+	if offset := c.clockOffset.Load(); offset != 0 {
+		return offset + int64(c.mono())
+	}
+	return time.Now().UnixNano()
+}
+
+// observeClock notes a node's reading of the cluster's clock. The reading has
+// aged on its way, so the estimate errs towards the past.
+func (c *Client) observeClock(now int64) {
+	if now != 0 {
+		c.clockOffset.Store(now - int64(c.mono()))
+	}
+}
+
+func (c *Client) mono() time.Duration { return time.Since(c.epoch) }

@@ -1,0 +1,267 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// A batch is closed at this size, so only a single request makes a larger one.
+	maxBatchBytes = 256 << 10
+	// gRPC's usual limit on a message, less the framing of one request.
+	maxRequestBytes = 4<<20 - 16
+	// Requests that wait to be written to one node.
+	maxQueueBytes = 32 << 20
+	// The number of RequestBatch.requests.
+	requestsField = 1
+)
+
+// A link carries batches to one node and back. One goroutine sends and one
+// receives. Ending the context that it was dialed with closes it.
+type link interface {
+	// send writes an encoded RequestBatch, and does not keep it.
+	send(batch []byte) error
+	receive() (*seampb.ResponseBatch, error)
+	routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error)
+}
+
+type dialer func(ctx context.Context, addr string) (link, error)
+
+// A conn is one connection to a node, from dialing to failure, and the calls
+// that wait for an answer on it.
+//
+// Callers encode their requests straight into the next batch. The writer sends
+// whatever has gathered while it was busy, so batches grow with the load and no
+// request waits for a timer.
+type conn struct {
+	n      *node
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	opened chan struct{} // closed once link is set and has answered a ping
+	link   link
+	work   chan struct{} // wakes the writer
+
+	mu      sync.Mutex
+	closed  *seampb.Error
+	open    bool
+	tag     uint64
+	pending map[uint64]*call
+	full    [][]byte // closed batches
+	batch   []byte   // the open one
+	queued  int      // bytes in both
+	watch   watch
+}
+
+func newConn(n *node) *conn {
+	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1), pending: make(map[uint64]*call)}
+	cn.ctx, cn.cancel = context.WithCancelCause(n.c.life)
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.watch.start(cn.check)
+	return cn
+}
+
+var errQueueFull = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "too much is waiting to be sent"}
+
+// enqueue takes over a call, or says why it cannot.
+func (cn *conn) enqueue(k *call) *seampb.Error {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.tag++
+	k.req.Tag = cn.tag
+	size := k.req.SizeVT()
+	switch {
+	case size > maxRequestBytes:
+		return &seampb.Error{
+			Code:    seampb.Error_INVALID_ARGUMENT,
+			Message: fmt.Sprintf("the request has %d bytes, and the limit is %d", size, maxRequestBytes),
+		}
+	case cn.closed != nil:
+		return cn.closed
+	case cn.queued+size > maxQueueBytes:
+		return errQueueFull
+	case cn.queued == 0:
+		cn.wakeWriter()
+	case len(cn.batch)+size > maxBatchBytes:
+		cn.full, cn.batch = append(cn.full, cn.batch), nil
+	}
+	b := protowire.AppendTag(cn.batch, requestsField, protowire.BytesType)
+	b = protowire.AppendVarint(b, uint64(size))
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, _ = k.req.MarshalToSizedBufferVT(b) // cannot fail: the size is right
+	cn.batch = b
+	cn.queued += size
+	cn.pending[cn.tag] = k
+	cn.watch.expect()
+	return nil
+}
+
+func (cn *conn) wakeWriter() {
+	select {
+	case cn.work <- struct{}{}:
+	default:
+	}
+}
+
+// run opens the connection and reads from it until it fails.
+func (cn *conn) run() {
+	err := cn.handshake()
+	if err == nil {
+		go cn.write()
+		err = cn.read()
+	}
+	cn.close(err)
+}
+
+// handshake dials and pings. No request is written before the node has
+// answered, so a connection that never opens leaves no write in doubt.
+func (cn *conn) handshake() error {
+	c := cn.n.c
+	timeout := time.AfterFunc(dialTimeout, func() { cn.cancel(errSilent) })
+	defer timeout.Stop()
+	link, err := c.dial(cn.ctx, cn.n.addr)
+	if err != nil {
+		return err
+	}
+	sent := c.mono()
+	_ = link.send(nil) // if it failed, receive says why
+	pong, err := link.receive()
+	if err != nil {
+		return err
+	}
+	c.observeClock(pong.Now)
+	earned, forRoundTrip := cn.n.markUp(c.mono() - sent)
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.link, cn.open = link, true
+	cn.watch.opened(earned, forRoundTrip)
+	close(cn.opened)
+	return nil
+}
+
+func (cn *conn) write() {
+	var batch []byte
+	for {
+		select {
+		case <-cn.work:
+		case <-cn.ctx.Done():
+			return
+		}
+		// Callers that are ready to run add to the batch first.
+		runtime.Gosched()
+		cn.mu.Lock()
+		full, ping := cn.full, cn.watch.takePing()
+		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0
+		cn.mu.Unlock()
+		// A failed send is left to the reader, which learns the reason.
+		if ping {
+			_ = cn.link.send(nil)
+		}
+		for _, b := range full {
+			_ = cn.link.send(b)
+		}
+		if len(batch) > 0 {
+			_ = cn.link.send(batch)
+		}
+		if cap(batch) > 2*maxBatchBytes {
+			batch = nil
+		}
+	}
+}
+
+func (cn *conn) read() error {
+	var calls []*call
+	for {
+		batch, err := cn.link.receive()
+		if err != nil {
+			return err
+		}
+		cn.n.c.observeClock(batch.Now)
+		cn.mu.Lock()
+		cn.watch.heard()
+		for _, resp := range batch.Responses {
+			calls = append(calls, cn.pending[resp.Tag])
+			delete(cn.pending, resp.Tag)
+		}
+		cn.mu.Unlock()
+		cn.watch.delivering.Store(true)
+		for i, k := range calls {
+			if k != nil {
+				k.answered(batch.Responses[i])
+			}
+		}
+		cn.watch.delivering.Store(false)
+		clear(calls)
+		calls = calls[:0]
+	}
+}
+
+// close ends the connection and fails its calls.
+func (cn *conn) close(reason error) {
+	cn.cancel(reason)
+	reason = context.Cause(cn.ctx)
+	cn.mu.Lock()
+	if cn.closed != nil {
+		cn.mu.Unlock()
+		return
+	}
+	cn.closed = cn.failure(reason)
+	cn.watch.timer.Stop()
+	if !errors.Is(reason, errIdle) {
+		cn.n.down.Store(true)
+	}
+	cn.n.conn.CompareAndSwap(cn, nil)
+	failure := cn.failure(reason)
+	if cn.open {
+		failure.Code = seampb.Error_UNKNOWN_OUTCOME
+	}
+	calls := cn.takeAll()
+	cn.mu.Unlock()
+	failAll(calls, failure)
+}
+
+func (cn *conn) failure(reason error) *seampb.Error {
+	return &seampb.Error{Message: fmt.Sprintf("%s: %v", cn.n.addr, reason)}
+}
+
+// takeAll runs under mu. It empties the connection and returns its calls.
+func (cn *conn) takeAll() (calls []*call) {
+	for _, k := range cn.pending {
+		calls = append(calls, k)
+	}
+	clear(cn.pending)
+	cn.full, cn.batch, cn.queued = nil, nil, 0
+	return calls
+}
+
+func failAll(calls []*call, failure *seampb.Error) {
+	for _, k := range calls {
+		k.failed(failure)
+	}
+}
+
+func (cn *conn) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	cn.mu.Lock()
+	if cn.open && cn.closed == nil {
+		cn.watch.expect() // so that a node that has fallen silent is not asked first for ever
+	}
+	cn.mu.Unlock()
+	select {
+	case <-cn.opened:
+		return cn.link.routes(ctx, req)
+	case <-cn.ctx.Done():
+		return nil, context.Cause(cn.ctx)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

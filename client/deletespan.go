@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// Piece is a part of a span that was deleted atomically, at Timestamp.
+type Piece struct {
+	Start, End []byte
+	Timestamp  int64
+}
+
+// DeleteSpan deletes every key of a span, each at some moment no later than the
+// timestamp that it returns. It is atomic for each range, not across them: after
+// [ErrUnknownOutcome] any part of the span may be gone.
+//
+// The ranges are deleted in parallel, unless the write has a [RequestID]: then
+// they go one by one, so that a retry finds the same pieces whatever has split
+// or merged since.
+func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...WriteOption) (timestamp int64, err error) {
+	span, err := spanOf(start, end)
+	d := &spanDelete{c: c, options: mergeWriteOptions(options)}
+	switch {
+	case err != nil:
+		return 0, err
+	case len(d.options.conditions) > 0 || d.options.hasFloor || d.options.wantPrevious:
+		return 0, invalid("a span delete takes no condition or floor, and returns no values")
+	case span.Empty():
+		page, err := c.Scan(ctx, start, end)
+		return page.Timestamp, err
+	case d.options.requestID != "":
+		err = d.inSequence(ctx, span)
+	default:
+		w := walk{c: c, width: maxWidth, ask: d.deletePiece, take: d.take}
+		err = w.run(ctx, span)
+	}
+	if err == nil {
+		return d.timestamp, nil
+	}
+	// Pieces that are still running can no longer start, so the count is final.
+	if d.effective.Add(stopped) != stopped && !errors.Is(err, ErrUnknownOutcome) {
+		if ctx.Err() != nil {
+			return 0, fmt.Errorf("%w: a part of the span may be deleted (%w)", ErrUnknownOutcome, ctx.Err())
+		}
+		return 0, fmt.Errorf("%w: a part of the span may be deleted: %v", ErrUnknownOutcome, err)
+	}
+	return 0, err
+}
+
+// stopped is added to spanDelete.effective to keep more pieces from starting.
+const stopped = 1 << 62
+
+type spanDelete struct {
+	c         *Client
+	options   WriteOption
+	timestamp int64
+	effective atomic.Int64 // pieces started and not known to have changed nothing
+}
+
+func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
+	for more := true; more; {
+		resp, err := d.deletePiece(ctx, rest)
+		if err != nil {
+			return err
+		}
+		d.take(resp)
+		if rest, more, err = remainder(rest, resp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *spanDelete) take(resp *seampb.Response) bool {
+	d.timestamp = max(d.timestamp, resp.Timestamp)
+	return true
+}
+
+// deletePiece deletes as much of a span as lies in the range of its start.
+func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.Response, error) {
+	if d.effective.Add(1) > stopped {
+		return nil, context.Canceled
+	}
+	k := d.c.newCall(ctx)
+	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
+	k.setWrite(span.Start, &k.mutation, d.options)
+	resp, err := k.wait()
+	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
+		d.effective.Add(-1)
+	}
+	if err != nil || d.options.eachPiece == nil {
+		return resp, err
+	}
+	span = span.Intersect(keys.Span{End: resp.Resume})
+	return resp, d.options.eachPiece(Piece{Start: span.Start, End: span.End, Timestamp: resp.Timestamp})
+}

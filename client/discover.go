@@ -1,0 +1,207 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+const (
+	// A node that has not answered a question about routes by then is joined by another.
+	hedgeAfter = 100 * time.Millisecond
+	// The pause after a search that found nothing new.
+	searchPause = 50 * time.Millisecond
+	// After this long without a search, the next begins with the first node again.
+	searchMemory = 2 * time.Second
+	// How many routes a search asks for, with and without a route to the key.
+	fewRoutes, manyRoutes = 8, 512
+)
+
+// addressBook knows the nodes by address, and which store is at which.
+type addressBook struct {
+	c       *Client
+	byStore atomic.Pointer[map[uint64]store] // replaced, never changed
+
+	mu     sync.RWMutex
+	byAddr map[string]*node
+	all    []*node // the local node, the endpoints, then the rest; only appended to
+}
+
+type store struct {
+	node *node
+	zone string
+}
+
+func (b *addressBook) init(c *Client) {
+	b.c, b.byAddr = c, make(map[string]*node)
+	b.byStore.Store(&map[uint64]store{})
+	if local := c.config.Local; local != nil {
+		b.at(local.Addr()).local = true
+	}
+	for _, i := range rand.Perm(len(c.config.Endpoints)) {
+		b.at(c.config.Endpoints[i])
+	}
+}
+
+func (b *addressBook) stores() map[uint64]store { return *b.byStore.Load() }
+
+// at returns the node at an address.
+func (b *addressBook) at(addr string) *node {
+	b.mu.RLock()
+	n := b.byAddr[addr]
+	b.mu.RUnlock()
+	if n != nil {
+		return n
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.byAddr[addr] == nil {
+		b.byAddr[addr] = &node{c: b.c, addr: addr}
+		b.all = append(b.all, b.byAddr[addr])
+	}
+	return b.byAddr[addr]
+}
+
+// learn records where stores are, and reports whether any of it was new.
+func (b *addressBook) learn(addresses []*seampb.Address) bool {
+	for {
+		old := b.byStore.Load()
+		var next map[uint64]store
+		for _, a := range addresses {
+			if a.GetAddr() == "" {
+				continue
+			}
+			if s := (store{b.at(a.Addr), a.Zone}); (*old)[a.Store] != s {
+				if next == nil {
+					next = maps.Clone(*old)
+				}
+				next[a.Store] = s
+			}
+		}
+		if next == nil || b.byStore.CompareAndSwap(old, &next) {
+			return next != nil
+		}
+	}
+}
+
+// inOrder lists the nodes from the skip-th on, those that are down last.
+func (b *addressBook) inOrder(skip int) []*node {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	var up, down []*node
+	for i := range b.all {
+		if n := b.all[(i+skip)%len(b.all)]; n.down.Load() {
+			down = append(down, n)
+		} else {
+			up = append(up, n)
+		}
+	}
+	return append(up, down...)
+}
+
+// search is the state of the one background search for routes and addresses.
+type search struct {
+	running atomic.Bool
+	failure atomic.Pointer[seampb.Error] // why the last one found no route
+	// Owned by whoever set running.
+	barren int // searches in a row that found nothing new
+	ended  time.Duration
+}
+
+// searchSoon asks around for key's route and its replicas' addresses, unless a
+// search is under way. Calls that still lack them will ask again.
+func (c *Client) searchSoon(key []byte) {
+	s := &c.search
+	if s.running.Load() || !s.running.CompareAndSwap(false, true) {
+		return
+	}
+	start := bytes.Clone(key)
+	go func() {
+		limit := fewRoutes
+		if c.routes.Lookup(start) == nil {
+			limit = manyRoutes
+		}
+		if c.mono()-s.ended > searchMemory {
+			s.barren = 0
+		}
+		// A node that had no news may be cut off, so each search begins at another.
+		news, err := c.fetchRoutes(c.life, keys.Span{Start: start}, limit, s.barren)
+		switch {
+		case err != nil:
+			s.failure.Store(&seampb.Error{Message: err.Error()})
+		case c.routes.Lookup(start) == nil:
+			s.failure.Store(&seampb.Error{Message: "no node knows the key's range; has the cluster been initialized?"})
+		default:
+			s.failure.Store(nil)
+		}
+		if !news {
+			s.barren++
+			time.Sleep(searchPause)
+		}
+		s.ended = c.mono()
+		s.running.Store(false)
+		if news {
+			c.stalls.release(nil)
+		}
+	}()
+}
+
+// fetchRoutes learns a span's routes from the first node to answer, and reports
+// whether there was any news. It never waits for one node alone.
+func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip int) (news bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+hedgeAfter)
+	defer cancel()
+	type answer struct {
+		resp *seampb.RoutesResponse
+		err  error
+	}
+	req := &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}
+	nodes := c.nodes.inOrder(skip)
+	answers := make(chan answer, len(nodes))
+	hedge := time.NewTicker(hedgeAfter)
+	defer hedge.Stop()
+	for asked, failed := 0, 0; failed < len(nodes); {
+		if asked < len(nodes) && ctx.Err() == nil {
+			n := nodes[asked]
+			asked++
+			go func() {
+				resp, err := n.routes(ctx, req)
+				answers <- answer{resp, err}
+			}()
+		} else if failed == asked {
+			break
+		}
+		select {
+		case <-hedge.C:
+		case a := <-answers:
+			if a.err == nil {
+				return c.learn(a.resp), nil
+			}
+			if failed++; err == nil {
+				err = a.err
+			}
+		}
+	}
+	if err == nil {
+		err = ctx.Err()
+	}
+	return false, err
+}
+
+// learn takes in a node's answer. The clock and the addresses come first, as a
+// call may use a route at once.
+func (c *Client) learn(resp *seampb.RoutesResponse) (news bool) {
+	c.observeClock(resp.Now)
+	news = c.nodes.learn(resp.Addresses)
+	for _, route := range resp.Routes {
+		news = c.routes.Learn(route) || news
+	}
+	return news
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// The kinds of failure. When a context ends a request, the error is also the
+// context's.
+var (
+	// ErrUnavailable means that the request could not be served in time, and
+	// changed nothing.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded means that the request was refused for lack of capacity.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrNoReplica means that the node named by OnNode cannot serve the range.
+	// It is also an ErrUnavailable.
+	ErrNoReplica = fmt.Errorf("%w: no such replica", ErrUnavailable)
+	// ErrUnknownOutcome means that the write may have been applied, or may yet be.
+	ErrUnknownOutcome = errors.New("outcome unknown")
+	// ErrConditionFailed means that the write's conditions did not hold. The
+	// Result says what the key held instead.
+	ErrConditionFailed = errors.New("condition failed")
+	// ErrBelowFloor means that an add would have gone below its Floor. It is also
+	// an ErrConditionFailed.
+	ErrBelowFloor = fmt.Errorf("%w: the total would be below the floor", ErrConditionFailed)
+	// ErrTooOld means that the read's timestamp is older than the kept history.
+	ErrTooOld = errors.New("timestamp too old")
+	// ErrFuture means that the read's timestamp is too far ahead of the clock.
+	ErrFuture = errors.New("timestamp in the future")
+	// ErrInvalid means that the request is wrong in itself, or for the key's value.
+	ErrInvalid = errors.New("invalid request")
+	// ErrRefused means that a range cannot be changed in that way as things stand.
+	ErrRefused = errors.New("refused")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("client closed")
+)
+
+// IsRetryable reports whether a request that failed with err changed nothing
+// and may succeed if it is made again.
+func IsRetryable(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
+}
+
+// errorOf gives the error of an attempt that is known to have changed nothing.
+func errorOf(e *seampb.Error) error {
+	kind := ErrUnavailable
+	switch e.GetCode() {
+	case seampb.Error_OVERLOADED:
+		kind = ErrOverloaded
+	case seampb.Error_INVALID_ARGUMENT:
+		kind = ErrInvalid
+	case seampb.Error_TOO_OLD:
+		kind = ErrTooOld
+	case seampb.Error_FUTURE:
+		kind = ErrFuture
+	case seampb.Error_REFUSED:
+		kind = ErrRefused
+	}
+	if e.GetMessage() == "" {
+		return kind
+	}
+	return fmt.Errorf("%w: %s", kind, e.Message)
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Item is one version of a key.
+type Item struct {
+	Key, Value []byte
+	// Modified is the timestamp of this version, and Created that of the first
+	// version since the key was last absent.
+	Modified, Created int64
+	// Version counts the versions since Created, from 1.
+	Version int64
+}
+
+func itemOf(key []byte, item *seampb.Item) Item {
+	return Item{Key: key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version}
+}
+
+// Result is the answer to an operation on one key. It is also filled in when
+// the error is [ErrConditionFailed].
+type Result struct {
+	// Timestamp is when the write committed, or the moment that the read saw.
+	Timestamp int64
+	// Item is what a read found, or what the key held before a write, if Found.
+	// A write returns the value only [WithPrevious].
+	Item
+	Found bool
+	// Total is the counter after an add.
+	Total int64
+	// Skipped is how many mutations of a chain were passed over.
+	Skipped int
+}
+
+// An Op is an operation on one key, for [Client.Do] and [Client.Go]. It refers
+// to the slices that it was made from.
+type Op struct {
+	key []byte
+
+	isRead bool
+	read   readOptions
+
+	kind  seampb.Mutation_Kind
+	value []byte
+	delta int64
+	chain *seampb.Mutation
+	write WriteOption
+}
+
+// OpGet is [Client.Get] as an Op.
+func OpGet(key []byte, options ...ReadOption) Op {
+	return Op{key: key, isRead: true, read: readOptionsOf(options)}
+}
+
+// OpPut is [Client.Put] as an Op.
+func OpPut(key, value []byte, options ...WriteOption) Op {
+	return Op{key: key, kind: seampb.Mutation_PUT, value: value, write: mergeWriteOptions(options)}
+}
+
+// OpDelete is [Client.Delete] as an Op.
+func OpDelete(key []byte, options ...WriteOption) Op {
+	return Op{key: key, kind: seampb.Mutation_DELETE, write: mergeWriteOptions(options)}
+}
+
+// OpAdd is [Client.Add] as an Op.
+func OpAdd(key []byte, delta int64, options ...WriteOption) Op {
+	return Op{key: key, kind: seampb.Mutation_ADD, delta: delta, write: mergeWriteOptions(options)}
+}
+
+// OpCompareAndSwap is [Client.CompareAndSwap] as an Op.
+func OpCompareAndSwap(key, old, value []byte, options ...WriteOption) Op {
+	op := OpPut(key, value, options...)
+	op.write.conditions = append(op.write.conditions, ValueIs(old))
+	return op
+}
+
+var isAbsent = VersionIs(0)
+
+// OpPutIfAbsent is [Client.PutIfAbsent] as an Op.
+func OpPutIfAbsent(key, value []byte, options ...WriteOption) Op {
+	op := OpPut(key, value, options...)
+	op.write.conditions = append(op.write.conditions, isAbsent)
+	return op
+}
+
+// OpMutate is [Client.Mutate] as an Op.
+func OpMutate(key []byte, chain *seampb.Mutation, options ...WriteOption) Op {
+	if chain == nil {
+		chain = &seampb.Mutation{}
+	}
+	return Op{key: key, chain: chain, write: mergeWriteOptions(options)}
+}
+
+// Get reads a key. An absent key is no error: see [Result.Found].
+func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (Result, error) {
+	return c.Do(ctx, OpGet(key, options...))
+}
+
+// Put sets a key's value.
+func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpPut(key, value, options...))
+}
+
+// Delete removes a key. [Result.Found] says whether it existed.
+func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpDelete(key, options...))
+}
+
+// Add adds delta to a counter, which is decimal text and 0 if absent. The new
+// value is [Result.Total].
+func (c *Client) Add(ctx context.Context, key []byte, delta int64, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpAdd(key, delta, options...))
+}
+
+// CompareAndSwap sets a key's value if the key exists and holds old, and
+// otherwise fails with [ErrConditionFailed].
+func (c *Client) CompareAndSwap(ctx context.Context, key, old, value []byte, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpCompareAndSwap(key, old, value, options...))
+}
+
+// PutIfAbsent creates a key, or fails with [ErrConditionFailed] if it exists.
+func (c *Client) PutIfAbsent(ctx context.Context, key, value []byte, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpPutIfAbsent(key, value, options...))
+}
+
+// Mutate atomically runs the first mutation of a chain whose conditions hold,
+// or fails with [ErrConditionFailed] if there is none. Conditions and floors
+// belong in the chain, not in the options.
+func (c *Client) Mutate(ctx context.Context, key []byte, chain *seampb.Mutation, options ...WriteOption) (Result, error) {
+	return c.Do(ctx, OpMutate(key, chain, options...))
+}
+
+// Do runs an operation and waits for its result.
+func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
+	if err := op.validate(); err != nil {
+		return Result{}, err
+	}
+	k := c.newCall(ctx)
+	op.fill(k)
+	branches := k.branches
+	resp, err := k.wait()
+	return resultOf(op.key, branches, resp, err)
+}
+
+// Go starts an operation and returns at once; done is called exactly once with
+// its result. It is the cheapest way to keep many operations in flight.
+//
+// done may run on any goroutine, even before Go returns. It holds up other
+// results, so it must not block, but it may call Go. The operation's slices
+// must not change until it is called. The end of ctx may take some tens of
+// milliseconds to be noticed.
+func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
+	if err := op.validate(); err != nil {
+		done(Result{}, err)
+		return
+	}
+	k := c.newCall(ctx)
+	op.fill(k)
+	k.done = done
+	k.start()
+}
+
+func (op *Op) validate() error {
+	switch {
+	case len(op.key) == 0:
+		return invalid("the key is empty")
+	case len(op.key) > MaxKeySize:
+		return invalid("the key has %d bytes, and the limit is %d", len(op.key), MaxKeySize)
+	case len(op.value) > MaxValueSize:
+		return invalid("the value has %d bytes, and the limit is %d", len(op.value), MaxValueSize)
+	case op.write.hasFloor && op.kind != seampb.Mutation_ADD:
+		return invalid("only an add takes a floor")
+	case op.chain != nil && len(op.write.conditions) > 0:
+		return invalid("a chain carries its own conditions")
+	case op.chain.GetKind() == seampb.Mutation_DELETE_SPAN:
+		return invalid("a span is deleted by DeleteSpan")
+	}
+	return nil
+}
+
+// fill makes the operation k's request.
+func (op *Op) fill(k *call) {
+	if op.isRead {
+		k.setRead(op.key, seampb.Read_GET, op.read)
+		return
+	}
+	chain := op.chain
+	if chain == nil {
+		chain = &k.mutation
+		chain.Kind, chain.Value, chain.Delta, chain.Conditions = op.kind, op.value, op.delta, op.write.conditions
+		if op.write.hasFloor {
+			k.floor, chain.Floor = op.write.floor, &k.floor
+		}
+	}
+	k.setWrite(op.key, chain, op.write)
+}
+
+// resultOf interprets the response to a read, or to a write whose chain has
+// that many branches.
+func resultOf(key []byte, branches int, resp *seampb.Response, err error) (Result, error) {
+	if err != nil {
+		return Result{}, err
+	}
+	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped)}
+	if resp.Item != nil {
+		r.Item, r.Found = itemOf(key, resp.Item), true
+	}
+	switch {
+	case resp.BelowFloor:
+		err = ErrBelowFloor
+	case branches > 0 && r.Skipped >= branches:
+		err = ErrConditionFailed
+	}
+	return r, err
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	// The least time between two connections to a node that is down.
+	redialAfter = 100 * time.Millisecond
+	// How long a node may owe an answer, even to a ping, before it is given up.
+	minPatience, maxPatience = 500 * time.Millisecond, 8 * time.Second
+	// How long a node keeps patience that it has earned.
+	patienceMemory = 30 * time.Second
+)
+
+// A node is an address, and the connection to it if there is one.
+type node struct {
+	c     *Client
+	addr  string
+	local bool
+
+	conn atomic.Pointer[conn]
+	// down is set when a connection fails, and cleared when one is answered.
+	down   atomic.Bool
+	dialed atomic.Int64 // mono
+
+	mu         sync.Mutex
+	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
+	earned     time.Duration // patience beyond minPatience...
+	earnedAt   time.Duration // ...and when
+}
+
+// usable reports whether requests should be sent to the node. If not, it sees
+// to it that the node's return will be noticed.
+func (n *node) usable() bool {
+	if !n.down.Load() {
+		return true
+	}
+	if n.conn.Load() == nil && n.c.mono()-time.Duration(n.dialed.Load()) > redialAfter {
+		n.connection()
+	}
+	return false
+}
+
+// connection returns the connection, which may still be opening.
+func (n *node) connection() *conn {
+	if cn := n.conn.Load(); cn != nil {
+		return cn
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	cn := n.conn.Load()
+	if cn == nil {
+		cn = newConn(n)
+		n.dialed.Store(int64(n.c.mono()))
+		n.conn.Store(cn)
+		go cn.run()
+	}
+	return cn
+}
+
+// send passes a call to the node's connection, or says why it cannot.
+func (n *node) send(k *call) *seampb.Error {
+	return n.connection().enqueue(k)
+}
+
+func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	if n.local {
+		return n.c.config.Local.Routes(ctx, req)
+	}
+	resp, err := n.connection().routes(ctx, req)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", n.addr, err)
+	}
+	return resp, nil
+}
+
+func (n *node) markSilent() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.silencedAt = n.c.mono()
+}
+
+// markUp notes that a new connection was answered after roundTrip, and returns
+// how long that connection may be silent.
+//
+// A node that is back at once after being given up was slow, not gone: a large
+// message on a thin link, say. It earns twice the patience, or that message
+// would never get through.
+func (n *node) markUp(roundTrip time.Duration) (earned, forRoundTrip time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := n.c.mono()
+	if now-n.earnedAt > patienceMemory {
+		n.earned = 0
+	}
+	if n.silencedAt != 0 && now-n.silencedAt < minPatience+4*roundTrip {
+		n.earned, n.earnedAt = min(2*n.earned+minPatience, maxPatience-minPatience), now
+	}
+	n.silencedAt = 0
+	n.down.Store(false)
+	return n.earned, min(2*roundTrip, maxPatience)
+}

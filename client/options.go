@@ -1,0 +1,173 @@
+package client
+
+import "github.com/seamkv/seam/api/seampb"
+
+// A ReadOption changes a read, which by default is current: linearizable, and
+// answered by the leader.
+type ReadOption struct {
+	apply func(readOptions, ReadOption) readOptions
+	n     int64
+	addr  string
+}
+
+type readOptions struct {
+	mode      seampb.Read_Mode
+	timestamp int64
+	confirmed bool
+	target    target
+	limit     int
+	keysOnly  bool
+	forPaging bool
+}
+
+// target says which replica a request should go to.
+type target struct {
+	leader bool   // begin with the leader, not with a follower
+	addr   string // this node's word is final...
+	only   bool   // ...even if it has no replica
+}
+
+func readOptionsOf(options []ReadOption) (o readOptions) {
+	for _, option := range options {
+		if option.apply != nil {
+			o = option.apply(o, option)
+		}
+	}
+	o.target.leader = o.mode == seampb.Read_CURRENT
+	return o
+}
+
+// At reads exactly the committed state at a timestamp, from a follower if one
+// can answer.
+func At(timestamp int64) ReadOption {
+	return ReadOption{n: timestamp, apply: func(o readOptions, arg ReadOption) readOptions {
+		o.mode, o.timestamp, o.confirmed = seampb.Read_AT, arg.n, false
+		return o
+	}}
+}
+
+// AtConfirmed is [At] for a timestamp no later than one that the cluster has
+// returned, as when reading the next page of a scan. It is never refused as
+// being in the future, and is served for as long as the data lasts.
+func AtConfirmed(timestamp int64) ReadOption {
+	return ReadOption{n: timestamp, apply: func(o readOptions, arg ReadOption) readOptions {
+		o.mode, o.timestamp, o.confirmed = seampb.Read_AT, arg.n, true
+		return o
+	}}
+}
+
+// Recent reads the committed state at a timestamp that the replica picks, at
+// most a few seconds old if it is connected, from a follower if one can answer.
+func Recent() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.mode, o.timestamp, o.confirmed = seampb.Read_RECENT, 0, false
+		return o
+	}}
+}
+
+// OnNode asks the node at addr, once, and no other.
+func OnNode(addr string) ReadOption {
+	return ReadOption{addr: addr, apply: func(o readOptions, arg ReadOption) readOptions {
+		o.target = target{addr: arg.addr, only: true}
+		return o
+	}}
+}
+
+// PreferNode is [OnNode], except that it goes elsewhere for a range of which
+// the node has no replica.
+func PreferNode(addr string) ReadOption {
+	return ReadOption{addr: addr, apply: func(o readOptions, arg ReadOption) readOptions {
+		o.target = target{addr: arg.addr}
+		return o
+	}}
+}
+
+// Limit makes a scan return at most n items. 0 is no limit.
+func Limit(n int) ReadOption {
+	return ReadOption{n: int64(n), apply: func(o readOptions, arg ReadOption) readOptions {
+		o.limit = int(arg.n)
+		return o
+	}}
+}
+
+// KeysOnly makes a scan leave out the values.
+func KeysOnly() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.keysOnly = true
+		return o
+	}}
+}
+
+// ForPaging makes the timestamp of a current scan with a [Limit] current for
+// the whole span, not only for the keys returned, so that later pages read at
+// it miss no write that was acknowledged before the first. It costs a request
+// to every range of the span.
+func ForPaging() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.forPaging = true
+		return o
+	}}
+}
+
+// A WriteOption changes a write.
+type WriteOption struct {
+	requestID    string
+	floor        int64
+	hasFloor     bool
+	wantPrevious bool
+	conditions   []*seampb.Condition
+	eachPiece    func(Piece) error
+}
+
+// mergeWriteOptions returns one option that says what all of them say.
+func mergeWriteOptions(options []WriteOption) (o WriteOption) {
+	for _, option := range options {
+		if option.requestID != "" {
+			o.requestID = option.requestID
+		}
+		if option.hasFloor {
+			o.floor, o.hasFloor = option.floor, true
+		}
+		if option.eachPiece != nil {
+			o.eachPiece = option.eachPiece
+		}
+		o.wantPrevious = o.wantPrevious || option.wantPrevious
+		o.conditions = append(o.conditions, option.conditions...)
+	}
+	return o
+}
+
+// RequestID names a write. Made again with the same name and key, by any
+// client, it changes nothing and returns the first result. Names are kept for
+// the cluster's request.keep setting; using one for a different write to the
+// same key is [ErrInvalid]. An empty id names nothing.
+func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
+
+// Floor makes an add fail with [ErrBelowFloor] if the total would be lower.
+func Floor(floor int64) WriteOption { return WriteOption{floor: floor, hasFloor: true} }
+
+// WithPrevious makes a write return the value that the key had before.
+func WithPrevious() WriteOption { return WriteOption{wantPrevious: true} }
+
+// If makes a write to one key fail with [ErrConditionFailed] unless all the
+// conditions hold.
+func If(conditions ...*seampb.Condition) WriteOption { return WriteOption{conditions: conditions} }
+
+// EachPiece makes [Client.DeleteSpan] call fn as soon as each piece of the span
+// is deleted, from several goroutines at once. An error stops the deletion.
+func EachPiece(fn func(Piece) error) WriteOption { return WriteOption{eachPiece: fn} }
+
+// ValueIs holds if the key exists and has that value.
+func ValueIs(value []byte) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_VALUE, Value: value}
+}
+
+// VersionIs holds if the key's [Item.Version] is version. An absent key's is 0.
+func VersionIs(version int64) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_VERSION, Number: version}
+}
+
+// ModifiedAt holds if the key's [Item.Modified] is timestamp. An absent key's is 0.
+func ModifiedAt(timestamp int64) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_MODIFIED, Number: timestamp}
+}

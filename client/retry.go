@@ -1,0 +1,205 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	minBackoff = time.Millisecond
+	maxBackoff = 50 * time.Millisecond
+	// A node that says it is overloaded is left alone this much longer.
+	overloadFactor = 10
+	// A read that any replica can answer tries this many without a pause.
+	eagerReplicas = 3
+)
+
+// backoff returns the pause after a number of failures in a row.
+func backoff(failures int) time.Duration {
+	d := min(minBackoff<<min(max(failures-1, 0), 10), maxBackoff)
+	return d/2 + rand.N(d)
+}
+
+// failed takes the failure of an attempt, and ends the call or arranges another.
+func (k *call) failed(e *seampb.Error) {
+	k.c.routes.Learn(e.Route)
+	k.mu.Lock()
+	again, err := k.judge(e)
+	k.mu.Unlock()
+	switch {
+	case err != nil:
+		k.finish(nil, err)
+	case again:
+		k.attempt()
+	}
+}
+
+// judge runs under mu. It returns the error that ends the call, asks for
+// another attempt at once, or passes the call on to a timer or a stall.
+func (k *call) judge(e *seampb.Error) (again bool, err error) {
+	if k.finished {
+		return false, nil
+	}
+	if e != errNoRoute && e != errNoAddress || k.last == nil {
+		k.last = e
+	}
+	k.inFlight = false
+	k.doubt = k.doubt || k.req.Write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
+	if err := k.verdict(e); err != nil {
+		return false, err
+	}
+	if k.target.addr != "" {
+		k.target.addr = "" // the preferred node has no replica
+		return true, nil
+	}
+	scout := k.scout
+	k.scout = false
+	k.failures++
+	if e.Code == seampb.Error_OVERLOADED {
+		time.AfterFunc(overloadFactor*backoff(k.failures), k.attempt)
+		return false, nil
+	}
+	if k.c.routes.Lookup(k.req.Key()) != k.route {
+		if scout {
+			k.c.stalls.release(k.route)
+		}
+		k.turn = 0
+		return true, nil
+	}
+	if e.Code != seampb.Error_BAD_BIRTH {
+		k.turn++
+	}
+	if k.turn > eagerReplicas {
+		k.c.searchSoon(k.req.Key()) // no known replica helps: the range may have moved
+	}
+	switch {
+	case k.route == nil, k.target.leader && k.req.RangeOp == nil && e.Code != seampb.Error_BAD_BIRTH:
+		k.c.stalls.park(k)
+	case !k.target.leader && k.turn < eagerReplicas:
+		return true, nil
+	default:
+		time.AfterFunc(backoff(k.failures), k.attempt)
+	}
+	return false, nil
+}
+
+// verdict returns the error with which a failure ends the call, if it does.
+func (k *call) verdict(e *seampb.Error) error {
+	switch e.Code {
+	case seampb.Error_INVALID_ARGUMENT, seampb.Error_TOO_OLD, seampb.Error_FUTURE:
+		// An invalid write is final even after a doubtful attempt: a replay is
+		// evaluated only if no earlier attempt was applied, and then fences them.
+		return errorOf(e)
+	case seampb.Error_BAD_BIRTH, seampb.Error_REFUSED:
+		if k.doubt {
+			return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
+		}
+		if e.Code == seampb.Error_REFUSED {
+			return errorOf(e)
+		}
+	case seampb.Error_REDIRECT:
+		if k.target.only {
+			return fmt.Errorf("%w on %s", ErrNoReplica, k.target.addr)
+		}
+		return nil
+	}
+	if k.target.addr != "" {
+		return errorOf(e)
+	}
+	return nil
+}
+
+// stalls holds the calls that wait for a range to have a reachable leader, by
+// the route that failed them (nil if they had none).
+//
+// If each retried by itself, an election under load would multiply the load on
+// the replicas that must hold it. Instead a stall sends one scout after each
+// pause, and lets all go when a scout is answered or the route changes.
+type stalls struct {
+	mu      sync.Mutex
+	byRoute map[*seampb.Route]*stall
+}
+
+type stall struct {
+	c       *Client
+	route   *seampb.Route
+	key     []byte // of one of the calls, to notice a new route by
+	waiting []*call
+	rounds  int
+	timer   *time.Timer
+}
+
+// park runs under k.mu.
+func (ss *stalls) park(k *call) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	s := ss.byRoute[k.route]
+	if s == nil {
+		s = &stall{c: k.c, route: k.route, key: bytes.Clone(k.req.Key()), rounds: k.failures}
+		s.timer = time.AfterFunc(backoff(s.rounds), func() { ss.tick(s) })
+		if ss.byRoute == nil {
+			ss.byRoute = make(map[*seampb.Route]*stall)
+		}
+		ss.byRoute[k.route] = s
+	}
+	s.waiting = append(s.waiting, k)
+}
+
+// tick sends a scout, and lets out the calls that have expired.
+func (ss *stalls) tick(s *stall) {
+	if s.c.routes.Lookup(s.key) != s.route {
+		ss.release(s.route)
+		return
+	}
+	ss.mu.Lock()
+	if ss.byRoute[s.route] != s {
+		ss.mu.Unlock()
+		return
+	}
+	var out []*call
+	now, kept, scouted := s.c.mono(), s.waiting[:0], false
+	for _, k := range s.waiting {
+		switch {
+		case k.expired(now) != nil:
+			out = append(out, k)
+		case !scouted:
+			k.scout, scouted = true, true
+			out = append(out, k)
+		default:
+			kept = append(kept, k)
+		}
+	}
+	if s.waiting = kept; len(kept) == 0 {
+		delete(ss.byRoute, s.route)
+	} else {
+		s.rounds++
+		s.timer.Reset(backoff(s.rounds))
+	}
+	ss.mu.Unlock()
+	attemptAll(out)
+}
+
+// release lets all the calls in a route's stall try again.
+func (ss *stalls) release(route *seampb.Route) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if s := ss.byRoute[route]; s != nil {
+		delete(ss.byRoute, route)
+		s.timer.Stop()
+		for _, k := range s.waiting {
+			k.turn = 0
+		}
+		go attemptAll(s.waiting)
+	}
+}
+
+func attemptAll(calls []*call) {
+	for _, k := range calls {
+		k.attempt()
+	}
+}

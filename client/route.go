@@ -1,0 +1,69 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+var (
+	errNoRoute   = &seampb.Error{} // the search says why
+	errNoAddress = &seampb.Error{Message: "no replica of the range can be reached"}
+)
+
+// pick chooses the node for the next attempt, or says why there is none. Each
+// failure that brings no newer route moves the call on to another replica.
+func (k *call) pick() (*node, *seampb.Error) {
+	c := k.c
+	if k.target.addr != "" {
+		return c.nodes.at(k.target.addr), nil
+	}
+	key := k.req.Key()
+	if k.route = c.routes.Lookup(key); k.route == nil {
+		c.searchSoon(key)
+		return nil, errNoRoute
+	}
+	stores := c.nodes.stores()
+	if k.target.leader && k.turn == 0 {
+		if s, ok := stores[k.route.Leader]; ok && s.node.usable() {
+			return s.node, nil
+		}
+	}
+
+	type choice struct {
+		node *node
+		rank int
+	}
+	choices := make([]choice, 0, 8)
+	members := k.route.Range.Members
+	for i := range members {
+		m := members[(i+int(k.spin>>1))%len(members)]
+		s, ok := stores[m.Store]
+		switch {
+		case !ok || !s.node.usable():
+			c.searchSoon(key) // for its address, or a new one
+		case !m.Learner:
+			choices = append(choices, choice{s.node, k.rank(s, m.Store == k.route.Leader)})
+		}
+	}
+	if len(choices) == 0 {
+		return nil, errNoAddress
+	}
+	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
+	return choices[k.turn%len(choices)].node, nil
+}
+
+// rank orders a range's replicas for this call, lowest first.
+func (k *call) rank(s store, leads bool) int {
+	switch {
+	case k.target.leader && leads:
+		return 0
+	case s.node.local:
+		return 1
+	case leads:
+		return 4
+	case s.zone != "" && s.zone == k.c.config.Zone:
+		return 2
+	}
+	return 3
+}

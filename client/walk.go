@@ -1,0 +1,156 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+const (
+	// The most requests in flight for one operation on a span.
+	maxWidth = 128
+	// An operation on more ranges than this first checks its routes, which costs
+	// less than asking ranges that have been merged away.
+	trustedRoutes = 16
+	// The most routes fetched at once for a walk, and the longest wait for them.
+	walkRoutes     = 4096
+	walkRoutesWait = 250 * time.Millisecond
+)
+
+// A walk covers a span with requests, several at a time, and takes the
+// responses in key order.
+//
+// The span is cut into pieces by the cached routes, which may be wrong: a
+// response that stops short of its piece says where to resume, and the rest is
+// walked in turn. So the responses tile the span whatever splits and merges
+// happen meanwhile.
+type walk struct {
+	c *Client
+	// width is how many requests are in flight. It grows as responses are taken.
+	width int
+	// ask runs on goroutines of its own, which may briefly outlive the walk.
+	ask func(context.Context, keys.Span) (*seampb.Response, error)
+	// take returns false to end the walk.
+	take func(*seampb.Response) bool
+	// ended is set when take has returned false.
+	ended bool
+}
+
+// A reply is the future response for a piece.
+type reply struct {
+	piece keys.Span
+	ready chan struct{}
+	resp  *seampb.Response
+	err   error
+}
+
+// run walks span, whose slices must never change.
+func (w *walk) run(ctx context.Context, span keys.Span) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cut := cutter{c: w.c, rest: span}
+	var queue []*reply
+	for !w.ended {
+		for len(queue) < w.width && !cut.done {
+			r := &reply{piece: cut.next(ctx), ready: make(chan struct{})}
+			ask := func() {
+				r.resp, r.err = w.ask(ctx, r.piece)
+				close(r.ready)
+			}
+			if queue = append(queue, r); len(queue) == 1 && (cut.done || w.width == 1) {
+				ask()
+			} else {
+				go ask()
+			}
+		}
+		if len(queue) == 0 {
+			break
+		}
+		r := queue[0]
+		queue = queue[1:]
+		<-r.ready
+		if r.err != nil {
+			return r.err
+		}
+		if err := w.finishPiece(ctx, r.piece, r.resp); err != nil {
+			return err
+		}
+		w.width = min(w.width+1, maxWidth)
+	}
+	return nil
+}
+
+// finishPiece takes the first response for a piece, and whatever must follow it.
+func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Response) (err error) {
+	for {
+		if w.ended = !w.take(resp); w.ended {
+			return nil
+		}
+		var more bool
+		if piece, more, err = remainder(piece, resp); !more {
+			return err
+		}
+		if !resp.More {
+			// A boundary that the cache lacks: there may be many more.
+			w.c.checkRoutes(ctx, piece)
+			return w.run(ctx, piece)
+		}
+		if resp, err = w.ask(ctx, piece); err != nil {
+			return err
+		}
+	}
+}
+
+// remainder returns what a response left of its piece, if anything.
+func remainder(piece keys.Span, resp *seampb.Response) (rest keys.Span, more bool, err error) {
+	switch {
+	case len(resp.Resume) == 0 || !keys.Before(resp.Resume, piece.End):
+		return keys.Span{}, false, nil
+	case bytes.Compare(resp.Resume, piece.Start) <= 0:
+		return keys.Span{}, false, fmt.Errorf("%w: a node made no progress in %v", ErrUnavailable, piece)
+	}
+	return keys.Span{Start: resp.Resume, End: piece.End}, true, nil
+}
+
+// checkRoutes brings a span's cached routes up to date, if that is quick.
+func (c *Client) checkRoutes(ctx context.Context, span keys.Span) {
+	ctx, cancel := context.WithTimeout(ctx, walkRoutesWait)
+	defer cancel()
+	_, _ = c.fetchRoutes(ctx, span, walkRoutes, 0) // routes only make a walk faster
+}
+
+// A cutter cuts a span at the cached boundaries of ranges.
+type cutter struct {
+	c     *Client
+	rest  keys.Span
+	count int
+	done  bool
+}
+
+func (ct *cutter) next(ctx context.Context) keys.Span {
+	if ct.count++; ct.count%walkRoutes == trustedRoutes {
+		ct.c.checkRoutes(ctx, ct.rest)
+	}
+	piece := ct.rest
+	if route := ct.c.routes.Lookup(piece.Start); route != nil {
+		piece = piece.Intersect(route.Range.Span())
+	}
+	ct.rest.Start, ct.done = piece.End, bytes.Equal(piece.End, ct.rest.End)
+	return piece
+}
+
+// spanOf checks a caller's span, and returns a copy that a walk may keep. The
+// span may hold no keys.
+func spanOf(start, end []byte) (keys.Span, error) {
+	switch {
+	case len(start) > MaxKeySize+1 || len(end) > MaxKeySize+1:
+		return keys.Span{}, invalid("a bound of the span is longer than a key may be, %d bytes", MaxKeySize)
+	case len(end) > 0 && bytes.Compare(start, end) > 0:
+		return keys.Span{}, invalid("the span's start %q is after its end %q", start, end)
+	}
+	return keys.Span{Start: bytes.Clone(start), End: bytes.Clone(end)}, nil
+}

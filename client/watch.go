@@ -1,0 +1,127 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	checkEvery = 50 * time.Millisecond
+	pingAfter  = 2 * checkEvery
+	// A node answers every request within a few seconds, if only with an error.
+	attemptTimeout = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+var (
+	errSilent     = errors.New("the node does not answer")
+	errIdle       = errors.New("the connection was idle")
+	errUnanswered = errors.New("the request was not answered")
+)
+
+// watch notices a connection that has fallen silent, as when its node is paused
+// or cut off. A node that is merely slow still answers pings.
+//
+// Silence is counted in checks, not read from the clock, so a pause of this
+// process is not held against the node. It is guarded by conn.mu.
+type watch struct {
+	timer    *time.Timer
+	awake    bool // checks run every checkEvery, not after idleTimeout
+	owed     bool // something was sent since the node was last heard
+	quiet    time.Duration
+	patience time.Duration
+	earned   time.Duration // more patience, which wears off
+	ping     bool          // the writer is to send one
+	// delivering is set while the reader runs callbacks, and so cannot hear.
+	delivering atomic.Bool
+}
+
+func (w *watch) start(check func()) {
+	w.awake, w.owed, w.patience = true, true, minPatience
+	w.timer = time.AfterFunc(checkEvery, check)
+}
+
+func (w *watch) opened(earned, forRoundTrip time.Duration) {
+	w.earned, w.patience = earned, minPatience+forRoundTrip
+	w.heard()
+}
+
+// expect notes that the node owes an answer.
+func (w *watch) expect() {
+	w.owed = true
+	if !w.awake {
+		w.awake, w.quiet = true, 0
+		w.timer.Reset(checkEvery)
+	}
+}
+
+func (w *watch) heard() { w.owed, w.quiet = false, 0 }
+
+func (w *watch) takePing() bool {
+	ping := w.ping
+	w.ping = false
+	return ping
+}
+
+// check runs on the watch's timer.
+func (cn *conn) check() {
+	cn.mu.Lock()
+	calls, failure, reason := cn.inspect()
+	cn.mu.Unlock()
+	if reason == errSilent {
+		cn.n.markSilent()
+	}
+	if reason != nil {
+		cn.close(reason)
+	}
+	failAll(calls, failure)
+}
+
+// inspect runs under mu. It returns calls to fail, or a reason to close.
+func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
+	w := &cn.watch
+	switch {
+	case cn.closed != nil:
+		return nil, nil, nil
+	case !w.awake:
+		return nil, nil, errIdle
+	case !w.owed && len(cn.pending) == 0:
+		w.awake = false
+		w.timer.Reset(idleTimeout)
+		return nil, nil, nil
+	}
+	w.timer.Reset(checkEvery)
+	now := cn.n.c.mono()
+	if !w.delivering.Load() {
+		w.quiet += checkEvery
+	}
+	if w.earned > 0 && w.quiet < pingAfter && now-time.Duration(cn.n.dialed.Load()) > patienceMemory {
+		w.earned = 0
+	}
+	switch silent := w.quiet > w.patience+w.earned; {
+	case silent && cn.open:
+		return nil, nil, errSilent
+	case silent:
+		// The dial goes on, but these calls may be served elsewhere.
+		w.quiet = 0
+		cn.n.down.Store(true)
+		return cn.takeAll(), cn.failure(errSilent), nil
+	case w.quiet == pingAfter && cn.open:
+		w.ping, w.owed = true, true
+		cn.wakeWriter()
+	}
+	for tag, k := range cn.pending {
+		if now-k.sent > attemptTimeout || k.expired(now) != nil {
+			delete(cn.pending, tag)
+			calls = append(calls, k)
+		}
+	}
+	if len(calls) > 0 {
+		failure = cn.failure(errUnanswered)
+		failure.Code = seampb.Error_UNKNOWN_OUTCOME
+	}
+	return calls, failure, nil
+}
