@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -65,7 +63,7 @@ func (c *Client) Survey(ctx context.Context) (*Survey, error) {
 	for i, n := range status.Nodes {
 		nodes[i] = &Node{NodeStatus: n}
 		if n.State != seampb.NodeStatus_LIVE {
-			nodes[i].Err = errors.New(strings.ToLower(n.State.String()))
+			nodes[i].Err = errors.New(State(n))
 		}
 	}
 	var hints *seampb.RoutesResponse
@@ -157,19 +155,23 @@ func newRange(d *seampb.Descriptor, replicas map[uint64]*seampb.ReplicaInfo) *Ra
 	return r
 }
 
+// MergeStatus says why the range is not absorbing its right neighbor.
+func (r *Range) MergeStatus() string {
+	if r.Leader == 0 {
+		return "the range has no leader"
+	}
+	return r.Info.MergeStatus
+}
+
 // Node returns the node that has a store, or nil.
 func (s *Survey) Node(store uint64) *Node { return s.byStore[store] }
 
-// Addr returns a store's address, or its ID if the address is unknown. Store 0
-// is nobody, and has the empty address.
+// Addr returns a store's address, as the function Addr does.
 func (s *Survey) Addr(store uint64) string {
 	if n := s.Node(store); n != nil && n.Addr != "" {
 		return n.Addr
 	}
-	if store == 0 {
-		return ""
-	}
-	return strconv.FormatUint(store, 10)
+	return Addr(nil, store)
 }
 
 // Seams describes each place where one range does not start at the end of the last.

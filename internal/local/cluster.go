@@ -30,7 +30,7 @@ type Config struct {
 	Nodes int
 	// Zones spreads the nodes over that many zones.
 	Zones int
-	// Port is the first of a run of ports, two for each node. The default is
+	// Port is the first node's, and each later node's is ten more. The default is
 	// free ports that no other local cluster will take.
 	Port int
 	// Settings are passed to --set.

@@ -40,9 +40,9 @@ func (c *Cluster) newNode() (*Node, error) {
 	n := &Node{Index: len(c.nodes), cluster: c}
 	var err error
 	if c.cfg.Port != 0 {
-		n.ports, err = fixedPorts(c.cfg.Port + 2*n.Index)
+		n.ports, err = reservePorts(c.cfg.Port + blockSize*n.Index)
 	} else {
-		n.ports, err = reservePorts()
+		n.ports, err = freePorts()
 	}
 	if err != nil {
 		return nil, err
@@ -224,7 +224,7 @@ func (n *Node) close() error {
 		return nil
 	}
 	n.Kill()
-	defer n.ports.release()
+	defer n.ports.lock.Close()
 	return os.RemoveAll(n.witness)
 }
 

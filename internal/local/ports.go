@@ -8,15 +8,18 @@ import (
 	"strconv"
 )
 
-// Ports come from below the kernel's ephemeral range, so that no outgoing
-// connection takes one while its node is down. They come in blocks of three:
-// two for the node, and a third that the parent listens on, as a lock against
-// other local clusters that ends with the parent.
+// Free ports come from below the kernel's ephemeral range, so that no outgoing
+// connection takes one while its node is down. A node has a block of them: two
+// to use, and a third that the parent listens on, as a lock against other local
+// clusters that ends with the parent.
 const (
 	lowestPort = 12000
-	portBlocks = 6000
-	blockSize  = 3
+	portBlocks = 2000
+	blockSize  = 10
 )
+
+// ErrPortInUse means that a node's ports could not be had.
+var ErrPortInUse = errors.New("a port is not free")
 
 // ports are a node's two ports: first, and the one after.
 type ports struct {
@@ -24,37 +27,29 @@ type ports struct {
 	lock  net.Listener
 }
 
-func reservePorts() (ports, error) {
+func freePorts() (p ports, err error) {
 	for range 1000 {
-		first := lowestPort + blockSize*rand.IntN(portBlocks)
-		lock, err := net.Listen("tcp", loopback(first+2))
-		if err != nil {
-			continue
+		if p, err = reservePorts(lowestPort + blockSize*rand.IntN(portBlocks)); err == nil {
+			break
 		}
-		if p, err := fixedPorts(first); err == nil {
-			p.lock = lock
-			return p, nil
-		}
-		lock.Close()
 	}
-	return ports{}, errors.New("found no free ports")
+	return p, err
 }
 
-func fixedPorts(first int) (ports, error) {
+func reservePorts(first int) (ports, error) {
+	lock, err := net.Listen("tcp", loopback(first+2))
+	if err != nil {
+		return ports{}, fmt.Errorf("%w: %w", ErrPortInUse, err)
+	}
 	for _, port := range []int{first, first + 1} {
 		l, err := net.Listen("tcp", loopback(port))
 		if err != nil {
-			return ports{}, fmt.Errorf("port %d is not free: %w", port, err)
+			lock.Close()
+			return ports{}, fmt.Errorf("%w: %w", ErrPortInUse, err)
 		}
 		l.Close()
 	}
-	return ports{first: first}, nil
-}
-
-func (p ports) release() {
-	if p.lock != nil {
-		p.lock.Close()
-	}
+	return ports{first, lock}, nil
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

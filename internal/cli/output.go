@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+)
+
+// print writes a result: v as JSON if that was asked for, or else a line of text.
+func (s *session) print(v any, format string, args ...any) error {
+	if s.json {
+		return printJSON(s.out, v)
+	}
+	_, err := fmt.Fprintf(s.out, format+"\n", args...)
+	return err
+}
+
+func printJSON(w io.Writer, v any) error {
+	e := json.NewEncoder(w)
+	e.SetEscapeHTML(false)
+	return e.Encode(v)
+}
+
+// A table aligns its rows when it is flushed.
+type table struct{ *tabwriter.Writer }
+
+func newTable(w io.Writer, headings ...any) table {
+	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	if len(headings) > 0 {
+		t.row(headings...)
+	}
+	return t
+}
+
+// row shows an empty cell as a dash, so that every line has as many fields.
+func (t table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, c := range cells {
+		if texts[i] = fmt.Sprint(c); texts[i] == "" {
+			texts[i] = "-"
+		}
+	}
+	fmt.Fprintln(t, strings.Join(texts, "\t"))
+}
+
+// plural returns, say, "1 range" or "8,000 ranges".
+func plural[N int | uint32 | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return humanize.Comma(int64(n)) + " " + noun
+}
+
+func isTerminal(stream any) bool {
+	f, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}
+
+// A progress bar is drawn on a terminal, and nowhere else.
+type progress struct {
+	w     io.Writer // nil if there is no terminal
+	what  string
+	drawn time.Time
+}
+
+func (s *session) progress(what string) *progress {
+	if !isTerminal(s.err) {
+		return &progress{}
+	}
+	return &progress{w: s.err, what: what}
+}
+
+func (p *progress) update(done, left int) {
+	const width = 30
+	if p.w == nil || time.Since(p.drawn) < 100*time.Millisecond {
+		return
+	}
+	p.drawn = time.Now()
+	full := width * done / max(1, done+left)
+	fmt.Fprintf(p.w, "\r%s %s%s %d/%d\x1b[K", p.what, strings.Repeat("█", full), strings.Repeat("░", width-full), done, done+left)
+}
+
+func (p *progress) clear() {
+	if p.w != nil {
+		fmt.Fprint(p.w, "\r\x1b[K")
+	}
+}

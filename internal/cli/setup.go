@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+
+	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/certs"
+)
+
+func newInit() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster, once",
+		Long: `Found a cluster of the nodes that have joined each other, and return when it
+accepts writes. It waits for a node that is still starting. It fails harmlessly
+on a node that is in a cluster or can see one.`,
+	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
+		r, err := s.admin.Init(ctx)
+		for admin.Code(err) == codes.Unavailable && pause(ctx, 100*time.Millisecond) == nil {
+			if again, newer := s.admin.Init(ctx); ctx.Err() == nil {
+				r, err = again, newer
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes},
+			"Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
+	})
+}
+
+func newCerts() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "certs HOST...",
+		Short: "Make a certificate authority, and node, admin and client certificates",
+		Long: `Make a certificate authority, and a certificate for each role. HOST is each name
+or IP address at which clients reach nodes. If the folder has an authority it is
+kept, so running this again renews the certificates or changes the hosts.`,
+		Example: "  seam certs --dir certs a.example.com b.example.com 10.0.0.3",
+		Args:    usageArgs,
+		RunE: func(cmd *cobra.Command, hosts []string) error {
+			if err := certs.Generate(dir, hosts); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s. Everyone needs ca.crt, and:\n", dir)
+			t := newTable(cmd.OutOrStdout())
+			t.row("  node.crt, node.key", "go on each node")
+			t.row("  admin.crt, admin.key", "let an operator change ranges and nodes")
+			t.row("  client.crt, client.key", "let a program read and write data")
+			t.row("  ca.key", "makes more of them: keep it somewhere safe")
+			return t.Flush()
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "certs", "the `DIR` to write to")
+	cobra.CheckErr(cmd.MarkFlagDirname("dir"))
+	return cmd
+}
+
+func newVersion() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{
+		Use:   "version",
+		Short: "Print the program's version",
+		Args:  usageArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s.out = cmd.OutOrStdout()
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			return s.print(map[string]string{"version": version(), "go": runtime.Version(), "platform": platform},
+				"seam %s (%s, %s)", version(), runtime.Version(), platform)
+		},
+	}
+	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
+	return cmd
+}
+
+// version is the tag or commit that the go command stamped on the program.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
+		return info.Main.Version
+	}
+	return "devel"
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/settings"
+)
+
+func newStart() *cobra.Command {
+	var cfg node.Config
+	var set []string
+	var logFormat, logLevel string
+	cmd := &cobra.Command{
+		Use:   "start",
+		Short: "Run a node",
+		Long: `Run a node until it is interrupted, when it hands off its leaders and exits.
+
+A node always starts with the same command line, whether its data folder is
+current, old or empty. It never forms a cluster by itself: run "seam init" once.
+
+` + settingsHelp(),
+		Example: "  seam start --data /var/lib/seam --listen :7400 --http :7401 --join a:7400,b:7400,c:7400 --certs /etc/seam/certs",
+		Args:    usageArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Settings, err = settings.Parse(set); err != nil {
+				return invalid(err)
+			}
+			if cfg.Logger, err = newLogger(cmd.ErrOrStderr(), logFormat, logLevel); err != nil {
+				return invalid(err)
+			}
+			cfg.Version = version()
+			return serve(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Dir, "data", "", "the `DIR` that holds the node's data")
+	f.StringVar(&cfg.Listen, "listen", "", "the `HOST:PORT` for peers, Go clients and the etcd API")
+	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` that others dial, if it is not --listen")
+	f.StringVar(&cfg.HTTP, "http", "", "the `HOST:PORT` for metrics, health probes and the console")
+	f.StringSliceVar(&cfg.Join, "join", nil, "a few nodes of the cluster, as `ADDR,...`; may include this one")
+	f.StringVar(&cfg.Machine, "machine", "", "the `NAME` shared by nodes on one machine (default the host's name)")
+	f.StringVar(&cfg.Zone, "zone", "", "the `NAME` shared by machines that may fail together")
+	f.StringVar(&cfg.CertsDir, "certs", "", "the `DIR` that holds ca.crt, node.crt and node.key")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "run without encryption or authentication")
+	addSetFlag(cmd, &set)
+	f.StringVar(&cfg.WitnessDir, "witness-dir", sharedMemory(), "a `DIR` in memory, by which a restarted node proves that its disk is current")
+	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
+	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("listen"),
+		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("certs")))
+	return cmd
+}
+
+func serve(ctx context.Context, cfg node.Config) error {
+	node.TuneRuntime(cfg.Settings)
+	n, err := node.Start(cfg)
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-n.Failed():
+		return errors.Join(err, n.Close())
+	case <-ctx.Done():
+		return n.Stop(context.WithoutCancel(ctx))
+	}
+}
+
+func sharedMemory() string {
+	if _, err := os.Stat("/dev/shm"); err != nil {
+		return ""
+	}
+	return "/dev/shm"
+}
+
+func newLogger(w io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q is not text or json", format)
+}
+
+func addSetFlag(cmd *cobra.Command, set *[]string) {
+	cmd.Flags().StringSliceVar(set, "set", nil, "a setting, as `NAME=VALUE`; may be repeated")
+	var choices []cobra.Completion
+	for _, d := range new(settings.Default()).Definitions() {
+		choices = append(choices, cobra.CompletionWithDesc(d.Name+"=", d.Meaning))
+	}
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("set",
+		cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoSpace|cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func settingsHelp() string {
+	var b strings.Builder
+	t := newTable(&b)
+	for _, d := range new(settings.Default()).Definitions() {
+		t.row("  "+d.Name, d.Value(), d.Meaning)
+	}
+	t.Flush()
+	return "Settings for --set, and their defaults:\n" + b.String()
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/audit"
+)
+
+type statusJSON struct {
+	Cluster         string     `json:"cluster"`
+	Nodes           []nodeJSON `json:"nodes"`
+	Ranges          uint32     `json:"ranges"`
+	UnderReplicated uint32     `json:"under_replicated"`
+	Unavailable     uint32     `json:"unavailable"`
+}
+
+type nodeJSON struct {
+	ID       uint64  `json:"id"`
+	Addr     string  `json:"addr"`
+	Live     bool    `json:"live"`
+	State    string  `json:"state"`
+	Zone     string  `json:"zone"`
+	Machine  string  `json:"machine"`
+	HTTP     string  `json:"http"`
+	Replicas uint32  `json:"replicas"`
+	Leaders  uint32  `json:"leaders"`
+	Load     float64 `json:"load"`
+	// Waiting replicas take no part until the nodes in WaitingFor answer.
+	Waiting    uint32   `json:"waiting,omitempty"`
+	WaitingFor []string `json:"waiting_for,omitempty"`
+}
+
+func describeNode(n *seampb.NodeStatus) nodeJSON {
+	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
+		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting}
+}
+
+func describeCluster(r *seampb.StatusResponse) statusJSON {
+	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable}
+	for _, n := range r.Nodes {
+		node := describeNode(n)
+		for _, store := range n.WaitingFor {
+			node.WaitingFor = append(node.WaitingFor, admin.Addr(r, store))
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	return status
+}
+
+func newStatus() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, and the health of the ranges",
+	}, requestTimeout, func(ctx context.Context, s *session, _ []string) error {
+		r, err := s.admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return printJSON(s.out, describeCluster(r))
+		}
+		return describeCluster(r).write(s.out)
+	})
+}
+
+func (c statusJSON) write(w io.Writer) error {
+	t := newTable(w, "ID", "ADDRESS", "STATE", "ZONE", "MACHINE", "REPLICAS", "LEADERS", "REQ/S")
+	live := 0
+	for _, n := range c.Nodes {
+		t.row(n.ID, n.Addr, n.State, n.Zone, n.Machine, n.Replicas, n.Leaders, n.Load)
+		if n.Live {
+			live++
+		}
+	}
+	fmt.Fprintf(t, "\n%d of %s live. %s: %d under-replicated, %d unavailable.\n",
+		live, plural(len(c.Nodes), "node"), plural(c.Ranges, "range"), c.UnderReplicated, c.Unavailable)
+	waiting := false
+	for _, n := range c.Nodes {
+		if n.Live && len(n.WaitingFor) > 0 {
+			fmt.Fprintf(t, "%s has restarted and cannot prove that its disk is current. It keeps %s out of service until it hears from %s.\n",
+				n.Addr, plural(n.Waiting, "replica"), strings.Join(n.WaitingFor, ", "))
+			waiting = true
+		}
+	}
+	if waiting {
+		fmt.Fprintln(t, `If a node will never return, say so with "seam node remove --force NODE".`)
+	}
+	return t.Flush()
+}
+
+func newCheck() *cobra.Command {
+	var options audit.Options
+	cmd := clientCommand(&cobra.Command{
+		Use:   "check",
+		Short: "Verify that ranges tile the keyspace, replicas agree, and no data lacks an owner",
+		Long: `Verify that ranges tile the keyspace, that each range's replicas hold the same
+keys and values at one timestamp, and that no data or staged file lacks an owner.
+
+It reads every replica in full, and is safe under load and while ranges split and
+merge. Nodes that are down are named and left out. That alone is no failure, but
+a range that cannot be read is.`,
+	}, 0, func(ctx context.Context, s *session, _ []string) error {
+		bar := s.progress("Comparing ranges")
+		options.Progress = bar.update
+		report, err := audit.Run(ctx, s.admin, options)
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		if err := s.print(report, "%s", describeAudit(report)); err != nil || report.OK {
+			return err
+		}
+		return fmt.Errorf("the check found %s: %s", plural(len(report.Problems), "problem"), report.Problems[0])
+	})
+	cmd.Flags().DurationVar(&options.Patience, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
+	return cmd
+}
+
+func describeAudit(r *audit.Report) string {
+	const shown = 20
+	lines := []string{fmt.Sprintf("Checked %s, %s and %s.", plural(r.Ranges, "range"), plural(r.Replicas, "replica"), plural(r.Keys, "key"))}
+	if len(r.Unreachable) > 0 {
+		lines = append(lines, fmt.Sprintf("Left out %s, with no answer from %s.", plural(r.Skipped, "replica"), strings.Join(r.Unreachable, ", ")))
+	}
+	if r.OK {
+		lines = append(lines, "OK: the ranges tile the keyspace, their replicas agree, and all data has an owner.")
+	}
+	for _, p := range r.Problems[:min(shown, len(r.Problems))] {
+		lines = append(lines, "PROBLEM: "+p)
+	}
+	if len(r.Problems) > shown {
+		lines = append(lines, fmt.Sprintf("There are %d more, which --json lists.", len(r.Problems)-shown))
+	}
+	return strings.Join(lines, "\n")
+}
