@@ -1,0 +1,268 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+)
+
+const (
+	// etcdCallers bounds the calls in flight. Requests beyond it wait in the driver.
+	etcdCallers = 8192
+	etcdPage    = 2048
+)
+
+// Etcd is a Store that uses etcd's own client, against Seam or against etcd. It
+// does what a careful user of etcd would. Each call goes to the endpoint with
+// the fewest outstanding, where the client's round robin would keep feeding a
+// paused one. And since etcd cannot add, the adds that wait on one counter are
+// made together by one compare-and-swap, instead of defeating each other.
+type Etcd struct {
+	endpoints []*endpoint
+	turn      atomic.Uint64
+
+	queue   chan func()
+	callers atomic.Int64
+
+	mu   sync.Mutex
+	adds map[string][]pendingAdd // has a key while a caller is working on it
+}
+
+type endpoint struct {
+	*clientv3.Client
+	busy atomic.Int64
+}
+
+type pendingAdd struct {
+	*Request
+	done func(Result)
+}
+
+// DialEtcd connects to each endpoint, in the clear if security is nil.
+func DialEtcd(endpoints []string, security *tls.Config) (*Etcd, error) {
+	e := &Etcd{queue: make(chan func()), adds: map[string][]pendingAdd{}}
+	for _, addr := range endpoints {
+		c, err := clientv3.New(clientv3.Config{Endpoints: []string{addr}, TLS: security, Logger: zap.NewNop()})
+		if err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
+		e.endpoints = append(e.endpoints, &endpoint{Client: c})
+	}
+	return e, nil
+}
+
+// Close must not be called during a Send.
+func (e *Etcd) Close() (err error) {
+	close(e.queue)
+	for _, c := range e.endpoints {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
+
+// spawn runs a job on a goroutine that is kept, with the deep stack that gRPC
+// has grown, for later jobs.
+func (e *Etcd) spawn(job func()) {
+	select {
+	case e.queue <- job:
+		return
+	default:
+	}
+	if e.callers.Add(1) > etcdCallers {
+		e.queue <- job
+		return
+	}
+	go func() {
+		job()
+		for job := range e.queue {
+			job()
+		}
+	}()
+}
+
+func (e *Etcd) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+	var best *endpoint
+	least, turn := int64(math.MaxInt64), e.turn.Add(1)
+	for i := range uint64(min(len(e.endpoints), 8)) {
+		if c := e.endpoints[(turn+i)%uint64(len(e.endpoints))]; c.busy.Load() < least {
+			best, least = c, c.busy.Load()
+		}
+	}
+	best.busy.Add(1)
+	defer best.busy.Add(-1)
+	return best.Do(ctx, op)
+}
+
+// read retries until the deadline. A member that lags calls a revision "future".
+func (e *Etcd) read(ctx context.Context, key []byte, at int64, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	if at != 0 {
+		opts = append(opts, clientv3.WithRev(at), clientv3.WithSerializable())
+	}
+	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		resp, err := e.do(ctx, clientv3.OpGet(string(key), opts...))
+		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || !sleep(ctx, pause) {
+			return resp.Get(), err
+		}
+	}
+}
+
+// Send implements Store. A write is sent once, because a retry might apply twice.
+func (e *Etcd) Send(req *Request, done func(Result)) {
+	if req.Kind == Add {
+		e.add(pendingAdd{req, done})
+		return
+	}
+	e.spawn(func() {
+		ctx, cancel := context.WithDeadline(context.Background(), req.Deadline)
+		defer cancel()
+		done(e.call(ctx, req))
+	})
+}
+
+func (e *Etcd) call(ctx context.Context, req *Request) Result {
+	switch req.Kind {
+	case Get:
+		resp, err := e.read(ctx, req.Key, req.At)
+		if err != nil {
+			return Result{Err: err}
+		}
+		return Result{Item: onlyItem(resp.Kvs)}
+	case Put:
+		resp, err := e.do(ctx, clientv3.OpPut(string(req.Key), string(req.Value)))
+		if err != nil {
+			return Result{Err: err, Unknown: true}
+		}
+		return Result{Timestamp: resp.Put().Header.Revision}
+	}
+	return e.swap(ctx, string(req.Key), req.Expect, req.Value)
+}
+
+func (e *Etcd) swap(ctx context.Context, key string, expect, value []byte) Result {
+	condition := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	if expect != nil {
+		condition = clientv3.Compare(clientv3.Value(key), "=", string(expect))
+	}
+	resp, err := e.do(ctx, clientv3.OpTxn([]clientv3.Cmp{condition},
+		[]clientv3.Op{clientv3.OpPut(key, string(value))}, []clientv3.Op{clientv3.OpGet(key)}))
+	txn := resp.Txn()
+	switch {
+	case err != nil:
+		return Result{Err: err, Unknown: true}
+	case txn.Succeeded:
+		return Result{Timestamp: txn.Header.Revision}
+	case len(txn.Responses) != 1:
+		return Result{Refused: true}
+	}
+	return Result{Refused: true, Item: onlyItem(txn.Responses[0].GetResponseRange().GetKvs())}
+}
+
+func onlyItem(kvs []*mvccpb.KeyValue) Item {
+	if len(kvs) == 0 {
+		return Item{}
+	}
+	return Item{Value: kvs[0].Value, Modified: kvs[0].ModRevision}
+}
+
+func (e *Etcd) add(a pendingAdd) {
+	key := string(a.Key)
+	e.mu.Lock()
+	waiting, busy := e.adds[key]
+	e.adds[key] = append(waiting, a)
+	e.mu.Unlock()
+	if busy {
+		return
+	}
+	e.spawn(func() {
+		guess := a.Guess
+		for batch := e.takeAdds(key); len(batch) > 0; batch = e.takeAdds(key) {
+			res := e.addAll(key, guess, batch)
+			guess = max(guess, res.Total)
+			for _, a := range batch {
+				a.done(res)
+			}
+		}
+	})
+}
+
+// takeAdds returns the adds that wait on a key. If there are none, it ends the
+// caller's work on the key.
+func (e *Etcd) takeAdds(key string) []pendingAdd {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	batch := e.adds[key]
+	if e.adds[key] = nil; len(batch) == 0 {
+		delete(e.adds, key)
+	}
+	return batch
+}
+
+// addAll takes one round trip if it guesses the total right.
+func (e *Etcd) addAll(key string, total int64, batch []pendingAdd) Result {
+	ctx, cancel := context.WithDeadline(context.Background(), batch[0].Deadline)
+	defer cancel()
+	var sum int64
+	for _, a := range batch {
+		sum += a.Delta
+	}
+	var expect []byte
+	if total > 0 {
+		expect = strconv.AppendInt(nil, total, 10)
+	}
+	for {
+		res := e.swap(ctx, key, expect, strconv.AppendInt(nil, total+sum, 10))
+		if res.Err != nil {
+			return res
+		}
+		if !res.Refused {
+			res.Total = total + sum
+			return res
+		}
+		// Whatever was found is added to, and judged by the total that results.
+		expect = res.Item.Value
+		total, _ = strconv.ParseInt(string(expect), 10, 64)
+	}
+}
+
+// Scan implements Store. The pages after the first are read at its revision.
+func (e *Etcd) Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error) {
+	for {
+		resp, err := e.read(ctx, start, at, clientv3.WithRange(string(end)), clientv3.WithLimit(etcdPage))
+		if err != nil {
+			return nil, 0, err
+		}
+		if at == 0 {
+			at = resp.Header.Revision
+		}
+		for _, kv := range resp.Kvs {
+			items = append(items, Item{kv.Key, kv.Value, kv.ModRevision})
+		}
+		if !resp.More {
+			return items, at, nil
+		}
+		if len(resp.Kvs) == 0 {
+			return nil, 0, fmt.Errorf("an empty page at %q promises more", start)
+		}
+		start = append(bytes.Clone(resp.Kvs[len(resp.Kvs)-1].Key), 0)
+	}
+}
+
+// DeleteSpan implements Store.
+func (e *Etcd) DeleteSpan(ctx context.Context, start, end []byte) (int64, error) {
+	resp, err := e.do(ctx, clientv3.OpDelete(string(start), clientv3.WithRange(string(end))))
+	if err != nil {
+		return 0, err
+	}
+	return resp.Del().Header.Revision, nil
+}

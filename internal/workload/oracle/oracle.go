@@ -1,0 +1,267 @@
+// Package oracle judges a versioned store's answers as they arrive, in bounded
+// memory, at the speed of a load generator.
+//
+// Every answer is a fact about one key: it took this value at this timestamp,
+// and still had it at that one. The oracle keeps the facts about each recently
+// written key in timestamp order, and an answer is wrong if it contradicts them.
+// No search is needed, because the store's timestamps name the order. Once no
+// request can refer to a stretch of history, it is audited and forgotten, and a
+// key at rest costs four bytes.
+//
+// Values are numbers, and every key starts at 0. A key is either a register,
+// each of whose writes stores a number never used before, or a counter that
+// only grows. So a value identifies the version that holds it.
+package oracle
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+// Families is the number of families of keys.
+const Families = 8
+
+// Key names a key by its family and its index there. Indexes should be dense.
+type Key uint64
+
+// NewKey returns the key at an index of a family.
+func NewKey(family int, index int64) Key { return Key(index*Families + int64(family)) }
+
+// Family returns the key's family.
+func (k Key) Family() int { return int(k % Families) }
+
+// Index returns the key's place in its family.
+func (k Key) Index() int64 { return int64(k / Families) }
+
+// Seen is a version that the store showed. An absent key is the zero Seen.
+type Seen struct {
+	Value, Modified int64
+}
+
+// Read is a read in flight.
+type Read struct {
+	Key Key
+	// The answer must hold every version up to here.
+	asOf  int64
+	exact bool
+}
+
+// Write is a write in flight. It must end in one call of Applied, Refused,
+// Failed or Unknown.
+type Write struct {
+	Key Key
+	// Known is the key's newest known value when the write began.
+	Known int64
+	// Value is what a put stores, and Delta what an add adds.
+	Value, Delta int64
+	// Expect is the value that a put requires the key to have, or Anything.
+	// The caller may set it before sending the write.
+	Expect int64
+
+	newest int64 // the newest version's timestamp when the write began
+	after  int64 // the latest timestamp that any answer had covered by then
+}
+
+// Anything is the Expect of a write with no condition.
+const Anything = -1
+
+const stripeCount = 1024
+
+// Oracle is safe for concurrent use. The errors that its methods return are
+// wrong answers.
+type Oracle struct {
+	now     func() time.Duration
+	stripes [stripeCount]stripe
+}
+
+type stripe struct {
+	mu      sync.Mutex
+	active  map[Key]*history
+	resting [Families][]uint32 // the values of the keys that are not active
+	issued  int64              // the last value given to a put
+	spare   []*history
+}
+
+// New returns an oracle that reads the time for Settle from now.
+func New(now func() time.Duration) *Oracle {
+	o := &Oracle{now: now}
+	for i := range o.stripes {
+		o.stripes[i].active = map[Key]*history{}
+	}
+	return o
+}
+
+func (o *Oracle) lock(k Key) *stripe {
+	s := &o.stripes[k.Index()%stripeCount]
+	s.mu.Lock()
+	return s
+}
+
+// Share declares that others add to a counter too, so that it may grow for no
+// reason known here.
+func (o *Oracle) Share(k Key) {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	s.activate(k).slack = math.MaxInt64 / 2
+}
+
+// BeginRead must be called before a current read is sent.
+func (o *Oracle) BeginRead(k Key) Read {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	if h := s.active[k]; h != nil {
+		return Read{Key: k, asOf: h.newest().ts}
+	}
+	return Read{Key: k}
+}
+
+// ReadAt describes a read of the state at a timestamp.
+func ReadAt(k Key, ts int64) Read { return Read{Key: k, asOf: ts, exact: true} }
+
+// Saw judges the answer to a read.
+func (o *Oracle) Saw(r Read, seen Seen) error {
+	if r.exact && seen.Modified > r.asOf {
+		return fmt.Errorf("a read at %d saw a version from %d", r.asOf, seen.Modified)
+	}
+	s := o.lock(r.Key)
+	defer s.mu.Unlock()
+	if h := s.active[r.Key]; h != nil {
+		return h.saw(r, seen, o.now())
+	}
+	if want := s.rest(r.Key); seen.Value != want {
+		return fmt.Errorf("read value %d from %d, but the key has long held %d", seen.Value, seen.Modified, want)
+	}
+	return nil
+}
+
+// BeginPut must be called before a put is sent, and chooses its value.
+func (o *Oracle) BeginPut(k Key) Write {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	s.issued++
+	w := s.begin(k)
+	w.Value = s.issued
+	return w
+}
+
+// BeginAdd must be called before an add is sent. The delta must be positive.
+func (o *Oracle) BeginAdd(k Key, delta int64) Write {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	w := s.begin(k)
+	w.Delta = delta
+	return w
+}
+
+func (s *stripe) begin(k Key) Write {
+	h := s.activate(k)
+	h.open++
+	v := h.newest()
+	return Write{Key: k, Known: v.value, Expect: Anything, newest: v.ts, after: v.through}
+}
+
+// Applied judges the acknowledgement of a write. Total is the counter after an
+// add; adds that were applied as one all report the total after the last.
+func (o *Oracle) Applied(w Write, ts, total int64) error {
+	s := o.lock(w.Key)
+	defer s.mu.Unlock()
+	h := s.active[w.Key]
+	h.open--
+	if w.Delta > 0 {
+		w.Value = total
+	}
+	return h.applied(w, ts, o.now())
+}
+
+// Refused judges a put whose condition failed on the version seen.
+func (o *Oracle) Refused(w Write, seen Seen) error {
+	s := o.lock(w.Key)
+	defer s.mu.Unlock()
+	h := s.active[w.Key]
+	h.open--
+	if w.Expect == Anything || seen.Value == w.Expect {
+		return errors.New("a write was refused although its condition held")
+	}
+	return h.saw(Read{asOf: w.newest}, seen, o.now())
+}
+
+// Failed notes that a write was not applied, and never will be.
+func (o *Oracle) Failed(w Write) {
+	s := o.lock(w.Key)
+	defer s.mu.Unlock()
+	s.active[w.Key].open--
+}
+
+// Unknown notes that a write may have been applied once, or may yet be.
+func (o *Oracle) Unknown(w Write) {
+	s := o.lock(w.Key)
+	defer s.mu.Unlock()
+	h := s.active[w.Key]
+	h.open--
+	if w.Delta > 0 {
+		h.slack += w.Delta
+	} else {
+		h.doubts = append(h.doubts, w)
+	}
+}
+
+// Settle audits and forgets the history that no request can refer to any more,
+// and reports what it finds wrong. The caller promises that every request begun
+// up to the time ended has ended, and that no read in flight or to come is at a
+// timestamp below oldest.
+func (o *Oracle) Settle(ended time.Duration, oldest int64, wrong func(Key, error)) {
+	for i := range o.stripes {
+		s := &o.stripes[i]
+		s.mu.Lock()
+		for k, h := range s.active {
+			if err := h.settle(ended, oldest); err != nil {
+				wrong(k, err)
+			}
+			if h.atRest(ended, oldest) {
+				s.retire(k, h)
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *stripe) rest(k Key) int64 {
+	values, i := s.resting[k.Family()], int(k.Index()/stripeCount)
+	if i >= len(values) {
+		return 0
+	}
+	return int64(values[i])
+}
+
+func (s *stripe) activate(k Key) *history {
+	h := s.active[k]
+	if h != nil {
+		return h
+	}
+	if n := len(s.spare); n > 0 {
+		h, s.spare = s.spare[n-1], s.spare[:n-1]
+	} else {
+		h = new(history)
+	}
+	*h = history{}
+	h.versions = append(h.inline[:0], version{value: s.rest(k)})
+	s.active[k] = h
+	return h
+}
+
+func (s *stripe) retire(k Key, h *history) {
+	value := h.newest().value
+	if value < 0 || value > math.MaxUint32 {
+		return
+	}
+	values, i := &s.resting[k.Family()], int(k.Index()/stripeCount)
+	if short := i + 1 - len(*values); short > 0 {
+		*values = append(*values, make([]uint32, short)...)
+	}
+	(*values)[i] = uint32(value)
+	delete(s.active, k)
+	s.spare = append(s.spare, h)
+}
