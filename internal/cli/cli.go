@@ -16,6 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/seamkv/seam/client"
 )
 
 // Exit codes, besides 0.
@@ -62,8 +64,19 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		err = invalid(fmt.Errorf("%w (see \"%s --help\")", err, cmd.CommandPath()))
 	}
 	fmt.Fprintln(stderr, "seam:", oneLine(err))
-	if e, ok := errors.AsType[exitError](err); ok {
+	return exitCode(err)
+}
+
+func exitCode(err error) int {
+	switch e, own := errors.AsType[exitError](err); {
+	case own:
 		return e.code
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return exitUnknown
+	case errors.Is(err, client.ErrConditionFailed):
+		return exitNo
+	case errors.Is(err, client.ErrInvalid):
+		return exitInvalid
 	}
 	return exitFailed
 }
@@ -78,7 +91,8 @@ func newRoot() *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Run a cluster:", []*cobra.Command{newStart(), newInit(), newCerts(), newLocal()}},
-		{"Operate it:", []*cobra.Command{newStatus(), newCheck(), newRange(), newNode()}},
+		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newDelRange(), newAdd()}},
+		{"Operate a cluster:", []*cobra.Command{newStatus(), newCheck(), newRange(), newNode()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})
 		for _, cmd := range g.commands {

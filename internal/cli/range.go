@@ -1,21 +1,28 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/keys"
 )
 
 func newRange() *cobra.Command {
-	return group("range", "List, split or merge ranges", []*cobra.Command{newRangeList()})
+	return group("range", "List, split or merge ranges", []*cobra.Command{newRangeList(), newRangeSplit(), newRangeMerge()})
 }
 
 type rangeJSON struct {
@@ -88,4 +95,72 @@ func shorten(key string) string {
 		return string(r[:half]) + "…" + string(r[len(r)-half:])
 	}
 	return key
+}
+
+func newRangeSplit() *cobra.Command {
+	return dataCommand(&cobra.Command{
+		Use:   "split KEY...",
+		Short: "Make each KEY the first key of a range",
+		Long: `Make each KEY the first key of a range, if it is not already. Ranges that stay
+small and cold merge again after range.merge-after.`,
+	}, 0, func(ctx context.Context, s *session, c *client.Client, at [][]byte) error {
+		slices.SortFunc(at, bytes.Compare)
+		at = slices.CompactFunc(at, bytes.Equal)
+		for _, key := range at {
+			if len(key) == 0 || len(key) > keys.MaxKeySize {
+				return invalid(fmt.Errorf("a key must have from 1 to %d bytes", keys.MaxKeySize))
+			}
+		}
+		bar := s.progress("Splitting")
+		err := splitAll(ctx, c, at, bar)
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"splits": len(at)}, "Split at %s.", plural(len(at), "key"))
+	})
+}
+
+// splitAll splits at sorted keys by halving, so that the splits of one round are
+// all in different ranges and can run at once.
+func splitAll(ctx context.Context, c *client.Client, at [][]byte, bar *progress) error {
+	const width = 64
+	var mu sync.Mutex
+	done := 0
+	for step := 1 << bits.Len(uint(len(at))); step > 1; step /= 2 {
+		round, ctx := errgroup.WithContext(ctx)
+		round.SetLimit(width)
+		for i := step/2 - 1; i < len(at); i += step {
+			round.Go(func() error {
+				if err := c.Split(ctx, at[i]); err != nil {
+					return fmt.Errorf("splitting at %q: %w", at[i], err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				done++
+				bar.update(done, len(at)-done)
+				return nil
+			})
+		}
+		if err := round.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newRangeMerge() *cobra.Command {
+	return dataCommand(&cobra.Command{
+		Use:   "merge KEY",
+		Short: "Make the range that holds KEY absorb its right neighbor",
+		Long: `Make the range that holds KEY absorb its right neighbor, after moving the two
+onto the same nodes if need be. An empty KEY names the first range.`,
+	}, time.Minute, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		r, err := c.Merge(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"id": r.ID, "start": keys.Escape(r.Start), "end": keys.Escape(r.End), "generation": r.Generation},
+			"Range %d now holds %v.", r.ID, keys.Span{Start: r.Start, End: r.End})
+	})
 }

@@ -70,7 +70,7 @@ func (s *session) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	f.StringVar(&s.certsDir, "certs", "", "the `DIR` that holds ca.crt and an admin or client certificate (or SEAM_CERTS)")
 	f.BoolVar(&s.insecure, "insecure", false, "connect without TLS (or SEAM_INSECURE=1)")
 	f.BoolVar(&s.json, "json", false, "print JSON")
-	f.DurationVar(&s.timeout, "timeout", timeout, "give up after this long; 0 is never")
+	f.DurationVar(&s.timeout, "timeout", timeout, "give up after this long in all")
 	cobra.CheckErr(cmd.MarkFlagDirname("certs"))
 }
 

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// dataCommand is a client command that uses the data client, and whose arguments
+// are keys and values.
+func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, *client.Client, [][]byte) error) *cobra.Command {
+	escaped := cmd.Flags().Bool("escaped", false, `read \xNN in arguments as a byte, as in the output`)
+	return clientCommand(cmd, timeout, func(ctx context.Context, s *session, args []string) (err error) {
+		raw := make([][]byte, len(args))
+		for i, arg := range args {
+			if !*escaped {
+				raw[i] = []byte(arg)
+			} else if raw[i], err = keys.Unescape(arg); err != nil {
+				return invalid(err)
+			}
+		}
+		c, err := client.New(client.Config{Endpoints: s.endpoints, TLS: s.tls})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if err := c.Connect(ctx); err != nil {
+			return fmt.Errorf("cannot reach the cluster: %w", err)
+		}
+		return run(ctx, s, c, raw)
+	})
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+func addRequestIDFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("request-id", "", "an `ID` under which the write applies once, however often the command is run")
+}
+
+func newPut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "put KEY [VALUE]",
+		Short:   "Set a key's value",
+		Long:    "Set a key's value. If a condition does not hold, change nothing and exit with 3.",
+		Example: "  seam put greeting hello\n  seam put greeting goodbye --if-value hello\n  seam put logo --stdin < logo.png",
+	}
+	id := addRequestIDFlag(cmd)
+	stdin := cmd.Flags().Bool("stdin", false, "read the value from standard input")
+	ifAbsent := cmd.Flags().Bool("if-absent", false, "only if the key does not exist")
+	ifValue := cmd.Flags().String("if-value", "", "only if the key holds `OLD`")
+	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-value")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if *stdin == (len(args) == 2) {
+			return invalid(errors.New(`give either a VALUE or --stdin (see "seam put --help")`))
+		}
+		return nil
+	}
+	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) (err error) {
+		key, value := args[0], args[len(args)-1]
+		if *stdin {
+			if value, err = io.ReadAll(cmd.InOrStdin()); err != nil {
+				return err
+			}
+		}
+		op := client.OpPut(key, value, client.RequestID(*id))
+		if *ifAbsent {
+			op = client.OpPutIfAbsent(key, value, client.RequestID(*id))
+		} else if cmd.Flags().Changed("if-value") {
+			op = client.OpCompareAndSwap(key, []byte(*ifValue), value, client.RequestID(*id))
+		}
+		r, err := c.Do(ctx, op)
+		switch {
+		case errors.Is(err, client.ErrConditionFailed) && !r.Found:
+			return fmt.Errorf("%w: key %q does not exist", client.ErrConditionFailed, key)
+		case errors.Is(err, client.ErrConditionFailed) && *ifAbsent:
+			return fmt.Errorf("%w: key %q exists", client.ErrConditionFailed, key)
+		case errors.Is(err, client.ErrConditionFailed):
+			return fmt.Errorf("%w: key %q holds another value", client.ErrConditionFailed, key)
+		case err != nil:
+			return err
+		}
+		return s.print(map[string]any{"key": keys.Escape(key), "timestamp": r.Timestamp}, "OK")
+	})
+}
+
+func newDel() *cobra.Command {
+	cmd := &cobra.Command{Use: "del KEY", Short: "Delete a key, if it exists"}
+	id := addRequestIDFlag(cmd)
+	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		r, err := c.Delete(ctx, args[0], client.RequestID(*id))
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"key": keys.Escape(args[0]), "deleted": r.Found, "timestamp": r.Timestamp}, "OK")
+	})
+}
+
+func newDelRange() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "del-range START END",
+		Short: "Delete the keys from START up to END",
+		Long: `Delete the keys from START up to but not including END. An empty START or END is
+that end of the keyspace. Each range is deleted atomically, but not all at once.`,
+	}
+	id := addRequestIDFlag(cmd)
+	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.RequestID(*id))
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"start": keys.Escape(args[0]), "end": keys.Escape(args[1]), "timestamp": ts}, "OK")
+	})
+}
+
+func newAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add KEY N",
+		Short:   "Add N to a counter, and print the new total",
+		Long:    "Add N to a counter, and print the new total. A counter is decimal text, and 0 if absent.",
+		Example: "  seam add balance 100\n  seam add balance -30 --min 0 --request-id payment-17",
+	}
+	id := addRequestIDFlag(cmd)
+	floor := cmd.Flags().String("min", "", "if the total would be below `M`, change nothing and exit with 3")
+	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		delta, err := parseNumber(string(args[1]))
+		if err != nil {
+			return err
+		}
+		options := []client.WriteOption{client.RequestID(*id)}
+		if cmd.Flags().Changed("min") {
+			least, err := parseNumber(*floor)
+			if err != nil {
+				return err
+			}
+			options = append(options, client.Floor(least))
+		}
+		r, err := c.Add(ctx, args[0], delta, options...)
+		if errors.Is(err, client.ErrBelowFloor) {
+			return exitError{exitNo, fmt.Errorf("key %q holds %d, and adding %d would leave it below the minimum of %s", args[0], r.Total, delta, *floor)}
+		}
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": r.Timestamp}, "%d", r.Total)
+	})
+}
+
+// parseNumber reads decimal only, so that a leading zero does not mean octal.
+func parseNumber(text string) (int64, error) {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, invalid(fmt.Errorf("%q is not a whole number that fits in 64 bits", text))
+	}
+	return n, nil
+}
