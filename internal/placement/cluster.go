@@ -1,24 +1,146 @@
 package placement
 
-import "math/rand/v2"
+import (
+	"cmp"
+	"slices"
+)
 
-// Cluster is an immutable view of all stores.
-type Cluster struct{ stores map[uint64]Store }
+// store is a Store and what follows from the facts about all of them.
+type store struct {
+	Store
+	// zone and machine number the failure domains. Machines of one name in
+	// different zones are different machines.
+	zone, machine int
+	// place is the store's index in the ring, or offRing.
+	place int
+	// share is how many replicas it would have in a balanced cluster.
+	share float64
+	// regionExcess is the mean excess of the stores within its reach.
+	regionExcess float64
+}
 
-// NewCluster makes a view of the given stores.
-func NewCluster(stores []Store) *Cluster {
-	c := &Cluster{stores: map[uint64]Store{}}
-	for _, s := range stores {
-		c.stores[s.ID] = s
+// staying stores are expected to keep holding replicas.
+func (s *store) staying() bool { return s.Status <= Silent && !s.Leaving }
+
+// serving stores may be given leaders.
+func (s *store) serving() bool { return s.Status == Live && !s.Draining && !s.Leaving }
+
+// open stores may be given replicas.
+func (s *store) open() bool { return s.serving() && !s.Full }
+
+func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
+
+// Cluster is an immutable view of all stores. Making one costs O(n log n), so
+// that asking about a range that needs nothing costs O(1).
+type Cluster struct {
+	byID map[uint64]*store
+	ring ring
+	// open is the stores that may be given replicas, and attainable is the best
+	// spread that they offer.
+	open       []*store
+	attainable spread
+	// The means are over serving stores; rangeLoad is over their leaders.
+	meanLeaders, meanLoad, rangeLoad float64
+}
+
+// NewCluster makes a view of the given stores, whose order does not matter.
+func NewCluster(facts []Store) *Cluster {
+	c := &Cluster{byID: make(map[uint64]*store, len(facts))}
+	stores := make([]store, len(facts))
+	for i, f := range facts {
+		stores[i] = store{Store: f, place: offRing}
 	}
+	slices.SortFunc(stores, func(a, b store) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
+	})
+	var staying []*store
+	var serving, leaders, load float64
+	for i := range stores {
+		s := &stores[i]
+		if i > 0 {
+			s.numberAfter(&stores[i-1])
+		}
+		c.byID[s.ID] = s
+		if s.staying() {
+			staying = append(staying, s)
+		}
+		if s.open() {
+			c.open = append(c.open, s)
+		}
+		if s.serving() {
+			serving, leaders, load = serving+1, leaders+float64(s.Leaders), load+s.Load
+		}
+	}
+	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/max(serving, 1), load/max(serving, 1), load/max(leaders, 1)
+	c.attainable = newSpread(len(split(c.open, zoneOf)), len(split(c.open, machineOf)))
+	assignShares(staying)
+	c.ring = newRing(staying)
 	return c
 }
 
+func (s *store) numberAfter(previous *store) {
+	s.zone, s.machine = previous.zone, previous.machine
+	if s.Zone != previous.Zone {
+		s.zone++
+	}
+	if s.Zone != previous.Zone || s.Machine != previous.Machine {
+		s.machine++
+	}
+}
+
 // Store returns the facts about a store, if there are any.
-func (c *Cluster) Store(id uint64) (Store, bool) { s, ok := c.stores[id]; return s, ok }
+func (c *Cluster) Store(id uint64) (Store, bool) {
+	if s := c.byID[id]; s != nil {
+		return s.Store, true
+	}
+	return Store{}, false
+}
 
-// Len is the number of stores.
-func (c *Cluster) Len() int { return len(c.stores) }
+// Len is the number of stores, whatever their status.
+func (c *Cluster) Len() int { return len(c.byID) }
 
-// Next returns the range's next step.
-func Next(c *Cluster, r Range, rnd *rand.Rand) Step { return Step{} }
+func zoneOf(s *store) int    { return s.zone }
+func machineOf(s *store) int { return s.machine }
+
+// split cuts stores, which are in order of zone and machine, into domains.
+func split(stores []*store, domain func(*store) int) (domains [][]*store) {
+	start := 0
+	for i, s := range stores {
+		if i+1 == len(stores) || domain(stores[i+1]) != domain(s) {
+			domains, start = append(domains, stores[start:i+1]), i+1
+		}
+	}
+	return domains
+}
+
+// spread ranks a set of stores by its zones, then its machines. More is safer.
+type spread int
+
+func newSpread(zones, machines int) spread {
+	return spread(min(zones, Replication)*(Replication+1) + min(machines, Replication))
+}
+
+// spreadOf is the spread of the best Replication among stores and, unless it
+// is nil, one more.
+func spreadOf(stores []*store, extra *store) spread {
+	var zones, machines int
+	count := func(s *store, earlier []*store) {
+		newZone, newMachine := 1, 1
+		for _, e := range earlier {
+			if e.zone == s.zone {
+				newZone = 0
+			}
+			if e.machine == s.machine {
+				newMachine = 0
+			}
+		}
+		zones, machines = zones+newZone, machines+newMachine
+	}
+	for i, s := range stores {
+		count(s, stores[:i])
+	}
+	if extra != nil {
+		count(extra, stores)
+	}
+	return newSpread(zones, machines)
+}

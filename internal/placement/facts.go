@@ -51,9 +51,10 @@ type Member struct {
 
 // Range is what a leader knows about its range.
 type Range struct {
-	ID      uint64
-	Start   []byte
-	Leader  uint64
+	ID     uint64
+	Start  []byte
+	Leader uint64
+	// Members are in the order in which they were added.
 	Members []Member
 	Load    float64
 	// Left and Right are the stores of the neighbors, where known.

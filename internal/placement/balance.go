@@ -1,0 +1,170 @@
+package placement
+
+import "slices"
+
+// Balancing is diffusion. On each call a range compares one of its stores with
+// one other, and moves with a probability that makes the flow between the two,
+// summed over all ranges, a gain times the gap between them. No leader needs to
+// know what the others do. A gap then decays without overshooting as long as
+// the gain times the delay, from a decision until the facts show its effect,
+// stays near 1/e. The gains are per call, and so per second.
+var (
+	replicaGain = 0.1
+	// A jump is three moves in a row, so its effect takes longest to show.
+	jumpGain = 0.05
+	// gatherChance is how likely a scattered range is to take its next step.
+	gatherChance = 0.5
+	followGain = 0.5
+)
+
+// replicaTolerance is the gap between two stores that is not worth a move.
+func replicaTolerance(s *store) float64 { return max(1.5, 0.08*s.share) }
+
+func (p *plan) chance(probability float64) bool { return p.rnd.Float64() < probability }
+
+// balance looks for a step that evens out a healthy range's stores.
+func (p *plan) balance() Step {
+	if step := p.balanceLeaders(); step.Action != Stay {
+		return step
+	}
+	if count(p.voters, p.reachable) < len(p.voters) || slices.ContainsFunc(p.voters, offTheRing) {
+		return Step{}
+	}
+	if p.shouldGather() {
+		return p.gather()
+	}
+	if step := p.follow(); step.Action != Stay {
+		return step
+	}
+	if step := p.shift(); step.Action != Stay {
+		return step
+	}
+	if step := p.jump(); step.Action != Stay {
+		return step
+	}
+	return p.shedLoad()
+}
+
+func offTheRing(s *store) bool { return s.place == offRing }
+
+// shift moves one replica to an emptier store within reach of the other two.
+func (p *plan) shift() Step {
+	i := p.rnd.IntN(Replication)
+	from := p.voters[i]
+	var room [Replication]*store
+	kept := append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
+	to := p.sample(kept, from)
+	if to == nil || !p.canAdd(to) {
+		return Step{}
+	}
+	tolerance := max(replicaTolerance(from), replicaTolerance(to))
+	// A store with a vast surplus must not flood the few within its reach.
+	gap := min(from.excess()-to.excess(), 4*(tolerance-to.excess()))
+	weight := Replication * affinity(p.neighborsOn(to)-p.neighborsOn(from))
+	if gap <= tolerance || !p.chance(weight*replicaGain*gap/float64(max(from.Replicas, 1))) {
+		return Step{}
+	}
+	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+}
+
+// sample returns a store within reach of the kept ones that spreads the range
+// as well as from does. That may be from itself, so that the chance of moving
+// to a store does not depend on how many others are ruled out.
+func (p *plan) sample(kept []*store, from *store) *store {
+	near, now := p.c.ring.around(kept...), spreadOf(kept, from)
+	for range 6 {
+		if s := near.at(p.rnd.IntN(near.size)); !slices.Contains(kept, s) && spreadOf(kept, s) >= now {
+			return s
+		}
+	}
+	return nil
+}
+
+// jump starts to move the whole range to an emptier part of the ring, which
+// shifts could reach only through every store on the way. The new replica
+// leaves the range scattered, and gather brings the others after it.
+func (p *plan) jump() Step {
+	if p.c.ring.small() {
+		return Step{}
+	}
+	to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
+	var excess, replicas float64
+	for _, s := range p.voters {
+		excess += s.excess() / Replication
+		replicas += float64(s.Replicas) / Replication
+	}
+	target := max(to.excess(), to.regionExcess)
+	if gap := excess - target; gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) ||
+		!p.chance(jumpGain*gap/max(replicas, 1)) {
+		return Step{}
+	}
+	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+}
+
+// shouldGather reports whether the range is scattered from a newest voter that
+// has room around it. If that has none, the range had better jump.
+func (p *plan) shouldGather() bool {
+	anchor := p.newest()
+	return anchor.regionExcess <= anchor.share/2 && slices.ContainsFunc(p.voters, p.stray)
+}
+
+func (p *plan) stray(s *store) bool { return p.c.ring.distance(p.newest(), s) > scattered }
+
+// gather adds a replica near the newest one, to replace a stray.
+func (p *plan) gather() Step {
+	if !p.chance(gatherChance) {
+		return Step{}
+	}
+	kept := slices.DeleteFunc(slices.Clone(p.voters), p.stray)
+	near, now := p.c.ring.around(kept...), spreadOf(p.voters, nil)
+	var candidates []*store
+	for i := range near.size {
+		// Only what can take a stray's place without loss of spread will do.
+		s := near.at(i)
+		for j, v := range p.voters {
+			if p.stray(v) && spreadOf(slices.Delete(slices.Clone(p.voters), j, j+1), s) >= now {
+				candidates = append(candidates, s)
+				break
+			}
+		}
+	}
+	step := p.addBeside(kept, candidates, 0)
+	if step.Action != Stay {
+		step.Reason = "to keep the stores' peers few"
+	}
+	return step
+}
+
+// follow moves a replica to an emptier store that holds a neighbor. Its high
+// gain makes ranges leave a full store in runs, for the same place.
+func (p *plan) follow() Step {
+	neighbor := p.r.Left
+	if p.rnd.IntN(2) == 0 {
+		neighbor = p.r.Right
+	}
+	if len(neighbor) == 0 {
+		return Step{}
+	}
+	to := p.c.byID[neighbor[p.rnd.IntN(len(neighbor))]]
+	if to == nil || !p.canAdd(to) {
+		return Step{}
+	}
+	i := p.rnd.IntN(Replication)
+	from := p.voters[i]
+	var room [Replication]*store
+	kept := append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
+	if spreadOf(kept, to) < spreadOf(kept, from) || p.neighborsOn(to) < p.neighborsOn(from) {
+		return Step{}
+	}
+	tolerance := max(replicaTolerance(from), replicaTolerance(to))
+	gap := min(from.excess()-to.excess(), -2*to.excess())
+	if !p.c.ring.around(kept...).has(to) {
+		for _, s := range p.voters {
+			gap = min(gap, s.excess()-to.excess())
+		}
+	}
+	if gap <= tolerance || !p.chance(Replication*Replication*followGain*gap/max(float64(from.Replicas), 1)) {
+		return Step{}
+	}
+	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+}
