@@ -4,7 +4,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -20,13 +19,12 @@ func cpuTime() time.Duration {
 
 // BenchmarkEcho measures round trips, with the CPU of both ends.
 func BenchmarkEcho(b *testing.B) {
-	for _, c := range [][2]int{{1, 128}, {8, 4 << 10}, {256, 128}} {
-		b.Run(fmt.Sprintf("%dx%dB/frames", c[0], c[1]), func(b *testing.B) { echo(b, false, c[0], c[1]) })
-		b.Run(fmt.Sprintf("%dx%dB/grpc", c[0], c[1]), func(b *testing.B) { echo(b, true, c[0], c[1]) })
-	}
+	b.Run("one-at-a-time-128B", func(b *testing.B) { echo(b, 1, 128) })
+	b.Run("8-in-flight-4KiB", func(b *testing.B) { echo(b, 8, 4<<10) })
+	b.Run("256-in-flight-128B", func(b *testing.B) { echo(b, 256, 128) })
 }
 
-func echo(b *testing.B, overGRPC bool, window, size int) {
+func echo(b *testing.B, window, size int) {
 	near, far := attach(b, 1, "127.0.0.1:0", nil), attach(b, 2, "127.0.0.1:0", nil)
 	near.SetAddrOf(2, far.Addr())
 	var back *Links
@@ -39,22 +37,16 @@ func echo(b *testing.B, overGRPC bool, window, size int) {
 		message[i] = byte(rand.Uint32())
 	}
 	body, epoch, trips := string(message[8:]), time.Now(), make(chan time.Duration, window)
-	returned := func(_ uint64, frame []byte) error {
+	out := near.NewLinks(Lane_STORE, time.Minute, func(_ uint64, frame []byte) error {
 		if string(frame[8:]) != body {
 			b.Error("the echo differs")
 		}
 		trips <- time.Since(epoch) - time.Duration(binary.BigEndian.Uint64(frame))
 		return nil
-	}
-	links := near.NewLinks(Lane_STORE, time.Minute, returned)
-	out := func(m Message) { links.Send(2, m) }
-	if overGRPC {
-		back := grpcLink(b, far, near, returned)
-		out = grpcLink(b, near, far, func(_ uint64, frame []byte) error { back(raw(frame)); return nil })
-	}
+	})
 	send := func() {
 		binary.BigEndian.PutUint64(message, uint64(time.Since(epoch)))
-		out(message)
+		out.Send(2, message)
 	}
 	for range window {
 		send()
