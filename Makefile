@@ -1,10 +1,14 @@
 TOOLS := bin/tools
 GOTEST := go test -timeout 15m
 
-.PHONY: build test test-race test-system lint generate
+.PHONY: build demo test test-race test-system lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
+
+# The main job on a local cluster. "make demo KEEP=1" leaves it running.
+demo: build
+	@bin/seam demo $(if $(KEEP),--keep-running)
 
 # Needs only Go.
 test:
@@ -20,6 +24,13 @@ test-system:
 	.ci/install-system-packages
 	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system \
 		$$(grep -rlE --include='*_test.go' '^//go:build system' . | xargs -n1 dirname | sort -u)
+
+# Every fault during a merge storm, judged as docs/promises.md says. For more:
+# make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS=scenario.
+CHAOS ?= run
+chaos: build
+	go build -o bin/seam-chaos ./cmd/seam-chaos
+	bin/seam-chaos $(CHAOS)
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }

@@ -67,9 +67,13 @@ type Op struct {
 	Floor     *int64 `json:"floor,omitempty"`
 	RequestID string `json:"request_id,omitempty"`
 	Limit     int    `json:"limit,omitempty"`
+	// Page makes a scan with no limit fetch so many rows at a time, all at the first page's timestamp.
+	Page int `json:"page,omitempty"`
 	// A read is current unless it is At a timestamp, or leaves the choice of a Recent one to the replica.
 	At     int64 `json:"at,omitempty"`
 	Recent bool  `json:"recent,omitempty"`
+	// Local asks for a read At a timestamp from the contacted node's own replica.
+	Local bool `json:"local,omitempty"`
 	// Final marks the scans that read everything back after the faults have ended.
 	Final bool `json:"final,omitempty"`
 
@@ -135,8 +139,10 @@ func (op *Op) String() string {
 	}
 	field(op.RequestID != "", " id %s", op.RequestID)
 	field(op.Limit != 0, " limit %d", op.Limit)
+	field(op.Page != 0, " in pages of %d", op.Page)
 	field(op.At != 0, " at %d", op.At)
 	field(op.Recent, " recent")
+	field(op.Local, " local")
 	field(true, " -> %s", op.Outcome)
 	field(op.TS != 0, " @%d", op.TS)
 	answered := op.Outcome == OK || op.Outcome == Refused

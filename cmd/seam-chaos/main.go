@@ -1,0 +1,171 @@
+// Command seam-chaos checks Seam's promises from outside, while nodes fail under
+// load. docs/promises.md describes what it checks.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/chaos"
+	"github.com/seamkv/seam/internal/checker"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := &cobra.Command{
+		Use:               "seam-chaos",
+		Short:             "Check Seam's promises from outside, while nodes fail under load",
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	root.SetErrPrefix("seam-chaos:")
+	root.AddCommand(runCommand(), scenarioCommand(), recordCommand(), checkCommand())
+	if root.ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}
+
+// player holds the flags of the commands that play scripts.
+type player struct{ chaos.Config }
+
+func newPlayer(cmd *cobra.Command) *player {
+	p := &player{chaos.Config{Log: os.Stdout}}
+	self, _ := os.Executable()
+	flags := cmd.Flags()
+	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
+	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
+	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
+	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
+	flags.IntVar(&p.Rate, "rate", 2000, "the most operations a second")
+	return p
+}
+
+func newLocalPlayer(cmd *cobra.Command) *player {
+	p := newPlayer(cmd)
+	cmd.Flags().StringArrayVar(&p.Settings, "set", nil, "a `NAME=VALUE` for every node")
+	return p
+}
+
+func (p *player) play(ctx context.Context, name string, script chaos.Script) (err error) {
+	cfg := p.Config
+	if cfg.Rate <= 0 {
+		return errors.New("--rate must be positive")
+	}
+	if cfg.Seed == 0 {
+		cfg.Seed = 1 + rand.Uint64N(1e9)
+	}
+	if p.Dir != "" {
+		cfg.Dir = filepath.Join(p.Dir, name)
+	} else if cfg.Dir, err = os.MkdirTemp("", "seam-chaos-"+name+"-"); err != nil {
+		return err
+	}
+	fmt.Printf("== %s, seed %d, in %s\n", name, cfg.Seed, cfg.Dir)
+	verdict, err := chaos.Run(ctx, cfg, script)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w (see %s)", name, err, cfg.Dir)
+	case !verdict.OK():
+		return fmt.Errorf("%s failed; its report, history and logs are in %s", name, cfg.Dir)
+	case p.Dir == "":
+		return os.RemoveAll(cfg.Dir)
+	}
+	return nil
+}
+
+func runCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "run", Short: "Break a local cluster during a storm of splits and merges", Args: cobra.NoArgs}
+	p := newLocalPlayer(cmd)
+	nodes := cmd.Flags().Int("nodes", 5, "the size of the cluster")
+	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
+	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), "the faults to deal")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		script, err := chaos.Storm(*nodes, *duration, *faults)
+		if err != nil {
+			return err
+		}
+		return p.play(cmd.Context(), "storm", script)
+	}
+	return cmd
+}
+
+func scenarioCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scenario [NAME...]",
+		Short: "Play fixed stories that measure merges, snapshots and failover",
+		Long:  "Play the named scenarios on local clusters, or all of them:\n",
+		Args:  cobra.OnlyValidArgs,
+	}
+	for _, s := range chaos.Scenarios {
+		cmd.Long += fmt.Sprintf("\n  %-17s %s", s.Name, s.About)
+		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
+	}
+	p := newLocalPlayer(cmd)
+	small := cmd.Flags().Bool("small", false, "use the sizes that go test does")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		var errs []error
+		for _, s := range chaos.Scenarios {
+			if cmd.Context().Err() == nil && (len(names) == 0 || slices.Contains(names, s.Name)) {
+				errs = append(errs, p.play(cmd.Context(), s.Name, s.Script(!*small)))
+			}
+		}
+		return errors.Join(errs...)
+	}
+	return cmd
+}
+
+func recordCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "record --endpoints ADDR,... --http ADDR,...",
+		Short: "Load and judge a cluster that someone else runs and breaks",
+		Long: "Load and judge a cluster that someone else runs and breaks. Heal it before the\n" +
+			"duration is over, and watch for its processes' exits yourself. Start its nodes with\n\n  --set " +
+			strings.Join(chaos.StormSettings, " --set "),
+		Args: cobra.NoArgs,
+	}
+	p := newPlayer(cmd)
+	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`")
+	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
+	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if len(*endpoints) == 0 || len(*metrics) != len(*endpoints) {
+			return errors.New("--endpoints and --http must each name every node")
+		}
+		return p.play(cmd.Context(), "record", chaos.Watch(*endpoints, *metrics, *duration))
+	}
+	return cmd
+}
+
+func checkCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "check " + chaos.HistoryFile, Short: "Judge a saved history", Args: cobra.ExactArgs(1)}
+	timeout := cmd.Flags().Duration("timeout", chaos.SearchLimit, "fail if one key's linearization takes longer to find")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		file, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		history, err := checker.Read(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		verdict := checker.Judge(history, *timeout)
+		verdict.Print(os.Stdout)
+		if !verdict.OK() {
+			return fmt.Errorf("%s fails", args[0])
+		}
+		return nil
+	}
+	return cmd
+}
