@@ -54,6 +54,9 @@ type Config struct {
 	// Timeout is how long a request is retried if its context has no deadline.
 	// The default is 15 seconds.
 	Timeout time.Duration
+	// OverloadTimeout, if set, is how long a request is retried while it is being
+	// refused for overload, whatever its deadline.
+	OverloadTimeout time.Duration
 	// MaxPending bounds the unfinished requests; any more fail at once with
 	// ErrOverloaded. The default is 262,144.
 	MaxPending int

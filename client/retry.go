@@ -102,6 +102,10 @@ func (k *call) verdict(e *seampb.Error) error {
 		if e.Code == seampb.Error_REFUSED {
 			return errorOf(e)
 		}
+	case seampb.Error_OVERLOADED:
+		if limit := k.c.config.OverloadTimeout; limit > 0 && k.sent-k.began > limit && !k.doubt {
+			return errorOf(e)
+		}
 	case seampb.Error_REDIRECT:
 		if k.target.only {
 			return fmt.Errorf("%w on %s", ErrNoReplica, k.target.addr)

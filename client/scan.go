@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -42,9 +43,7 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 	}
 	s.begin = func() { page.Items = page.Items[:0] }
 	s.take = func(resp *seampb.Response) bool {
-		for _, item := range resp.Items {
-			page.Items = append(page.Items, itemOf(item.Key, item))
-		}
+		page.Items = appendItems(page.Items, resp.Items)
 		return true
 	}
 	limit := s.options.limit
@@ -81,31 +80,58 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 	return count, s.timestamp, nil
 }
 
-// Iterate yields the keys of a span in order, as one snapshot, holding only a
-// few chunks in memory. An error is the last thing yielded; it is [ErrTooOld] if
-// the loop outlasts the kept history.
-func (c *Client) Iterate(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
+// Pages yields a span in order, as one snapshot, in pages of a size that suits
+// the cluster, so that only a few are in memory at once. There is at least one,
+// and any may be empty; More and Next are not set. An error is the last thing
+// yielded. It is [ErrTooOld] if the loop outlasts the kept history.
+func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
 		s, err := c.newScan(start, end, options)
 		if err != nil {
-			yield(Item{}, err)
+			yield(Page{}, err)
 			return
 		}
 		s.want, s.streaming = min(s.options.limit, math.MaxInt32), true
 		yielded := 0
 		s.begin = func() {}
 		s.take = func(resp *seampb.Response) bool {
-			for _, item := range resp.Items {
-				if yielded++; !yield(itemOf(item.Key, item), nil) || yielded == s.want {
-					return false
-				}
+			items := resp.Items
+			if s.want > 0 {
+				items = items[:min(len(items), s.want-yielded)]
 			}
-			return true
+			yielded += len(items)
+			return len(items) == 0 || yield(Page{Items: appendItems(nil, items), Timestamp: s.timestamp}, nil)
 		}
 		if err := s.run(ctx); err != nil {
-			yield(Item{}, err)
+			yield(Page{}, err)
+		} else if yielded == 0 {
+			yield(Page{Timestamp: s.timestamp}, nil)
 		}
 	}
+}
+
+// Iterate is [Client.Pages], one item at a time.
+func (c *Client) Iterate(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for page, err := range c.Pages(ctx, start, end, options...) {
+			if err != nil {
+				yield(Item{}, err)
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func appendItems(items []Item, more []*seampb.Item) []Item {
+	items = slices.Grow(items, len(more))
+	for _, item := range more {
+		items = append(items, itemOf(item.Key, item))
+	}
+	return items
 }
 
 // A scan reads a span at one timestamp.
@@ -172,7 +198,7 @@ func (s *scan) run(ctx context.Context) error {
 func (s *scan) pickAndRead(ctx context.Context, first bool) error {
 	s.restart(0)
 	recent := s.options.mode == seampb.Read_RECENT
-	if first && (recent || s.partial || !s.streaming && s.inOneRange()) {
+	if first && (recent || s.partial || s.want == 0 && s.inOneRange()) {
 		resp, err := s.ask(ctx, s.span, s.options)
 		if err != nil {
 			return err
@@ -182,11 +208,13 @@ func (s *scan) pickAndRead(ctx context.Context, first bool) error {
 		if err != nil {
 			return err
 		}
-		// Only a response that reached the span's end shows that one range holds it all.
-		if s.absorb(resp); !more || s.done && (s.partial || recent) {
-			return nil
+		// Unless it reached the span's end, other ranges may yet raise the timestamp.
+		if !more || recent || !s.streaming {
+			if s.rest = rest; !s.absorb(resp) || !more {
+				return nil
+			}
 		}
-		if s.rest = rest; recent {
+		if recent {
 			return s.read(ctx, s.span.End)
 		}
 	}

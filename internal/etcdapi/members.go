@@ -1,0 +1,47 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/seamkv/seam/client"
+)
+
+// apiVersion is the version of etcd whose KV API is served.
+const apiVersion = "3.7.0"
+
+type maintenanceServer struct {
+	pb.UnimplementedMaintenanceServer
+	c    *client.Client
+	node Node
+}
+
+// Status describes this node. The cluster has no one leader, and tools take a
+// missing one for an outage, so each node names itself.
+func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	header, size := s.node.header(s.c.Now()), s.node.DiskBytes()
+	return &pb.StatusResponse{
+		Header: header, Version: apiVersion, Leader: header.MemberId, RaftTerm: raftTerm,
+		DbSize: size, DbSizeInUse: size,
+	}, nil
+}
+
+type clusterServer struct {
+	pb.UnimplementedClusterServer
+	node Node
+}
+
+// MemberList lists the nodes.
+func (s *clusterServer) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	scheme := "http://"
+	if s.node.TLS {
+		scheme = "https://"
+	}
+	resp := &pb.MemberListResponse{Header: s.node.header(0)}
+	for _, m := range s.node.Members() {
+		urls := []string{scheme + m.Addr}
+		resp.Members = append(resp.Members, &pb.Member{ID: m.Store, Name: m.Addr, PeerURLs: urls, ClientURLs: urls})
+	}
+	return resp, nil
+}

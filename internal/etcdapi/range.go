@@ -1,0 +1,243 @@
+package etcdapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/client"
+)
+
+// maxResponseBytes keeps one request for everything from exhausting a node.
+const maxResponseBytes = 1 << 30
+
+// footprint is about what a KeyValue takes in memory.
+func footprint(key, value []byte) int { return len(key) + len(value) + 128 }
+
+var errResponseTooLarge = status.Error(codes.ResourceExhausted,
+	"seam: the response would be larger than 1 GiB; ask for a smaller span, or set a limit")
+
+// isOneKey reports whether a request's key and range_end name a single key.
+func isOneKey(key, rangeEnd []byte) bool {
+	return len(rangeEnd) == 0 || len(rangeEnd) == len(key)+1 && rangeEnd[len(key)] == 0 && bytes.HasPrefix(rangeEnd, key)
+}
+
+// endOf translates the range_end of a span. In etcd a reversed span is empty.
+func endOf(key, rangeEnd []byte) []byte {
+	switch {
+	case string(rangeEnd) == "\x00":
+		return nil
+	case bytes.Compare(rangeEnd, key) < 0:
+		return key
+	}
+	return rangeEnd
+}
+
+func checkRange(r *pb.RangeRequest) error {
+	switch {
+	case len(r.GetKey()) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case r.SortOrder < pb.RangeRequest_NONE || r.SortOrder > pb.RangeRequest_DESCEND,
+		r.SortTarget < pb.RangeRequest_KEY || r.SortTarget > pb.RangeRequest_VALUE:
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+// consistency appends the options that say when and where a Range is read.
+func (s *kvServer) consistency(options []client.ReadOption, r *pb.RangeRequest) []client.ReadOption {
+	switch {
+	case r.Revision > 0:
+		options = append(options, client.At(r.Revision))
+	case r.Serializable:
+		options = append(options, client.Recent())
+	}
+	if r.Serializable {
+		options = append(options, client.PreferNode(s.node.Addr))
+	}
+	return options
+}
+
+// Range reads a key or a span.
+func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if err := checkRange(r); err != nil {
+		return nil, err
+	}
+	switch {
+	case isOneKey(r.Key, r.RangeEnd):
+		var options [2]client.ReadOption
+		got, err := s.c.Get(ctx, r.Key, s.consistency(options[:0], r)...)
+		if err != nil {
+			return nil, readStatusOf(ctx, r, err)
+		}
+		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
+	case r.CountOnly:
+		count, revision, err := s.c.Count(ctx, r.Key, endOf(r.Key, r.RangeEnd), s.consistency(nil, r)...)
+		if err != nil {
+			return nil, readStatusOf(ctx, r, err)
+		}
+		return &pb.RangeResponse{Header: s.node.header(revision), Count: count}, nil
+	}
+	return s.scan(ctx, r, nil)
+}
+
+// RangeStream is Range without a bound on the size of the result.
+func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {
+	send := func(resp *pb.RangeResponse) error { return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp}) }
+	err := checkRange(r)
+	var last *pb.RangeResponse
+	switch {
+	case err != nil:
+	case isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r):
+		last, err = s.Range(stream.Context(), r)
+	default:
+		last, err = s.scan(stream.Context(), r, send)
+	}
+	if err != nil {
+		return err
+	}
+	return send(last)
+}
+
+// rangeOfOne answers a Range of one key, whose state is kv.
+func rangeOfOne(r *pb.RangeRequest, kv *mvccpb.KeyValue, header *pb.ResponseHeader) *pb.RangeResponse {
+	resp := &pb.RangeResponse{Header: header}
+	if kv == nil {
+		return resp
+	}
+	resp.Count = 1
+	if r.CountOnly || !passes(r, kv.CreateRevision, kv.ModRevision) {
+		return resp
+	}
+	if r.KeysOnly {
+		kv = &mvccpb.KeyValue{Key: kv.Key, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version}
+	}
+	resp.Kvs = []*mvccpb.KeyValue{kv}
+	return resp
+}
+
+// scan answers a Range of a span. If the result is in key order, flush may take
+// its items as they come, and the response holds none.
+func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+	sel := selection{r: r, room: math.MaxInt32 - 1}
+	if r.Limit > 0 {
+		sel.room = int(min(r.Limit, int64(sel.room)))
+	}
+	options := s.consistency(nil, r)
+	if r.KeysOnly && r.SortTarget != pb.RangeRequest_VALUE {
+		options = append(options, client.KeysOnly())
+	}
+	stopsEarly := r.Limit > 0 && inKeyOrder(r) && !hasFilters(r)
+	if stopsEarly {
+		options = append(options, client.Limit(sel.room+1))
+	}
+	resp := &pb.RangeResponse{Header: s.node.header(0)}
+	for page, err := range s.c.Pages(ctx, r.Key, endOf(r.Key, r.RangeEnd), options...) {
+		if err != nil {
+			return nil, readStatusOf(ctx, r, err)
+		}
+		resp.Header.Revision = page.Timestamp
+		resp.Count += int64(len(page.Items))
+		if sel.add(page.Items); sel.bytes > maxResponseBytes {
+			return nil, errResponseTooLarge
+		}
+		if flush != nil && len(sel.kvs) > 0 {
+			if err := flush(&pb.RangeResponse{Kvs: sel.take()}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	resp.Kvs = sel.take()
+	if resp.More = sel.more; resp.More && stopsEarly {
+		resp.Count = r.Limit
+	}
+	return resp, nil
+}
+
+// A selection filters, sorts and limits items that arrive in key order. With a
+// limit, it holds little more than twice that many.
+type selection struct {
+	r     *pb.RangeRequest
+	room  int // how many more items may be taken
+	kvs   []*mvccpb.KeyValue
+	bytes int
+	more  bool // some were dropped for the limit
+}
+
+func (s *selection) add(items []client.Item) {
+	for _, item := range items {
+		if passes(s.r, item.Created, item.Modified) {
+			s.kvs = append(s.kvs, keyValueOf(item))
+			s.bytes += footprint(item.Key, item.Value)
+		}
+	}
+	if len(s.kvs)/2 > s.room {
+		s.trim()
+	}
+}
+
+// trim keeps the items that come first in the requested order.
+func (s *selection) trim() {
+	if !inKeyOrder(s.r) {
+		slices.SortStableFunc(s.kvs, s.compare)
+	}
+	if len(s.kvs) > s.room {
+		for _, kv := range s.kvs[s.room:] {
+			s.bytes -= footprint(kv.Key, kv.Value)
+		}
+		s.kvs, s.more = slices.Delete(s.kvs, s.room, len(s.kvs)), true
+	}
+}
+
+// take removes the items selected so far.
+func (s *selection) take() []*mvccpb.KeyValue {
+	s.trim()
+	kvs := s.kvs
+	s.kvs, s.bytes, s.room = nil, 0, s.room-len(kvs)
+	if s.r.KeysOnly {
+		for _, kv := range kvs {
+			kv.Value = nil
+		}
+	}
+	return kvs
+}
+
+func (s *selection) compare(a, b *mvccpb.KeyValue) int {
+	if s.r.SortOrder == pb.RangeRequest_DESCEND {
+		a, b = b, a
+	}
+	switch s.r.SortTarget {
+	case pb.RangeRequest_VERSION:
+		return cmp.Compare(a.Version, b.Version)
+	case pb.RangeRequest_CREATE:
+		return cmp.Compare(a.CreateRevision, b.CreateRevision)
+	case pb.RangeRequest_MOD:
+		return cmp.Compare(a.ModRevision, b.ModRevision)
+	case pb.RangeRequest_VALUE:
+		return bytes.Compare(a.Value, b.Value)
+	}
+	return bytes.Compare(a.Key, b.Key)
+}
+
+func inKeyOrder(r *pb.RangeRequest) bool {
+	return r.SortTarget == pb.RangeRequest_KEY && r.SortOrder != pb.RangeRequest_DESCEND
+}
+
+func hasFilters(r *pb.RangeRequest) bool {
+	return r.MinCreateRevision|r.MaxCreateRevision|r.MinModRevision|r.MaxModRevision != 0
+}
+
+// passes applies a request's filters, of which 0 means none.
+func passes(r *pb.RangeRequest, created, modified int64) bool {
+	return created >= r.MinCreateRevision && (r.MaxCreateRevision == 0 || created <= r.MaxCreateRevision) &&
+		modified >= r.MinModRevision && (r.MaxModRevision == 0 || modified <= r.MaxModRevision)
+}

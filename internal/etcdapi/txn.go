@@ -1,0 +1,258 @@
+package etcdapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/client"
+)
+
+// maxTxnOps is etcd's default limit on the compares, or the operations of one
+// branch, of a Txn and of those that it is nested in.
+const maxTxnOps = 128
+
+var (
+	errSeveralKeys = status.Error(codes.Unimplemented, "seam: a transaction may name only one key")
+	errBadCompare  = status.Error(codes.InvalidArgument, "seam: a compare has an unknown target or result")
+	errEmptyOp     = status.Error(codes.InvalidArgument, "seam: a transaction holds an empty operation")
+)
+
+// A txn is a Txn on one key.
+//
+// All its compares, however nested, see the key as it was before. So what it
+// does is a function of that one state: the range picks the write, from a chain
+// of conditional mutations (plan.go), and returns the state, from which the
+// whole response follows.
+type txn struct {
+	key        []byte
+	writes     bool
+	needsValue bool // the response depends on the previous value
+	ranges     int
+	stale      int // how many of the ranges are serializable
+	// past holds the answers to the ranges that name a revision. History does not
+	// change, so they are read beforehand.
+	past map[*pb.RangeRequest]pastRange
+
+	header *pb.ResponseHeader
+	before *mvccpb.KeyValue // nil if absent
+	state  *mvccpb.KeyValue // as the operations so far have left it
+}
+
+type pastRange struct {
+	resp *pb.RangeResponse
+	err  error
+}
+
+// Txn runs a transaction on one key.
+func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	var t txn
+	if err := t.survey(r, maxTxnOps); err != nil {
+		return nil, err
+	}
+	for request := range t.past {
+		resp, err := s.Range(ctx, request)
+		if err != nil && status.Code(err) != codes.OutOfRange {
+			return nil, err
+		}
+		t.past[request] = pastRange{resp, err}
+	}
+	result, err := s.run(ctx, &t, r)
+	if err != nil {
+		return nil, err
+	}
+	t.header, t.before = s.node.header(result.Timestamp), foundIn(result)
+	t.state = t.before
+	return t.respond(r)
+}
+
+// run makes the transaction's one request, and returns the key's state before it.
+func (s *kvServer) run(ctx context.Context, t *txn, r *pb.TxnRequest) (client.Result, error) {
+	var op client.Op
+	switch {
+	case t.key == nil:
+		return client.Result{Timestamp: s.c.Now()}, nil
+	case t.writes:
+		plan, err := t.planTxn(r)
+		if err != nil {
+			return client.Result{}, err
+		}
+		op = client.OpMutate(t.key, plan.chain(), withPrevious(t.needsValue))
+	default:
+		serializable := t.ranges > 0 && t.stale == t.ranges
+		op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)
+	}
+	result, err := s.c.Do(ctx, op)
+	if err != nil {
+		return result, statusOf(ctx, err)
+	}
+	return result, nil
+}
+
+// survey checks a transaction, and notes what it needs.
+func (t *txn) survey(r *pb.TxnRequest, budget int) error {
+	if budget -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure())); budget < 0 {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	for _, c := range r.GetCompare() {
+		if err := t.name(c.GetKey(), c.GetRangeEnd()); err != nil {
+			return err
+		}
+		if c.Target < pb.Compare_VERSION || c.Target > pb.Compare_LEASE || c.Result < pb.Compare_EQUAL || c.Result > pb.Compare_NOT_EQUAL {
+			return errBadCompare
+		}
+		t.needsValue = t.needsValue || c.Target == pb.Compare_VALUE
+	}
+	for _, branch := range [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
+		for _, op := range branch {
+			if err := t.surveyOp(op, budget); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *txn) surveyOp(op *pb.RequestOp, budget int) error {
+	switch op := op.GetRequest().(type) {
+	case *pb.RequestOp_RequestRange:
+		r := op.RequestRange
+		if err := checkRange(r); err != nil {
+			return err
+		}
+		if t.ranges++; r.Serializable {
+			t.stale++
+		}
+		if r.Revision > 0 {
+			if t.past == nil {
+				t.past = make(map[*pb.RangeRequest]pastRange)
+			}
+			t.past[r] = pastRange{}
+		}
+		t.needsValue = true
+		return t.name(r.Key, r.RangeEnd)
+	case *pb.RequestOp_RequestPut:
+		if err := checkPut(op.RequestPut); err != nil {
+			return err
+		}
+		t.writes, t.needsValue = true, t.needsValue || op.RequestPut.PrevKv
+		return t.name(op.RequestPut.Key, nil)
+	case *pb.RequestOp_RequestDeleteRange:
+		r := op.RequestDeleteRange
+		t.writes, t.needsValue = true, t.needsValue || r.GetPrevKv()
+		return t.name(r.GetKey(), r.GetRangeEnd())
+	case *pb.RequestOp_RequestTxn:
+		return t.survey(op.RequestTxn, budget)
+	}
+	return errEmptyOp
+}
+
+// name notes the keys that a compare or an operation names.
+func (t *txn) name(key, rangeEnd []byte) error {
+	switch {
+	case len(key) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case !isOneKey(key, rangeEnd), t.key != nil && !bytes.Equal(t.key, key):
+		return errSeveralKeys
+	}
+	t.key = key
+	return nil
+}
+
+// respond plays the transaction through. It fails just where the plan made sure
+// that nothing was written.
+func (t *txn) respond(r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, branch := &pb.TxnResponse{Header: t.header, Succeeded: true}, r.GetSuccess()
+	for _, c := range r.GetCompare() {
+		if !holds(c, t.before) {
+			resp.Succeeded, branch = false, r.Failure
+			break
+		}
+	}
+	for _, op := range branch {
+		answer, err := t.respondOp(op)
+		if err != nil {
+			return nil, err
+		}
+		resp.Responses = append(resp.Responses, answer)
+	}
+	return resp, nil
+}
+
+func (t *txn) respondOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
+	switch op := op.Request.(type) {
+	case *pb.RequestOp_RequestRange:
+		answer, ok := t.past[op.RequestRange]
+		if !ok {
+			answer.resp = rangeOfOne(op.RequestRange, t.state, t.header)
+		}
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: answer.resp}}, answer.err
+	case *pb.RequestOp_RequestPut:
+		resp, err := t.respondPut(op.RequestPut)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: resp}}, err
+	case *pb.RequestOp_RequestDeleteRange:
+		resp := deletionOfOne(op.RequestDeleteRange, t.state, t.header)
+		t.state = nil
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: resp}}, nil
+	}
+	resp, err := t.respond(op.GetRequestTxn())
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
+}
+
+func (t *txn) respondPut(r *pb.PutRequest) (*pb.PutResponse, error) {
+	old := t.state
+	switch {
+	case r.Lease != 0:
+		return nil, rpctypes.ErrGRPCLeaseNotFound // there are none
+	case old == nil && (r.IgnoreValue || r.IgnoreLease):
+		return nil, rpctypes.ErrGRPCKeyNotFound
+	}
+	now := t.header.Revision
+	t.state = &mvccpb.KeyValue{
+		Key: t.key, Value: r.Value,
+		CreateRevision: cmp.Or(old.GetCreateRevision(), now), ModRevision: now, Version: old.GetVersion() + 1,
+	}
+	if r.IgnoreValue {
+		t.state.Value = old.Value
+	}
+	resp := &pb.PutResponse{Header: t.header}
+	if r.PrevKv {
+		resp.PrevKv = old
+	}
+	return resp, nil
+}
+
+// holds evaluates a compare on a key's state, which is nil if it is absent.
+func holds(c *pb.Compare, kv *mvccpb.KeyValue) bool {
+	var order int
+	switch c.Target {
+	case pb.Compare_VALUE:
+		if kv == nil {
+			return false
+		}
+		order = bytes.Compare(kv.Value, c.GetValue())
+	case pb.Compare_VERSION:
+		order = cmp.Compare(kv.GetVersion(), c.GetVersion())
+	case pb.Compare_CREATE:
+		order = cmp.Compare(kv.GetCreateRevision(), c.GetCreateRevision())
+	case pb.Compare_MOD:
+		order = cmp.Compare(kv.GetModRevision(), c.GetModRevision())
+	case pb.Compare_LEASE:
+		order = cmp.Compare(0, c.GetLease())
+	}
+	switch c.Result {
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	}
+	return order == 0
+}
