@@ -53,6 +53,9 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	e := &Engine{fs: fs, opts: opts.withDefaults()}
 	e.tuning = e.pebbleOptions()
 	db, err := pebble.Open(dir, e.tuning)
+	if err == nil && e.err() != nil {
+		err = errors.Join(e.err(), db.Close())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}

@@ -172,6 +172,7 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 	}
 	// Writing back as it goes keeps the final sync from holding up the Raft log's.
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.tuning.BytesPerSync})
-	bottom := len(e.tuning.Levels) - 1
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.tuning.MakeWriterOptions(bottom, e.db.TableFormat())), nil
+	// Not the options of the bottom level, which mark deletions as obsolete.
+	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
 }

@@ -30,7 +30,7 @@ func (o Options) withDefaults() Options {
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
 	o := &pebble.Options{
-		FS:                          e.fs,
+		FS:                          guardedFS{e.fs, e},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
