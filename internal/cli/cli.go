@@ -93,6 +93,7 @@ func newRoot() *cobra.Command {
 		{"Run a cluster:", []*cobra.Command{newStart(), newInit(), newCerts(), newLocal()}},
 		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newDelRange(), newAdd()}},
 		{"Operate a cluster:", []*cobra.Command{newStatus(), newCheck(), newRange(), newNode()}},
+		{"Try it and measure it:", []*cobra.Command{newDemo(), newBench()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})
 		for _, cmd := range g.commands {

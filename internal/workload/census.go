@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // census counts a cluster's merges. Each merge ends one range, nothing else
@@ -23,8 +22,6 @@ func (c *census) take(ctx context.Context) {
 	if c == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
 	ids, err := c.ranges.IDs(ctx)
 	if err != nil {
 		return

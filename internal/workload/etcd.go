@@ -24,12 +24,12 @@ const (
 	etcdPage    = 2048
 )
 
-// Etcd is a Store that uses etcd's own client, against Seam or against etcd. It
+// etcdStore uses etcd's own client, against Seam or against etcd. It
 // does what a careful user of etcd would. Each call goes to the endpoint with
 // the fewest outstanding, where the client's round robin would keep feeding a
 // paused one. And since etcd cannot add, the adds that wait on one counter are
 // made together by one compare-and-swap, instead of defeating each other.
-type Etcd struct {
+type etcdStore struct {
 	endpoints []*endpoint
 	turn      atomic.Uint64
 
@@ -50,9 +50,9 @@ type pendingAdd struct {
 	done func(Result)
 }
 
-// DialEtcd connects to each endpoint, in the clear if security is nil.
-func DialEtcd(endpoints []string, security *tls.Config) (*Etcd, error) {
-	e := &Etcd{queue: make(chan func()), adds: map[string][]pendingAdd{}}
+// dialEtcd connects to each endpoint, in the clear if security is nil.
+func dialEtcd(endpoints []string, security *tls.Config) (*etcdStore, error) {
+	e := &etcdStore{queue: make(chan func()), adds: map[string][]pendingAdd{}}
 	for _, addr := range endpoints {
 		c, err := clientv3.New(clientv3.Config{Endpoints: []string{addr}, TLS: security, Logger: zap.NewNop()})
 		if err != nil {
@@ -64,7 +64,7 @@ func DialEtcd(endpoints []string, security *tls.Config) (*Etcd, error) {
 }
 
 // Close must not be called during a Send.
-func (e *Etcd) Close() (err error) {
+func (e *etcdStore) Close() (err error) {
 	close(e.queue)
 	for _, c := range e.endpoints {
 		err = errors.Join(err, c.Close())
@@ -74,7 +74,7 @@ func (e *Etcd) Close() (err error) {
 
 // spawn runs a job on a goroutine that is kept, with the deep stack that gRPC
 // has grown, for later jobs.
-func (e *Etcd) spawn(job func()) {
+func (e *etcdStore) spawn(job func()) {
 	select {
 	case e.queue <- job:
 		return
@@ -92,7 +92,7 @@ func (e *Etcd) spawn(job func()) {
 	}()
 }
 
-func (e *Etcd) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+func (e *etcdStore) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
 	var best *endpoint
 	least, turn := int64(math.MaxInt64), e.turn.Add(1)
 	for i := range uint64(min(len(e.endpoints), 8)) {
@@ -106,7 +106,7 @@ func (e *Etcd) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, err
 }
 
 // read retries until the deadline. A member that lags calls a revision "future".
-func (e *Etcd) read(ctx context.Context, key []byte, at int64, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	if at != 0 {
 		opts = append(opts, clientv3.WithRev(at), clientv3.WithSerializable())
 	}
@@ -119,7 +119,7 @@ func (e *Etcd) read(ctx context.Context, key []byte, at int64, opts ...clientv3.
 }
 
 // Send implements Store. A write is sent once, because a retry might apply twice.
-func (e *Etcd) Send(req *Request, done func(Result)) {
+func (e *etcdStore) Send(req *Request, done func(Result)) {
 	if req.Kind == Add {
 		e.add(pendingAdd{req, done})
 		return
@@ -131,7 +131,7 @@ func (e *Etcd) Send(req *Request, done func(Result)) {
 	})
 }
 
-func (e *Etcd) call(ctx context.Context, req *Request) Result {
+func (e *etcdStore) call(ctx context.Context, req *Request) Result {
 	switch req.Kind {
 	case Get:
 		resp, err := e.read(ctx, req.Key, req.At)
@@ -149,7 +149,7 @@ func (e *Etcd) call(ctx context.Context, req *Request) Result {
 	return e.swap(ctx, string(req.Key), req.Expect, req.Value)
 }
 
-func (e *Etcd) swap(ctx context.Context, key string, expect, value []byte) Result {
+func (e *etcdStore) swap(ctx context.Context, key string, expect, value []byte) Result {
 	condition := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 	if expect != nil {
 		condition = clientv3.Compare(clientv3.Value(key), "=", string(expect))
@@ -175,7 +175,7 @@ func onlyItem(kvs []*mvccpb.KeyValue) Item {
 	return Item{Value: kvs[0].Value, Modified: kvs[0].ModRevision}
 }
 
-func (e *Etcd) add(a pendingAdd) {
+func (e *etcdStore) add(a pendingAdd) {
 	key := string(a.Key)
 	e.mu.Lock()
 	waiting, busy := e.adds[key]
@@ -198,7 +198,7 @@ func (e *Etcd) add(a pendingAdd) {
 
 // takeAdds returns the adds that wait on a key. If there are none, it ends the
 // caller's work on the key.
-func (e *Etcd) takeAdds(key string) []pendingAdd {
+func (e *etcdStore) takeAdds(key string) []pendingAdd {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	batch := e.adds[key]
@@ -209,7 +209,7 @@ func (e *Etcd) takeAdds(key string) []pendingAdd {
 }
 
 // addAll takes one round trip if it guesses the total right.
-func (e *Etcd) addAll(key string, total int64, batch []pendingAdd) Result {
+func (e *etcdStore) addAll(key string, total int64, batch []pendingAdd) Result {
 	ctx, cancel := context.WithDeadline(context.Background(), batch[0].Deadline)
 	defer cancel()
 	var sum int64
@@ -236,7 +236,7 @@ func (e *Etcd) addAll(key string, total int64, batch []pendingAdd) Result {
 }
 
 // Scan implements Store. The pages after the first are read at its revision.
-func (e *Etcd) Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error) {
+func (e *etcdStore) Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error) {
 	for {
 		resp, err := e.read(ctx, start, at, clientv3.WithRange(string(end)), clientv3.WithLimit(etcdPage))
 		if err != nil {
@@ -259,7 +259,7 @@ func (e *Etcd) Scan(ctx context.Context, start, end []byte, at int64) (items []I
 }
 
 // DeleteSpan implements Store.
-func (e *Etcd) DeleteSpan(ctx context.Context, start, end []byte) (int64, error) {
+func (e *etcdStore) DeleteSpan(ctx context.Context, start, end []byte) (int64, error) {
 	resp, err := e.do(ctx, clientv3.OpDelete(string(start), clientv3.WithRange(string(end))))
 	if err != nil {
 		return 0, err

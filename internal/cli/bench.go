@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/seamkv/seam/internal/workload"
+)
+
+const ledgerHelp = `Load a payments ledger, send it traffic, and check every answer.
+
+There are 3 writes to 8 reads, with values of 100 to 250 bytes. The writes insert
+journal entries, and put, swap and add on accounts. Half of the reads are current,
+and half are follower reads of the past. With --archive, old journal spans are
+scanned and deleted meanwhile, and their ranges merge. At the end every key is
+read back. A wrong answer makes the command fail; a failed request does not.
+
+Latency counts from when a request was scheduled, and a failed request counts as
+taking the whole --request-timeout.
+
+Each run writes under ledger/SEED/, with the seed in hexadecimal, and leaves its
+data there.
+
+To drive from several machines, give each the same flags, among them --seed,
+--shards and --json, and its own --shard. They start together, and rates and
+counts are their totals. Then combine their output with "seam bench merge".`
+
+func newBench() *cobra.Command {
+	return group("bench", "Measure a cluster, and check its answers", []*cobra.Command{newLedger(), newBenchMerge()})
+}
+
+func newLedger() *cobra.Command {
+	cfg, api := workload.Default(), "native"
+	cmd := clientCommand(&cobra.Command{
+		Use:     "ledger",
+		Short:   "Run a payments ledger's traffic, and check every answer",
+		Long:    ledgerHelp,
+		Example: "  seam bench ledger --accounts 1000000 --ranges 100 --rate 50000 --duration 1m --archive",
+	}, 0, func(ctx context.Context, s *session, _ []string) error {
+		switch err := cfg.Validate(); {
+		case err != nil:
+			return invalid(err)
+		case api != "native" && api != "etcd":
+			return invalid(fmt.Errorf("--api is native or etcd, not %q", api))
+		case cfg.Seed == 0 && cfg.Shards > 1:
+			return invalid(errors.New("shards need a --seed in common"))
+		case cfg.Seed == 0:
+			cfg.Seed = newSeed()
+		}
+		defer relaxCollector()()
+		cfg.Progress = showProgress(s.err)
+		report, err := workload.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd"}.Run(ctx, cfg)
+		if isTerminal(s.err) {
+			fmt.Fprint(s.err, "\r\x1b[K")
+		}
+		if report == nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		return errors.Join(printReport(s.out, report, s.json), err)
+	})
+	addLedgerFlags(cmd.Flags(), &cfg)
+	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
+	return cmd
+}
+
+func addLedgerFlags(f *pflag.FlagSet, c *workload.Config) {
+	f.SortFlags = false
+	f.Int64Var(&c.Accounts, "accounts", c.Accounts, "how many accounts to load")
+	f.IntVar(&c.Ranges, "ranges", c.Ranges, "split the accounts into this many ranges while loading")
+	f.Float64Var(&c.Rate, "rate", c.Rate, "requests a second; 0 is a closed loop")
+	f.IntVar(&c.Concurrency, "concurrency", c.Concurrency, "requests that this driver keeps in flight in a closed loop")
+	f.DurationVar(&c.Duration, "duration", c.Duration, "how long to send traffic")
+	f.DurationVar(&c.Timeout, "request-timeout", c.Timeout, "how long a request is retried")
+	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
+	f.Float64Var(&c.House, "house", c.House, "the fraction of writes that add to the one house account")
+	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")
+	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
+	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
+	f.Float64Var(&c.ArchiveRate, "archive-rate", c.ArchiveRate, "spans archived a second")
+	f.IntVar(&c.SpanEntries, "span-entries", c.SpanEntries, "entries in an old span, of about 220 bytes each")
+	f.DurationVar(&c.MergeAfter, "ask-merge-after", c.MergeAfter, "ask to merge an emptied range that is still there after this long; 0 is never")
+	f.Uint64Var(&c.Seed, "seed", 0, "determines the data; each run on a cluster needs a new one (default random)")
+	f.IntVar(&c.Shards, "shards", c.Shards, "how many drivers share the run")
+	f.IntVar(&c.Shard, "shard", c.Shard, "which of them this is, from 0")
+}
+
+func newSeed() uint64 { return 1<<36 + rand.Uint64N(15<<36) } // ten hexadecimal digits
+
+// relaxCollector makes the driver's own collections rare, as they would show in
+// the latencies. The ballast is never touched, so it takes no memory itself.
+func relaxCollector() (undo func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	ballast, before := make([]byte, 128<<20), debug.SetGCPercent(200)
+	return func() {
+		debug.SetGCPercent(before)
+		runtime.KeepAlive(ballast)
+	}
+}
+
+func newBenchMerge() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the JSON reports of a run's shards, and check the house account",
+		Args:  usageArgs,
+		RunE: func(cmd *cobra.Command, files []string) error {
+			reports := make([]*workload.Report, len(files))
+			for i, file := range files {
+				text, err := os.ReadFile(file)
+				if err != nil {
+					return invalid(err)
+				}
+				reports[i] = new(workload.Report)
+				if err := json.Unmarshal(text, reports[i]); err != nil {
+					return invalid(fmt.Errorf("%s is no report: %w", file, err))
+				}
+			}
+			sum, err := workload.Merge(reports)
+			if err != nil {
+				return invalid(err)
+			}
+			return printReport(cmd.OutOrStdout(), sum, asJSON)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+// showProgress redraws one line on a terminal. Elsewhere it prints a line as each
+// phase begins and every five seconds, which starts with the name of the phase.
+func showProgress(w io.Writer) func(workload.Progress) {
+	var last workload.Progress
+	return func(p workload.Progress) {
+		switch {
+		case isTerminal(w):
+			fmt.Fprintf(w, "\r\x1b[?7l%-9s %s %s\x1b[K\x1b[?7h", p.Phase, bar(p.Fraction, 10), describeProgress(p))
+		case p.Phase != last.Phase || (p.Elapsed-last.Elapsed).Round(time.Second) >= 5*time.Second:
+			fmt.Fprintf(w, "%-9s %3.0f%%  %s\n", p.Phase, 100*p.Fraction, describeProgress(p))
+			last = p
+		}
+	}
+}
+
+func bar(fraction float64, width int) string {
+	full := min(width, int(fraction*float64(width)+0.5))
+	return strings.Repeat("█", full) + strings.Repeat("░", width-full)
+}
+
+func describeProgress(p workload.Progress) string {
+	text := p.Elapsed.Round(time.Second).String()
+	switch {
+	case p.Phase == workload.Waiting || p.Elapsed < 100*time.Millisecond:
+	case p.Phase != workload.Running:
+		text += fmt.Sprintf("  %s keys/s", whole(p.PerSecond))
+	default:
+		text += fmt.Sprintf("  %s ops/s  p99 write %.1f read %.1f ms  %d failed  %d wrong",
+			whole(p.PerSecond), millis(p.WriteP99), millis(p.ReadP99), p.Errors, p.Wrong)
+		if p.Ranges > 0 {
+			text += "  " + plural(p.Ranges, "range")
+		}
+	}
+	return text
+}
+
+func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
+
+func whole[N int64 | float64](n N) string { return humanize.Comma(int64(n)) }
+
+// printReport fails if the report has wrong answers.
+func printReport(w io.Writer, r *workload.Report, asJSON bool) (err error) {
+	if asJSON {
+		err = printJSON(w, r)
+	} else {
+		describeReport(w, r)
+	}
+	if r.WrongAnswers > 0 {
+		return fmt.Errorf("%s, such as %s", plural(uint64(r.WrongAnswers), "wrong answer"), strings.Join(r.Wrong[:min(1, len(r.Wrong))], ""))
+	}
+	return err
+}
+
+func describeReport(w io.Writer, r *workload.Report) {
+	t := newTable(w, "LATENCY (ms)", "P50", "P99", "P99.9", "MAX", "REQUESTS", "FAILED")
+	row := func(name string, l workload.Latency) {
+		ms := func(v float64) string { return fmt.Sprintf("%.2f", v) }
+		t.row(name, ms(l.P50), ms(l.P99), ms(l.P999), ms(l.Max), whole(l.Count), whole(l.Errors))
+	}
+	row("write", r.Write)
+	row("read", r.Read)
+	row("follower read", r.FollowerRead)
+	row("driver's own lag", r.SendLag)
+	t.Flush()
+
+	fmt.Fprintf(w, "\n%s ops/s for %v, with %s and %.3f%% of follower reads answered.\n", whole(r.OpsPerSecond),
+		time.Duration(r.Seconds*float64(time.Second)), plural(uint64(r.Errors), "error"), 100*r.FollowerReadsAnswered)
+	fmt.Fprintf(w, "%s archived, %s", plural(uint64(r.ArchivedSpans), "span"), plural(r.Merges, "merge"))
+	if r.MergesAsked > 0 {
+		fmt.Fprintf(w, " (%d asked for)", r.MergesAsked)
+	}
+	if r.Ranges > 0 {
+		fmt.Fprintf(w, ", %s left", plural(r.Ranges, "range"))
+	}
+	fmt.Fprintf(w, ".\n%s, in the traffic and in %s read back from %s.\n",
+		plural(uint64(r.WrongAnswers), "wrong answer"), plural(uint64(r.VerifiedKeys), "key"), r.Prefix)
+	for _, text := range r.Failures {
+		fmt.Fprintln(w, "  failed:", text)
+	}
+	for _, text := range r.Wrong {
+		fmt.Fprintln(w, "  WRONG:", text)
+	}
+}

@@ -1,0 +1,128 @@
+package workload
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/directory"
+)
+
+// Target is a cluster of Seam or of etcd, and the way to it.
+type Target struct {
+	Endpoints []string
+	TLS       *tls.Config // nil to connect in the clear
+	// Etcd sends the traffic through the etcd API.
+	Etcd bool
+}
+
+// Run connects, and runs the ledger as the function Run does. Against Seam,
+// ranges are split and counted through its own API, whichever the traffic uses.
+func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
+	lister := &lister{target: t}
+	defer lister.close()
+	_, err := lister.IDs(ctx)
+	isSeam := status.Code(err) != codes.Unimplemented
+	switch {
+	case isSeam && err != nil:
+		return nil, fmt.Errorf("cannot reach the cluster: %s", status.Convert(err).Message())
+	case !isSeam && !t.Etcd:
+		return nil, errors.New("these endpoints are not Seam's: if they are etcd's, use the etcd API")
+	}
+
+	var (
+		store  Store
+		ranges Ranges
+	)
+	if isSeam {
+		c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		store, ranges = native{c}, seamRanges{native{c}, lister}
+	}
+	if t.Etcd {
+		e, err := dialEtcd(t.Endpoints, t.TLS)
+		if err != nil {
+			return nil, err
+		}
+		defer e.Close()
+		store = e
+	}
+	return Run(ctx, cfg, store, ranges)
+}
+
+type seamRanges struct {
+	native
+	*lister
+}
+
+// lister reads one node's directory, for as long as that node answers. Asking
+// the ranges themselves, as the client does, would wake them all every second.
+// It is not safe for concurrent use.
+type lister struct {
+	target Target
+	next   int
+	conn   *grpc.ClientConn
+}
+
+// IDs is for Ranges.
+func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
+	var routes []*seampb.Route
+	for range l.target.Endpoints {
+		if routes, err = l.routes(ctx); err == nil || status.Code(err) == codes.Unimplemented {
+			break
+		}
+		l.close()
+	}
+	// While news travels, a range that was merged away may be listed beside its heir.
+	table := directory.New()
+	for _, route := range routes {
+		table.Learn(route)
+	}
+	for _, route := range routes {
+		if route.Range != nil && table.Lookup(route.Range.Start) == route {
+			ids = append(ids, route.Range.Id)
+		}
+	}
+	return ids, err
+}
+
+func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {
+	patience := time.Second
+	if l.conn == nil {
+		security := insecure.NewCredentials()
+		if l.target.TLS != nil {
+			security = credentials.NewTLS(l.target.TLS)
+		}
+		addr := l.target.Endpoints[l.next%len(l.target.Endpoints)]
+		l.next++
+		if l.conn, err = grpc.NewClient(addr, grpc.WithTransportCredentials(security)); err != nil {
+			return nil, err
+		}
+		patience *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	resp, err := seampb.NewKVClient(l.conn).Routes(ctx, &seampb.RoutesRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	return resp.GetRoutes(), err
+}
+
+func (l *lister) close() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
+}
