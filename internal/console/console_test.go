@@ -1,0 +1,93 @@
+package console
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func request(h http.Handler, method, path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	h.ServeHTTP(w, httptest.NewRequest(method, path, nil))
+	return w
+}
+
+func TestSurveysOnlyForPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(300, 20)
+		h := New(f)
+		expect := func(when string, surveys uint64) {
+			t.Helper()
+			if got := f.asked(); got != surveys {
+				t.Fatalf("%s: %d surveys, want %d", when, got, surveys)
+			}
+		}
+		request(h, "GET", "/")
+		time.Sleep(time.Hour)
+		expect("with nobody looking", 0)
+
+		var pages sync.WaitGroup
+		for range 10 {
+			pages.Go(func() { request(h, "GET", "/api/cluster") })
+		}
+		pages.Wait()
+		time.Sleep(5 * time.Second)
+		request(h, "GET", "/api/ranges/1")
+		expect("with many pages in one interval", 1)
+
+		time.Sleep(time.Second)
+		request(h, "GET", "/api/cluster")
+		time.Sleep(time.Hour)
+		expect("after the last page has gone", 2)
+	})
+}
+
+func TestRangeView(t *testing.T) {
+	h := New(newFleet(4, 20))
+	var got replicasView
+	if err := json.Unmarshal(request(h, "GET", "/api/ranges/1").Body.Bytes(), &got); err != nil {
+		t.Fatal(err)
+	}
+	want := replicasView{1, "it is too large", []replicaView{
+		{Addr: "db002:7400", Role: "leader", State: "Live", Applied: 100},
+		{Addr: "db003:7400", Role: "follower", State: "Live", Applied: 100},
+		{Addr: "db004:7400", Role: "follower", State: "no answer"},
+	}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	h := New(newFleet(3, 20))
+	if w := request(h, "GET", "/api/ranges/999"); w.Code != http.StatusNotFound {
+		t.Errorf("an unknown range: %d", w.Code)
+	}
+	if w := request(h, "POST", "/api/cluster"); w.Code != http.StatusMethodNotAllowed {
+		t.Errorf("a POST: %d", w.Code)
+	}
+	w := request(New(&fleet{broken: true}), "GET", "/api/cluster")
+	if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "not in a cluster") {
+		t.Errorf("without a cluster: %d %s", w.Code, w.Body)
+	}
+}
+
+// The cost to the watched node of one refresh at the reference user's size,
+// less the network and including the making up of the cluster.
+func BenchmarkRefresh(b *testing.B) {
+	f := newFleet(300, 8000)
+	r := httptest.NewRequest("GET", "/api/cluster", nil)
+	r.Header.Set("Accept-Encoding", "gzip")
+	var w *httptest.ResponseRecorder
+	for b.Loop() {
+		w = httptest.NewRecorder()
+		New(f).ServeHTTP(w, r)
+	}
+	b.ReportMetric(float64(w.Body.Len()), "bytes-sent")
+}

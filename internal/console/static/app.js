@@ -1,0 +1,174 @@
+// The page asks the node for a survey at the interval that the node names, and
+// only while someone can see it.
+
+import { drawChart } from "./chart.js";
+import { $, bytes, count, element, lastWhere, plural, rate, rawKey, seconds } from "./format.js";
+import { History } from "./history.js";
+import { KeyMap } from "./map.js";
+import { Table } from "./table.js";
+
+const past = new History();
+const map = new KeyMap(past, pick);
+let paused = false;
+// A key is picked, not a range, so that the choice survives splits and merges.
+let pickedKey = new URLSearchParams(location.hash.slice(1)).get("key");
+
+const tones = { live: "good", silent: "bad", dead: "bad", gone: "bad", "no answer": "bad" };
+const tone = (state) => tones[state.toLowerCase()] ?? "warn";
+const pill = (state) => element("span", `pill ${tone(state)}`, state.toLowerCase());
+const keyText = (label) => element("span", "key", label || "(start)");
+
+const nodes = new Table($("#nodes .rows"), [
+  { title: "Address", by: (n) => n.addr },
+  { title: "State", width: "84px", by: (n) => (n.state === "live" ? "~" : n.state), show: (n) => pill(n.state) },
+  { title: "Zone", width: "72px", by: (n) => n.zone || "–" },
+  { title: "Replicas", width: "66px", number: true, by: (n) => n.replicas, show: (n) => count(n.replicas) },
+  { title: "Leaders", width: "62px", number: true, by: (n) => n.leaders, show: (n) => count(n.leaders) },
+  { title: "Req/s", width: "58px", number: true, by: (n) => n.rate || 0, show: (n) => rate(n.rate) },
+  { title: "Write p99", width: "74px", number: true, by: (n) => n.writeP99 || 0, show: (n) => seconds(n.writeP99) },
+  { title: "Staged", width: "68px", number: true, by: (n) => n.staged, show: (n) => bytes(n.staged) },
+], 1);
+
+const ranges = new Table($("#ranges .rows"), [
+  { title: "ID", width: "72px", by: (r) => r.id },
+  { title: "Start", by: (r) => rawKey(r.start), show: (r) => keyText(r.start) },
+  { title: "Leader", width: "150px", by: (r) => r.leader, show: (r) => r.leader || pill("none") },
+  { title: "Size", width: "78px", number: true, by: (r) => r.bytes, show: (r) => bytes(r.bytes) },
+  { title: "Req/s", width: "64px", number: true, by: (r) => r.load, show: (r) => rate(r.load) },
+], 1, (r) => pick(r.start));
+
+function pick(key) {
+  pickedKey = key;
+  history.replaceState(null, "", `#${new URLSearchParams({ key })}`);
+  render();
+  ranges.scrollToPicked();
+}
+
+function render() {
+  const view = past.latest;
+  if (!view) return;
+  renderHealth(view);
+  renderCharts();
+  renderNodes(view);
+  if (view.ranges.length === 0) return;
+  const hottest = view.ranges.reduce((a, b) => (b.load > a.load ? b : a));
+  const key = rawKey(pickedKey ?? hottest.start);
+  map.picked = lastWhere(past.frames.at(-1).starts, (b) => b.key <= key);
+  map.draw();
+  ranges.show(view.ranges, view.ranges[map.picked]);
+  renderRange(view, map.picked);
+}
+
+function renderHealth(view) {
+  const present = view.nodes.filter((n) => n.state !== "gone");
+  const down = present.filter((n) => tone(n.state) === "bad").length;
+  const [level, word] = view.unavailable ? ["bad", "Unavailable"] : down || view.underReplicated ? ["warn", "Degraded"] : ["good", "Healthy"];
+  $("#health").className = `pill ${level}`;
+  $("#health").textContent = word;
+  $("#summary").textContent = [
+    `${count(present.length - down)} of ${plural(present.length, "node")} up`,
+    view.unavailable && `${plural(view.unavailable, "range")} without a majority`,
+    view.underReplicated && `${plural(view.underReplicated, "range")} under-replicated`,
+    `${bytes(view.ranges.reduce((sum, r) => sum + r.bytes, 0))} of live data`,
+  ].filter(Boolean).join(" · ");
+  $("#via").textContent = `Cluster ${view.cluster}, seen from ${view.via}`;
+}
+
+function renderCharts() {
+  drawChart($("#throughput"), past, { format: rate, headline: (f) => f.reads + f.writes, series: [
+    { name: "writes", color: "first", of: (f) => f.writes },
+    { name: "reads", color: "second", of: (f) => f.reads },
+    { name: "of them by followers", color: "third", of: (f) => f.follower_reads },
+  ] });
+  drawChart($("#latency"), past, { format: seconds, headline: (f) => f.writeP99, series: [
+    { name: "write p99", color: "first", of: (f) => f.writeP99 },
+    { name: "write p50", color: "third", of: (f) => f.writeP50 },
+    { name: "read p99", color: "second", of: (f) => f.readP99 },
+  ] });
+  drawChart($("#count"), past, { format: count, headline: (f) => f.ids.length, series: [
+    { color: "second", of: (f) => f.ids.length },
+    { name: "splits seen", text: count(past.totals.splits) },
+    { name: "merges seen", text: count(past.totals.merges) },
+    { name: "snapshots seen", text: count(past.totals.snapshots_applied) },
+  ] });
+}
+
+function renderNodes(view) {
+  const filter = $("#find-node").value.toLowerCase();
+  nodes.show(view.nodes.filter((n) => `${n.addr} ${n.zone} ${n.state}`.toLowerCase().includes(filter)));
+  const zones = [...Map.groupBy(view.nodes, (n) => n.zone)].sort(([a], [b]) => a.localeCompare(b));
+  $("#zones").hidden = view.nodes.length <= 12; // the table shows them all
+  $("#zones").replaceChildren(...zones.flatMap(([zone, members]) => [
+    element("span", "faint", zone || "no zone"),
+    element("div", "", ...members.map((n) => Object.assign(element("i", tone(n.state)), {
+      title: `${n.addr}: ${n.state}`,
+      onclick: () => {
+        $("#find-node").value = n.addr;
+        renderNodes(view);
+      },
+    }))),
+  ]));
+}
+
+async function renderRange(view, index) {
+  const range = view.ranges[index];
+  const detail = await get(`api/ranges/${range.id}`).catch(() => null);
+  if (!detail || view !== past.latest || index !== map.picked) return; // merged away, or no longer wanted
+  const fact = (name, value, className) => [element("dt", "", name), element("dd", className, value)];
+  const furthest = Math.max(...detail.replicas.map((r) => r.applied));
+  const replica = (r) => element("div", "replica", element("span", "key", r.addr), pill(r.state), element("span", "faint", [
+    r.role,
+    r.applied && (r.applied < furthest ? `${count(furthest - r.applied)} behind` : `applied ${count(r.applied)}`),
+    r.waitingFor && `waits for ${r.waitingFor.join(", ")}`,
+  ].filter(Boolean).join(" · ")));
+  $("#detail").replaceChildren(
+    element("div", "heading", element("h2", "", `Range ${range.id}`), element("span", "faint", pickedKey === null ? "the busiest" : "")),
+    element("dl", "",
+      ...fact("Start", range.start || "(start)", "key"),
+      ...fact("End", view.ranges[index + 1]?.start ?? "(end)", "key"),
+      ...fact("Size", bytes(range.bytes)),
+      ...fact("Load", `${rate(range.load)} req/s`),
+      ...fact("Generation", count(detail.generation))),
+    element("div", "", element("h3", "", "Replicas"), ...detail.replicas.map(replica)),
+    element("div", "", element("h3", "", "Merging with its right neighbor"), element("p", "", detail.mergeStatus || "nothing to report")));
+}
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(20000) });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+async function refresh() {
+  try {
+    past.add(await get("api/cluster"));
+  } catch (error) {
+    $("#error").textContent = `This node cannot describe the cluster: ${error.message}`;
+    $("#error").hidden = false;
+    $("#health").className = "pill";
+    $("#health").textContent = "Unknown";
+    return;
+  }
+  $("#error").hidden = true;
+  render();
+}
+
+$("#pause").onclick = (e) => {
+  paused = !paused;
+  e.target.textContent = paused ? "Resume" : "Pause";
+  e.target.setAttribute("aria-pressed", paused);
+};
+$("#measure").onchange = (e) => {
+  map.measure = e.target.value;
+  map.draw();
+};
+$("#find-key").oninput = (e) => pick(e.target.value);
+$("#find-node").oninput = () => past.latest && renderNodes(past.latest);
+addEventListener("resize", render);
+matchMedia("(prefers-color-scheme: dark)").onchange = render;
+
+for (;;) {
+  const watching = !paused && !document.hidden;
+  if (watching) await refresh();
+  await new Promise((wake) => setTimeout(wake, watching ? past.latest?.interval ?? 1000 : 250));
+}
