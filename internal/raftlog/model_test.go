@@ -1,0 +1,294 @@
+package raftlog
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// expected is what a range should hold. Copies share only what never changes,
+// and the truncation point, which is not tied to any write.
+type expected struct {
+	meta Meta
+	// entries is everything since the last Reset, which left base.
+	base      entryID
+	entries   []*raftpb.Entry
+	truncated *uint64
+}
+
+func (e expected) last() uint64 { return e.base.index + uint64(len(e.entries)) }
+
+func (e expected) term(index uint64) uint64 {
+	if index == e.base.index {
+		return e.base.term
+	}
+	return e.entries[index-e.base.index-1].GetTerm()
+}
+
+// differs says how r departs from e, or returns nil.
+func (e expected) differs(r *Range) error {
+	first := r.FirstIndex()
+	if first <= e.base.index || first > *e.truncated+1 || r.LastIndex() != e.last() {
+		return fmt.Errorf("has %d..%d, want %d..%d truncated up to %d", first, r.LastIndex(), e.base.index+1, e.last(), *e.truncated)
+	}
+	if !reflect.DeepEqual(r.Meta(), e.meta) {
+		return fmt.Errorf("has %+v, want %+v", r.Meta(), e.meta)
+	}
+	for i := first - 1; i <= e.last(); i++ {
+		if term, err := r.Term(i); err != nil || term != e.term(i) {
+			return fmt.Errorf("entry %d has term %d, %v; want %d", i, term, err, e.term(i))
+		}
+	}
+	got, err := r.Entries(first, e.last()+1, math.MaxUint64)
+	if err != nil || !slices.EqualFunc(got, e.entries[first-e.base.index-1:], sameEntry) {
+		return fmt.Errorf("the entries differ (%v)", err)
+	}
+	return nil
+}
+
+func sameEntry(a, b *raftpb.Entry) bool {
+	return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.Data, b.Data)
+}
+
+type world map[uint64]expected
+
+func (w world) differs(l *Log) error {
+	ranges := l.Ranges()
+	if len(ranges) != len(w) {
+		return fmt.Errorf("has %d ranges, want %d", len(ranges), len(w))
+	}
+	for _, r := range ranges {
+		e, ok := w[r.ID()]
+		if !ok {
+			return fmt.Errorf("has range %d", r.ID())
+		}
+		if err := e.differs(r); err != nil {
+			return fmt.Errorf("range %d: %w", r.ID(), err)
+		}
+	}
+	return nil
+}
+
+// model drives a Log at random. Before every operation on a file it cuts the
+// power to a copy of the disk and checks what is recovered, and in the middle
+// of Maintain and Flush it goes on changing ranges.
+type model struct {
+	t       *testing.T
+	rnd     *rand.Rand
+	disk    *vfs.MemFS
+	log     *Log
+	batches [2]*Batch
+	term    uint64
+
+	// memory has every change. possible has the world after each Write, from
+	// the last one that was acknowledged.
+	memory   world
+	possible []world
+	sequence uint64
+
+	// background is set while Maintain or Flush runs, and busy inside the hook.
+	background, busy bool
+	crashes          int
+	sawReuse         bool
+}
+
+const modelRanges = 8
+
+func (m *model) open() {
+	options := Options{SegmentBytes: 16 << 10, Seed: m.rnd.Uint64(), Synced: func(seq uint64) { m.sequence = seq }}
+	var err error
+	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), "data/log", options); err != nil {
+		m.t.Fatal(err)
+	}
+	m.batches = [2]*Batch{m.log.NewBatch(), m.log.NewBatch()}
+}
+
+func (m *model) hook(op errorfs.Op) error {
+	if m.busy {
+		return nil
+	}
+	m.busy = true
+	defer func() { m.busy = false }()
+	m.sawReuse = m.sawReuse || op.Kind == errorfs.OpRename && m.background
+	if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		m.recovered(m.crash())
+	}
+	for m.background && m.rnd.IntN(3) == 0 {
+		m.change()
+	}
+	return nil
+}
+
+func (m *model) crash() *vfs.MemFS {
+	m.crashes++
+	return m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 25 * m.rnd.IntN(5), RNG: m.rnd})
+}
+
+// recovered opens a crashed disk, which must hold one of the possible worlds.
+func (m *model) recovered(disk *vfs.MemFS) world {
+	l, err := Open(disk, "data/log", Options{SegmentBytes: 4 << 10})
+	if err != nil {
+		m.t.Fatalf("crash %d: %v", m.crashes, err)
+	}
+	defer l.Close()
+	if l.Sequence() < m.sequence {
+		m.t.Fatalf("crash %d: the sequence went back from %d to %d", m.crashes, m.sequence, l.Sequence())
+	}
+	var reasons []error
+	for _, w := range slices.Backward(m.possible) {
+		if err = w.differs(l); err == nil {
+			return w
+		}
+		reasons = append(reasons, err)
+	}
+	m.t.Fatalf("crash %d: what was recovered was never written: %q", m.crashes, reasons)
+	return nil
+}
+
+// restart goes on from a crashed disk, torn frames and all.
+func (m *model) restart(disk *vfs.MemFS, w world) {
+	m.disk, m.possible, m.memory = disk, []world{w}, maps.Clone(w)
+	m.open()
+	for _, r := range m.log.Ranges() {
+		*w[r.ID()].truncated = r.FirstIndex() - 1
+	}
+}
+
+func (m *model) write(which uint64) {
+	w := maps.Clone(m.possible[len(m.possible)-1])
+	for id := which; id < modelRanges; id += 2 {
+		if e, ok := m.memory[id]; ok {
+			w[id] = e
+		} else {
+			delete(w, id)
+		}
+	}
+	m.possible = append(m.possible, w)
+	m.log.Write(m.batches[which], func() { m.possible = m.possible[1:] })
+}
+
+func (m *model) change() {
+	id := m.rnd.Uint64N(1 + m.rnd.Uint64N(modelRanges)) // Some ranges are cold.
+	r, b := m.log.Range(id), m.batches[id%2]
+	e, exists := m.memory[id]
+	if !exists {
+		e.truncated = new(uint64)
+	}
+	switch n := m.rnd.IntN(100); {
+	case n < 35:
+		m.append(b, r, &e)
+	case n < 45:
+		e.meta.Commit = m.rnd.Uint64N(1000)
+		b.SetMeta(r, e.meta)
+	case n < 48:
+		e.meta = Meta{1, m.term, 3, 4, m.rnd.Uint64(), 6, 7, 8, fmt.Append(nil, "key", m.rnd.IntN(3))}
+		b.SetMeta(r, e.meta)
+	case n < 49:
+		e.base, e.entries = entryID{m.rnd.Uint64N(e.last() + 10), m.term}, nil
+		e.truncated = new(e.base.index)
+		b.Reset(r, e.base.index, e.base.term)
+	case n < 50:
+		b.Drop(r)
+		delete(m.memory, id)
+		return
+	case n < 58:
+		*e.truncated += m.rnd.Uint64N(e.last() - *e.truncated + 1)
+		r.Truncate(*e.truncated)
+		return
+	case n < 72:
+		r.Release(e.last() - min(e.last(), m.rnd.Uint64N(3)))
+		return
+	default:
+		m.write(id % 2)
+		return
+	}
+	m.memory[id] = e
+}
+
+func (m *model) append(b *Batch, r *Range, e *expected) {
+	keep := e.last()
+	if m.rnd.IntN(6) == 0 {
+		keep -= m.rnd.Uint64N(min(keep-*e.truncated, 5) + 1)
+		m.term++
+	}
+	e.entries = slices.Clone(e.entries[:keep-e.base.index])
+	for range 1 + m.rnd.IntN(4) {
+		m.term += uint64(m.rnd.IntN(20) / 19)
+		data := make([]byte, m.rnd.IntN(1<<m.rnd.IntN(14)))
+		for i := range data {
+			data[i] = byte(i) + byte(m.term+e.last())
+		}
+		kind := raftpb.EntryType(m.rnd.IntN(3))
+		e.entries = append(e.entries, &raftpb.Entry{Index: new(e.last() + 1), Term: new(m.term), Type: &kind, Data: data})
+	}
+	b.Append(r, e.entries[keep-e.base.index:])
+}
+
+func (m *model) inBackground(work func() error) {
+	m.background = true
+	defer func() { m.background = false }()
+	if err := work(); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *model) step() {
+	switch n := m.rnd.IntN(400); {
+	case n < 25:
+		m.inBackground(m.log.Flush)
+	case n < 45:
+		m.inBackground(m.log.Maintain)
+	case n < 55:
+		if err := m.memory.differs(m.log); err != nil {
+			m.t.Fatalf("in memory: %v", err)
+		}
+	case n < 56:
+		m.crashInFlush()
+	default:
+		m.change()
+	}
+}
+
+// crashInFlush restarts from a power cut between a frame's write and its sync.
+func (m *model) crashInFlush() {
+	m.write(0)
+	m.write(1)
+	m.log.mu.Lock()
+	f := m.log.queued
+	if len(f.bytes) > 0 {
+		s := m.log.segmentFor(f)
+		seal(f.bytes, s.number, f.position, m.log.Sequence()+1)
+		if _, err := s.file.WriteAt(f.bytes, int64(f.position-s.start)); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+	m.log.mu.Unlock()
+	disk := m.crash()
+	m.restart(disk, m.recovered(disk.CrashClone(vfs.CrashCloneCfg{})))
+}
+
+func TestCrashAtEveryFileOperation(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1}
+			m.restart(vfs.NewCrashableMem(), world{})
+			for range 2500 {
+				m.step()
+			}
+			if !m.sawReuse {
+				t.Error("no segment was recycled")
+			}
+			t.Logf("%d crashes", m.crashes)
+		})
+	}
+}
