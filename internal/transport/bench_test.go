@@ -29,10 +29,10 @@ func echo(b *testing.B, window, size int) {
 	near.SetAddrOf(2, far.Addr())
 	var back *Links
 	back = far.NewLinks(Lane_STORE, time.Minute, func(from uint64, frame []byte) error {
-		back.Send(from, raw(frame))
+		back.Send(from, Bytes(frame))
 		return nil
 	})
-	message := make(raw, size)
+	message := make(Bytes, size)
 	for i := range message {
 		message[i] = byte(rand.Uint32())
 	}

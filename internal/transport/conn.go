@@ -29,6 +29,12 @@ type Message interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
+// Bytes is a Message that is its own encoding.
+type Bytes []byte
+
+func (b Bytes) SizeVT() int                                    { return len(b) }
+func (b Bytes) MarshalToSizedBufferVT(buf []byte) (int, error) { return copy(buf, b), nil }
+
 // Conn is a connection to a peer, after the hellos. One goroutine may send while
 // another receives. Use either frames or the raw Read and Write, not both.
 type Conn struct {

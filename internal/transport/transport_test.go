@@ -19,12 +19,6 @@ import (
 
 const patience = 20 * time.Second
 
-// raw is a message that is its own encoding.
-type raw []byte
-
-func (r raw) SizeVT() int                                  { return len(r) }
-func (r raw) MarshalToSizedBufferVT(b []byte) (int, error) { return copy(b, r), nil }
-
 func attach(t testing.TB, store uint64, addr string, source *certs.Source) *Endpoint {
 	t.Helper()
 	p, err := Listen(addr, source, slog.New(slog.DiscardHandler))
@@ -82,7 +76,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 func insist(t *testing.T, from, to *peer, text string) {
 	t.Helper()
 	eventually(t, text, func() bool {
-		from.Send(to.Store(), raw(text))
+		from.Send(to.Store(), Bytes(text))
 		for len(to.got) > 0 {
 			if <-to.got == text {
 				return true
@@ -97,14 +91,14 @@ func TestFramesArriveInOrderAndTeachTheWayBack(t *testing.T) {
 	var want []string
 	for i := range 500 {
 		want = append(want, strings.Repeat(string(rune('a'+i%26)), i*i%9000+i/499*3*readBuffer))
-		a.Send(2, raw(want[i]))
+		a.Send(2, Bytes(want[i]))
 	}
 	for i := range want {
 		if got := next(t, b.got); got != want[i] {
 			t.Fatalf("frame %d has %d bytes, want %d", i, len(got), len(want[i]))
 		}
 	}
-	b.Send(1, raw("back"))
+	b.Send(1, Bytes("back"))
 	next(t, a.got)
 }
 
@@ -117,7 +111,7 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	insist(t, a, b, "before")
 	proxy.Cut()
 	eventually(t, "a redial", func() bool {
-		a.Send(2, raw("lost"))
+		a.Send(2, Bytes("lost"))
 		return a.Stats().Dials > 1
 	})
 	proxy.Heal() // connections that were cut stay dead
@@ -128,7 +122,7 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t, 300*time.Millisecond)
 	for _, text := range []string{"first", "second"} {
-		a.Send(2, raw(text))
+		a.Send(2, Bytes(text))
 		if got := next(t, b.got); got != text {
 			t.Fatalf("got %q", got)
 		}
@@ -152,7 +146,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	proxy.Cut()
 	a.SetAddrOf(2, proxy.Addr())
 	for range 3 * maxQueued >> 20 {
-		a.Send(2, make(raw, 1<<20))
+		a.Send(2, make(Bytes, 1<<20))
 	}
 	if dropped := a.Stats().DroppedBytes; dropped < maxQueued {
 		t.Errorf("dropped only %d bytes", dropped)
@@ -268,7 +262,7 @@ func TestPacketsStayInTheirCluster(t *testing.T) {
 func FuzzOpening(f *testing.F) {
 	var hello bytes.Buffer
 	writeHello(&hello, &Hello{Lane: Lane_BULK, Cluster: "c", Store: 1, Addr: "a:1"})
-	f.Add(appendFrame(hello.Bytes()[len(magic):], raw("a frame longer than the buffer"), 30))
+	f.Add(appendFrame(hello.Bytes()[len(magic):], Bytes("a frame longer than the buffer"), 30))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
 		if _, err := readHello(r); err != nil {

@@ -1,0 +1,257 @@
+// Package membership tells a node which cluster it is in, and what is known of
+// the other stores. It has three layers, none of which costs a node more as the
+// cluster grows:
+//
+//   - Greetings find the cluster, or found it (join.go, found.go).
+//   - memberlist's SWIM says which stores answer, and nothing else (detector.go).
+//   - News spreads routes and stores' records between a few neighbors (news.go).
+//
+// No answer to a client depends on any of it, except that R19 stops waiting for a
+// store that is Gone.
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/transport"
+)
+
+// tick is how often a node looks at itself and at who is missing.
+const tick = 200 * time.Millisecond
+
+// Config is what a Membership needs.
+type Config struct {
+	// FS and Dir are the data folder, and Saved is what Load found there.
+	FS    vfs.FS
+	Dir   string
+	Saved *Saved
+
+	Endpoint  *transport.Endpoint
+	Directory *directory.Table
+	// Seeds are addresses to look for the cluster at.
+	Seeds     []string
+	DeadAfter time.Duration
+	// Facts describes this store as it is now, with its Usage. Membership fills in
+	// the version, the address, and what it knows of UDP.
+	Facts func() *Facts
+	// Bootstrap durably creates the first range, unless the store has it.
+	Bootstrap func() error
+	Logger    *slog.Logger
+}
+
+// Membership is one store's part in its cluster.
+type Membership struct {
+	cfg     Config
+	self    place
+	started time.Time
+	run     uint64 // names this run's positions in cursors
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+
+	view     atomic.Pointer[View]
+	detector atomic.Pointer[detector] // nil outside a cluster
+	joined   chan struct{}
+	banished chan struct{}
+	banish   func()
+	poke     chan struct{} // asks for a refresh ahead of the tick
+	unsaved  chan struct{}
+
+	// These each make one job exclusive, and are taken before mu.
+	founding, adopting, refreshing, saving sync.Mutex
+	// adopted is whether an identity is on disk. adopting guards it.
+	adopted bool
+
+	mu       sync.Mutex
+	identity *Identity
+	roster   *roster
+	own      *Facts        // as last published
+	pending  urgency       // of the changes that are not in the view yet
+	spread   chan struct{} // closed when records should go out
+	lobby    lobby
+	seeds    map[string]uint64 // the store found at each, or 0
+	cursors  map[uint64]*Cursor
+
+	// These belong to refresh.
+	publishedAt, spreadAt time.Time
+	routesSeen            uint64
+	neighbors             map[place]context.CancelFunc
+}
+
+// Start looks for the cluster, or rejoins the one that the folder is in.
+func Start(cfg Config) (*Membership, error) {
+	m := &Membership{
+		cfg: cfg, self: place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}, started: time.Now(), run: rand.Uint64() | 1,
+		joined: make(chan struct{}), banished: make(chan struct{}), spread: make(chan struct{}),
+		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
+		roster:  newRoster(cfg.Endpoint.Store(), cfg.DeadAfter),
+		adopted: cfg.Saved.InCluster(),
+		lobby:   lobby{visitors: map[string]time.Time{}},
+		seeds:   map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
+	}
+	m.banish = sync.OnceFunc(func() { close(m.banished) })
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for _, addr := range cfg.Seeds {
+		m.seeds[addr] = 0
+	}
+	m.hear(cfg.Saved.records.Records)
+	m.Refresh()
+
+	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
+	if id := cfg.Saved.identity; id != nil {
+		if err := m.enter(id); err != nil {
+			m.Close()
+			return nil, err
+		}
+	} else {
+		for _, addr := range cfg.Seeds {
+			m.wg.Go(func() { m.awaitCluster(addr) })
+		}
+	}
+	cfg.Endpoint.Handle(transport.Lane_GREETING, m.welcome)
+	m.wg.Go(m.maintain)
+	m.wg.Go(m.keepSaved)
+	return m, nil
+}
+
+// Close stops without a word to the others, and closes the endpoint. The last
+// view stays readable.
+func (m *Membership) Close() {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.cfg.Endpoint.Close()
+	m.wg.Wait()
+	m.adopting.Lock() // an adoption under way may yet start a detector
+	defer m.adopting.Unlock()
+	if d := m.detector.Load(); d != nil {
+		d.close()
+	}
+}
+
+// Leave tells the others that this node is about to stop, to save them finding out.
+func (m *Membership) Leave() {
+	if d := m.detector.Load(); d != nil {
+		d.leave()
+	}
+}
+
+// View returns the latest picture of the cluster.
+func (m *Membership) View() *View { return m.view.Load() }
+
+// ClusterID names the cluster, or is "" while the node is in none.
+func (m *Membership) ClusterID() string { return m.currentIdentity().GetCluster() }
+
+// Banished is closed if this store turns out to have been declared gone. Its
+// ranges may have gone on without it, so it must never take part again.
+func (m *Membership) Banished() <-chan struct{} { return m.banished }
+
+// Mark records an operator's word about a store, durably, and spreads it.
+func (m *Membership) Mark(store uint64, kind Mark_Kind) error {
+	m.mu.Lock()
+	m.roster.mention(store)
+	old := m.roster.entries[store].Mark
+	m.mu.Unlock()
+	if old.GetKind() != kind {
+		m.hear([]*Record{{Store: store, Mark: &Mark{Kind: kind, Version: after(old.GetVersion())}}})
+	}
+	m.Refresh()
+	return m.save()
+}
+
+// after returns a version above old. The clock only makes it likely that no other is higher.
+func after(old int64) int64 { return max(old+1, time.Now().UnixNano()) }
+
+// hear takes in records from any source.
+func (m *Membership) hear(records []*Record) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range records {
+		change := m.roster.merge(r)
+		if change == unchanged {
+			continue
+		}
+		known := m.roster.entries[r.Store]
+		if known.Facts != nil && r.Store != m.self.store {
+			m.cfg.Endpoint.SetAddrOf(r.Store, known.Facts.Addr)
+		}
+		if known.gone() && r.Store == m.self.store {
+			m.banish()
+		} else if known.gone() {
+			m.cfg.Endpoint.Ban(r.Store)
+		}
+		if change == urgent {
+			signal(m.unsaved)
+			m.spreadRecords()
+		}
+		if r.Facts.GetAddr() == m.self.addr && r.Facts != m.own {
+			change = urgent // to be contradicted
+		}
+		m.changed(change)
+	}
+}
+
+// changed notes that the view is out of date. The caller holds mu.
+func (m *Membership) changed(change urgency) {
+	if m.pending = max(m.pending, change); change == urgent {
+		signal(m.poke)
+	}
+}
+
+// spreadRecords wakes the senders of news. The caller holds mu.
+func (m *Membership) spreadRecords() {
+	close(m.spread)
+	m.spread = make(chan struct{})
+}
+
+func (m *Membership) keepSaved() {
+	for {
+		select {
+		case <-m.unsaved:
+		case <-m.ctx.Done():
+			return
+		}
+		pause := tick + time.Duration(len(m.View().Members))*5*time.Millisecond
+		if err := m.save(); err != nil {
+			m.cfg.Logger.Warn("cannot save the list of peers", "err", err)
+			signal(m.unsaved)
+			pause = 5 * time.Second
+		}
+		sleep(m.ctx, pause)
+	}
+}
+
+func (m *Membership) save() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.mu.Lock()
+	records := &Records{Records: m.roster.changes(0)}
+	m.mu.Unlock()
+	return writeFile(m.cfg.FS, m.cfg.Dir, recordsFile, records)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether it slept for the whole time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,114 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/placement"
+)
+
+// Pauses that grow with the cluster, so that the work for each node does not.
+const (
+	// usagePause is between two reports of one store's usage. Every node hears
+	// every report: some 70 a second at most, whatever the cluster's size.
+	usagePause = 15 * time.Millisecond
+	// leisurePause is between two rounds of passing such reports on.
+	leisurePause = 2 * time.Millisecond
+	// viewPause is between two views, however urgent the changes.
+	viewPause = 200 * time.Microsecond
+)
+
+func (m *Membership) maintain() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.seekMissing()
+		case <-m.poke:
+		case <-m.ctx.Done():
+			return
+		}
+		m.Refresh()
+		sleep(m.ctx, time.Duration(len(m.View().Members))*viewPause)
+	}
+}
+
+// Refresh publishes this store's facts and brings the view up to date, which
+// would otherwise happen within a fraction of a second.
+func (m *Membership) Refresh() {
+	m.refreshing.Lock()
+	defer m.refreshing.Unlock()
+	now := time.Now()
+	m.publish(now)
+	routes, next := m.cfg.Directory.Changes(m.routesSeen, 0)
+	m.routesSeen = next
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, route := range routes {
+		for _, member := range route.Range.Members {
+			if m.roster.mention(member.Store) {
+				m.pending = urgent
+			}
+		}
+	}
+	old := m.View()
+	expired := old != nil && !old.expires.IsZero() && now.After(old.expires)
+	due := m.pending == atLeisure && now.Sub(m.spreadAt) >= time.Duration(len(m.roster.entries))*leisurePause
+	if m.pending != urgent && !expired && !due || m.ctx.Err() != nil {
+		return
+	}
+	view := m.roster.view(now)
+	m.view.Store(view)
+	m.pending, m.spreadAt = unchanged, now
+	m.spreadRecords()
+	m.keepNeighbors()
+	if old != nil {
+		m.logChanges(old, view)
+	}
+}
+
+// publish gives this store's facts a new version, if they have changed enough or
+// if a rumor has a higher one.
+func (m *Membership) publish(now time.Time) {
+	facts := m.cfg.Facts()
+	facts.Addr = m.self.addr
+	if d := m.detector.Load(); d != nil {
+		facts.Usage.HearsUdp = d.hearsUDP()
+	}
+
+	m.mu.Lock()
+	own, rival := m.own, m.roster.rival(m.self.addr)
+	if e := m.roster.entries[m.self.store]; e != nil && e.Facts != nil {
+		facts.Moved = e.Facts.Moved || e.Facts.Addr != facts.Addr
+	}
+	rested := now.Sub(m.publishedAt) >= time.Duration(len(m.roster.entries))*usagePause
+	fresh := own == nil || rival > own.Version || !sameButForUsage(facts, own) || rested && differs(facts.Usage, own.Usage)
+	if fresh {
+		facts.Version = after(rival)
+		m.own, m.publishedAt = facts, now
+	}
+	m.mu.Unlock()
+	if fresh {
+		m.hear([]*Record{{Store: m.self.store, Facts: facts}})
+	}
+}
+
+// differs ignores a change of load within a twentieth.
+func differs(now, was *Usage) bool {
+	now = now.CloneVT()
+	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
+		now.Load = was.Load
+	}
+	return !now.EqualVT(was)
+}
+
+// logChanges reports stores that fall silent and what becomes of them.
+func (m *Membership) logChanges(old, view *View) {
+	words := map[placement.Status]string{placement.Live: "live", placement.Silent: "silent", placement.Dead: "dead", placement.Gone: "gone"}
+	for _, member := range view.Members {
+		if was, known := old.Member(member.Store); known && was.Status != member.Status {
+			m.cfg.Logger.Info("a peer is now "+words[member.Status], "peer", member.Store, "addr", member.Facts.GetAddr())
+		}
+	}
+}

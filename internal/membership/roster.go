@@ -1,0 +1,197 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/placement"
+)
+
+// roster is all that a node has heard about stores. It is pure, and Membership's
+// lock guards it. Merging records is commutative and idempotent, and a record is
+// never changed once it is in the roster.
+type roster struct {
+	self      uint64
+	deadAfter time.Duration
+	entries   map[uint64]*entry
+	// alive is the failure detector's opinion. A store that has moved can be
+	// there under both addresses for a while.
+	alive map[place]bool
+	// position counts the changes to records.
+	position uint64
+}
+
+// place is a store at an address.
+type place struct {
+	store uint64
+	addr  string
+}
+
+type entry struct {
+	*Record
+	position uint64
+	// silentSince is zero while the store is live.
+	silentSince time.Time
+}
+
+// urgency says how soon a change must spread.
+type urgency int
+
+const (
+	unchanged urgency = iota
+	atLeisure
+	urgent
+)
+
+func newRoster(self uint64, deadAfter time.Duration) *roster {
+	return &roster{self: self, deadAfter: deadAfter, entries: map[uint64]*entry{}, alive: map[place]bool{}}
+}
+
+// mention makes sure that a store has an entry, so that one known only by its ID
+// still turns silent and then dead. It reports whether the store was new.
+func (r *roster) mention(store uint64) bool {
+	if r.entries[store] != nil {
+		return false
+	}
+	r.entries[store] = &entry{Record: &Record{Store: store}}
+	return true
+}
+
+// merge keeps the newer parts of a record.
+func (r *roster) merge(heard *Record) urgency {
+	if heard.Store == 0 {
+		return unchanged
+	}
+	r.mention(heard.Store)
+	e, change := r.entries[heard.Store], unchanged
+	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark}
+	if heard.Facts.GetVersion() > e.Facts.GetVersion() {
+		merged.Facts, change = heard.Facts, atLeisure
+		if !sameButForUsage(heard.Facts, e.Facts) {
+			change = urgent
+		}
+	}
+	if heard.Mark.overrides(e.Mark) {
+		merged.Mark, change = heard.Mark, urgent
+	}
+	if change != unchanged {
+		r.position++
+		e.Record, e.position = merged, r.position
+	}
+	return change
+}
+
+func sameButForUsage(a, b *Facts) bool {
+	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
+		a.Machine == b.Machine && a.Life == b.Life && a.Draining == b.Draining && a.Full == b.Full
+}
+
+func (m *Mark) overrides(old *Mark) bool {
+	if gone, wasGone := m.GetKind() == Mark_GONE, old.GetKind() == Mark_GONE; gone != wasGone {
+		return gone
+	}
+	return cmp.Or(cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
+}
+
+func (r *Record) gone() bool { return r.Mark.GetKind() == Mark_GONE }
+
+// changes returns the records that changed after a position.
+func (r *roster) changes(since uint64) (records []*Record) {
+	if since == r.position {
+		return nil
+	}
+	for _, e := range r.entries {
+		if e.position > since {
+			records = append(records, e.Record)
+		}
+	}
+	return records
+}
+
+// rival returns the highest version among the facts that our own must beat: those
+// about our store, or about any at our address.
+func (r *roster) rival(addr string) (version int64) {
+	for _, e := range r.entries {
+		if e.Store == r.self || e.Facts.GetAddr() == addr {
+			version = max(version, e.Facts.GetVersion())
+		}
+	}
+	return version
+}
+
+// Member is one store in a View.
+type Member struct {
+	Store uint64
+	// Facts is nil for a store that is known only by its ID.
+	Facts   *Facts
+	Status  placement.Status
+	Leaving bool
+}
+
+// View is an immutable picture of the cluster.
+type View struct {
+	// Members are in order of ID.
+	Members []Member
+	Cluster *placement.Cluster
+	// expires is when the next silent store turns dead, or zero.
+	expires time.Time
+}
+
+// Member returns a store's entry, if it has one.
+func (v *View) Member(store uint64) (Member, bool) {
+	i, ok := slices.BinarySearchFunc(v.Members, store, func(m Member, id uint64) int { return cmp.Compare(m.Store, id) })
+	if !ok {
+		return Member{}, false
+	}
+	return v.Members[i], true
+}
+
+// view judges every store as of now.
+//
+// Being replaced at an address is worked out afresh each time, never recorded:
+// only a running store raises its version, so it wins in the end, even when it is
+// an old disk that has come back.
+func (r *roster) view(now time.Time) *View {
+	holders := make(map[string]int64, len(r.entries))
+	for _, e := range r.entries {
+		if f := e.Facts; f != nil && !f.Moved {
+			holders[f.Addr] = max(holders[f.Addr], f.Version)
+		}
+	}
+	v := &View{Members: make([]Member, 0, len(r.entries))}
+	for _, e := range r.entries {
+		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
+		if e.Store == r.self || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}] {
+			e.silentSince = time.Time{}
+		} else if e.silentSince.IsZero() {
+			e.silentSince = now
+		}
+		switch death := e.silentSince.Add(r.deadAfter); {
+		case e.gone(), e.Store != r.self && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
+			m.Status = placement.Gone
+		case e.silentSince.IsZero():
+			m.Status = placement.Live
+		case now.Before(death):
+			m.Status = placement.Silent
+			if v.expires.IsZero() || death.Before(v.expires) {
+				v.expires = death
+			}
+		default:
+			m.Status = placement.Dead
+		}
+		v.Members = append(v.Members, m)
+	}
+	slices.SortFunc(v.Members, func(a, b Member) int { return cmp.Compare(a.Store, b.Store) })
+	stores := make([]placement.Store, len(v.Members))
+	for i, m := range v.Members {
+		f, u := m.Facts, m.Facts.GetUsage()
+		stores[i] = placement.Store{
+			ID: m.Store, Life: f.GetLife(), Zone: f.GetZone(), Machine: f.GetMachine(),
+			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
+			Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
+		}
+	}
+	v.Cluster = placement.NewCluster(stores)
+	return v
+}
