@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/connectivity"
 )
 
 const (
@@ -24,11 +25,11 @@ const (
 	etcdPage    = 2048
 )
 
-// etcdStore uses etcd's own client, against Seam or against etcd. It
-// does what a careful user of etcd would. Each call goes to the endpoint with
-// the fewest outstanding, where the client's round robin would keep feeding a
-// paused one. And since etcd cannot add, the adds that wait on one counter are
-// made together by one compare-and-swap, instead of defeating each other.
+// etcdStore uses etcd's own client, against Seam or against etcd, as a careful
+// user of etcd would. Each call goes to the connected endpoint with the fewest
+// outstanding, where the client's round robin would keep feeding a paused one.
+// And since etcd cannot add, the adds that wait on one counter are made together
+// by one compare-and-swap, instead of defeating each other.
 type etcdStore struct {
 	endpoints []*endpoint
 	turn      atomic.Uint64
@@ -43,6 +44,16 @@ type etcdStore struct {
 type endpoint struct {
 	*clientv3.Client
 	busy atomic.Int64
+}
+
+// load is the calls outstanding, or more than any can be if a call would have
+// to wait for a connection.
+func (c *endpoint) load() int64 {
+	if conn := c.ActiveConnection(); conn.GetState() != connectivity.Ready {
+		conn.Connect()
+		return math.MaxInt32
+	}
+	return c.busy.Load()
 }
 
 type pendingAdd struct {
@@ -96,8 +107,9 @@ func (e *etcdStore) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse
 	var best *endpoint
 	least, turn := int64(math.MaxInt64), e.turn.Add(1)
 	for i := range uint64(min(len(e.endpoints), 8)) {
-		if c := e.endpoints[(turn+i)%uint64(len(e.endpoints))]; c.busy.Load() < least {
-			best, least = c, c.busy.Load()
+		c := e.endpoints[(turn+i)%uint64(len(e.endpoints))]
+		if load := c.load(); load < least {
+			best, least = c, load
 		}
 	}
 	best.busy.Add(1)

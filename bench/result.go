@@ -1,0 +1,129 @@
+package main
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// result is what one run measured.
+type result struct {
+	system string
+	rate   int
+	void   error // why the run does not count
+
+	report struct {
+		OpsPerSecond float64 `json:"ops_per_s"`
+		Errors       int
+		Wrong        int `json:"wrong_answers"`
+		Merges       int
+		Answered     float64 `json:"follower_reads_answered"`
+		Write, Read  latency
+		FollowerRead latency `json:"follower_read"`
+		SendLag      latency `json:"send_lag"`
+		Seconds      float64 `json:"duration_s"`
+		LoadSeconds  float64 `json:"load_s"`
+	}
+	serverCPU, driverCPU             time.Duration
+	peakRSS                          int64 // of any one node
+	subsumed, snapshots, byFollowers float64
+	peakStaged, staged               float64
+}
+
+type latency struct {
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	Max  float64 `json:"max_ms"`
+}
+
+func (l latency) String() string {
+	return short(l.P50) + "/" + short(l.P99) + "/" + short(l.P999) + "/" + short(l.Max)
+}
+
+// short keeps about three digits.
+func short(v float64) string {
+	switch {
+	case v < 10:
+		return strconv.FormatFloat(v, 'f', 2, 64)
+	case v < 100:
+		return strconv.FormatFloat(v, 'f', 1, 64)
+	}
+	return strconv.FormatFloat(v, 'f', 0, 64)
+}
+
+// perOp returns microseconds for each request that was served.
+func (r *result) perOp(cpu time.Duration) float64 {
+	return cpu.Seconds() * 1e6 / max(1, r.report.OpsPerSecond*r.report.Seconds)
+}
+
+func (r *result) String() string {
+	p := r.report
+	text := fmt.Sprintf("%s rate=%d ops/s=%.0f cpu/op=%sus driver=%sus write=%v read=%v follower=%v answered=%.3f%% errors=%d wrong=%d",
+		r.system, r.rate, p.OpsPerSecond, short(r.perOp(r.serverCPU)), short(r.perOp(r.driverCPU)),
+		p.Write, p.Read, p.FollowerRead, 100*p.Answered, p.Errors, p.Wrong)
+	if r.system != "etcd" {
+		text += fmt.Sprintf(" merges=%d subsumed=%.0f staged=%.0f/%.0f", p.Merges, r.subsumed, r.peakStaged, r.staged)
+	}
+	text += fmt.Sprintf(" rss=%dMiB", r.peakRSS>>20)
+	if r.void != nil {
+		text += " VOID: " + strings.ReplaceAll(r.void.Error(), "\n", "; ")
+	}
+	return text
+}
+
+func (r *result) columns() (names, values []string) {
+	add := func(name string, value any) {
+		if v, ok := value.(float64); ok {
+			value = strings.TrimSuffix(strings.TrimRight(strconv.FormatFloat(v, 'f', 6, 64), "0"), ".")
+		}
+		names, values = append(names, name), append(values, fmt.Sprint(value))
+	}
+	addLatency := func(name string, l latency) {
+		add(name+"_p50_ms", l.P50)
+		add(name+"_p99_ms", l.P99)
+		add(name+"_p999_ms", l.P999)
+		add(name+"_max_ms", l.Max)
+	}
+	p := r.report
+	add("system", r.system)
+	add("rate", r.rate)
+	add("void", r.void != nil)
+	add("ops_per_s", p.OpsPerSecond)
+	add("server_us_per_op", r.perOp(r.serverCPU))
+	add("driver_us_per_op", r.perOp(r.driverCPU))
+	addLatency("write", p.Write)
+	addLatency("read", p.Read)
+	addLatency("follower_read", p.FollowerRead)
+	addLatency("send_lag", p.SendLag)
+	add("follower_reads_answered", p.Answered)
+	add("reads_by_followers", r.byFollowers)
+	add("errors", p.Errors)
+	add("wrong_answers", p.Wrong)
+	add("merges", p.Merges)
+	add("snapshots", r.snapshots)
+	add("subsumed", r.subsumed)
+	add("peak_staged_bytes", r.peakStaged)
+	add("staged_bytes", r.staged)
+	add("peak_rss_bytes", r.peakRSS)
+	add("load_s", p.LoadSeconds)
+	return names, values
+}
+
+func writeCSV(path string, results []*result) error {
+	names, _ := new(result).columns()
+	rows := [][]string{names}
+	for _, r := range results {
+		_, values := r.columns()
+		rows = append(rows, values)
+	}
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(csv.NewWriter(f).WriteAll(rows), f.Close())
+}

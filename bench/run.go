@@ -1,0 +1,234 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const nodeCount = 3
+
+// run is one measurement, on a cluster of its own.
+type run struct {
+	*options
+	system   system
+	nodes    []*node
+	counters *counters
+	result   *result
+}
+
+// measure fills in a result, and returns what voids it.
+func (o *options) measure(ctx context.Context, name string, res *result) (void error) {
+	if err := os.MkdirAll(o.data, 0o755); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(o.data, name+"-")
+	if err != nil {
+		return err
+	}
+	witnessDir, err := os.MkdirTemp("/dev/shm", "seam-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(witnessDir)
+
+	r := o.newRun(res, dir, witnessDir)
+	defer func() {
+		for _, n := range r.nodes {
+			n.end(syscall.SIGKILL)
+			res.peakRSS = max(res.peakRSS, n.peakRSS)
+			void = errors.Join(n.crashes, void, os.RemoveAll(n.dir))
+		}
+		switch {
+		case o.out != "":
+			kept := filepath.Join(o.out, name)
+			void = errors.Join(void, os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(dir)), os.RemoveAll(dir))
+		case void != nil:
+			log.Println("the logs are in", dir)
+		default:
+			void = os.RemoveAll(dir)
+		}
+	}()
+	for _, n := range r.nodes {
+		n.args = r.system.command(n, r.nodes)
+		if err := n.start(); err != nil {
+			return err
+		}
+	}
+	if err := r.system.form(ctx, r.nodes); err != nil {
+		return err
+	}
+	if err := r.drive(ctx, filepath.Join(dir, "report.json")); err != nil {
+		return err
+	}
+	return r.conclude(ctx)
+}
+
+func (o *options) newRun(res *result, dir, witnessDir string) *run {
+	r := &run{options: o, result: res}
+	addrs := freeAddrs(2 * nodeCount)
+	for i, cpus := range o.nodeCPUs {
+		name := fmt.Sprint("node", i+1)
+		r.nodes = append(r.nodes, &node{name: name, dir: filepath.Join(dir, name), cpus: cpus, addr: addrs[2*i], otherAddr: addrs[2*i+1]})
+	}
+	if res.system == "etcd" {
+		r.system, r.counters = etcd{filepath.Join(o.bin, "etcd")}, newCounters(nil)
+		return r
+	}
+	program := filepath.Join(o.bin, "seam")
+	if res.system == "baseline" {
+		program = o.baseline
+	}
+	r.system, r.counters = seam{program, witnessDir, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
+	return r
+}
+
+// freeAddrs stays below the ephemeral ports, one of which an outgoing connection
+// might take while a node is down.
+func freeAddrs(n int) (addrs []string) {
+	for port := 10_000 + rand.IntN(9000); len(addrs) < n; port++ {
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			addrs = append(addrs, l.Addr().String())
+			l.Close()
+		}
+	}
+	return addrs
+}
+
+func (r *run) driverCommand() []string {
+	api := "native"
+	if strings.HasSuffix(r.result.system, "etcd") {
+		api = "etcd"
+	}
+	return append([]string{
+		filepath.Join(r.bin, "seam"), "bench", "ledger", "--json", "--insecure", "--endpoints", endpoints(r.nodes), "--api", api,
+		"--accounts", strconv.Itoa(r.accounts), "--ranges", strconv.Itoa(r.ranges), "--rate", strconv.Itoa(r.result.rate),
+		"--duration", r.duration.String(), fmt.Sprint("--archive=", r.archive), "--ask-merge-after", "0",
+	}, r.driverFlags...)
+}
+
+// drive runs the driver to its end, and follows its phases by their progress lines.
+func (r *run) drive(ctx context.Context, reportFile string) error {
+	var report bytes.Buffer
+	cmd := pinned(r.driverCPUs, r.driverCommand())
+	cmd.Stdout = &report
+	progress, err := cmd.StderrPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+
+	var (
+		traffic  sync.WaitGroup
+		began    bool
+		last     string
+		faultErr error
+	)
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		last = lines.Text()
+		log.Println("  ", last)
+		if strings.HasPrefix(last, "running") && !began {
+			began = true
+			traffic.Go(func() { r.meter(ctx, cmd.Process.Pid) })
+			traffic.Go(func() { faultErr = r.disturb(ctx) })
+		}
+	}
+	traffic.Wait()
+	err = cmd.Wait()
+	parseErr := json.Unmarshal(report.Bytes(), &r.result.report)
+	if err != nil {
+		err, parseErr = fmt.Errorf("the driver (%w): %s", err, last), nil
+	}
+	return errors.Join(err, parseErr, faultErr, os.WriteFile(reportFile, report.Bytes(), 0o644))
+}
+
+// meter measures the CPU time of the traffic alone, and samples the metrics.
+func (r *run) meter(ctx context.Context, driver int) {
+	spent := func() (servers time.Duration) {
+		for _, n := range r.nodes {
+			servers += n.cpuTime()
+		}
+		return servers
+	}
+	serversBefore, driverBefore := spent(), cpuTime(driver)
+	ctx, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	for alive := true; alive; alive = sleep(ctx, time.Second) {
+		_ = r.counters.scrape(ctx) // a node may be away
+	}
+	r.result.serverCPU, r.result.driverCPU = spent()-serversBefore, cpuTime(driver)-driverBefore
+}
+
+// disturb takes one node after another away, while there is time to bring it back.
+func (r *run) disturb(ctx context.Context) error {
+	start := time.Now()
+	for i := 0; len(r.faults) > 0; i++ {
+		due := max(r.faultEvery/3+time.Duration(i)*r.faultEvery, time.Since(start))
+		if due+r.faultFor >= r.duration || !sleep(ctx, due-time.Since(start)) {
+			break
+		}
+		n, kind := r.nodes[i%nodeCount], r.faults[i%len(r.faults)]
+		log.Printf("   %s %s at %v", kind, n.name, due.Round(time.Second))
+		if err := r.fault(ctx, n, kind); err != nil {
+			return fmt.Errorf("%s of %s: %w", kind, n.name, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) fault(ctx context.Context, n *node, kind string) error {
+	if kind != "kill" {
+		if err := r.system.drain(ctx, n, r.nodes); err != nil {
+			return err
+		}
+	}
+	if kind == "pause" {
+		n.signal(syscall.SIGSTOP)
+		sleep(ctx, r.faultFor)
+		n.signal(syscall.SIGCONT)
+		return r.system.undrain(ctx, n)
+	}
+	_ = r.counters.scrape(ctx) // at worst, a second of its counts is lost
+	if kind == "kill" {
+		n.end(syscall.SIGKILL)
+	} else {
+		n.end(syscall.SIGTERM)
+	}
+	r.counters.restarted(n)
+	sleep(ctx, r.faultFor)
+	if err := n.start(); err != nil {
+		return err
+	}
+	return r.system.undrain(ctx, n)
+}
+
+// conclude checks the cluster once it has caught up, and takes the last counts.
+func (r *run) conclude(ctx context.Context) error {
+	c, res := r.counters, r.result
+	err := errors.Join(r.system.check(ctx, r.nodes), eventually(ctx, func() error {
+		if err := c.scrape(ctx); err != nil || c.staged() == 0 {
+			return err
+		}
+		return errors.New("snapshots are still staged")
+	}))
+	res.subsumed, res.snapshots, res.byFollowers = c.grown[subsumedMetric], c.grown[snapshotsMetric], c.grown[followerMetric]
+	res.peakStaged, res.staged = c.peakStaged, c.staged()
+	return err
+}

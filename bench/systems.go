@@ -1,0 +1,199 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// system is how one kind of server is run.
+type system interface {
+	command(n *node, all []*node) []string
+	// form makes a cluster of nodes that have started.
+	form(ctx context.Context, all []*node) error
+	// drain takes leadership off a node. undrain waits until it is back in
+	// service, and lets it lead again.
+	drain(ctx context.Context, n *node, all []*node) error
+	undrain(ctx context.Context, n *node) error
+	// check examines the cluster after a run.
+	check(ctx context.Context, all []*node) error
+}
+
+type seam struct {
+	program, witnessDir string
+	settings            []string
+}
+
+// seamSettings let a run of a minute show the hard part: emptied ranges merge in
+// seconds, old spans are too large to merge before that, and a node that was away
+// for seconds needs snapshots. The rest are the defaults.
+var seamSettings = []string{"range.merge-after=2s", "range.min-bytes=16KiB", "log.max-entries=1000"}
+
+func (s seam) command(n *node, all []*node) []string {
+	args := []string{
+		s.program, "start", "--insecure", "--data", n.dir, "--listen", n.addr, "--http", n.otherAddr,
+		"--join", endpoints(all), "--machine", n.name, "--witness-dir", s.witnessDir,
+	}
+	for _, setting := range s.settings {
+		args = append(args, "--set", setting)
+	}
+	return args
+}
+
+func (s seam) run(ctx context.Context, endpoints string, args ...string) ([]byte, error) {
+	out, err := exec.CommandContext(ctx, s.program, append(args, "--insecure", "--endpoints", endpoints)...).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("%s: %s", args[0], bytes.TrimSpace(exit.Stderr))
+	}
+	return out, err
+}
+
+func (s seam) form(ctx context.Context, all []*node) error {
+	for _, n := range all {
+		if err := await(ctx, n.otherAddr, "/healthz"); err != nil {
+			return err
+		}
+	}
+	if _, err := s.run(ctx, all[0].addr, "init"); err != nil {
+		return err
+	}
+	return eventually(ctx, func() error {
+		out, err := s.run(ctx, all[0].addr, "status", "--json")
+		if err != nil {
+			return err
+		}
+		var status struct {
+			Nodes           []struct{ Replicas int }
+			UnderReplicated int `json:"under_replicated"`
+		}
+		err = json.Unmarshal(out, &status)
+		holders := 0
+		for _, n := range status.Nodes {
+			holders += min(1, n.Replicas)
+		}
+		if err == nil && (holders < len(all) || status.UnderReplicated > 0) {
+			err = errors.New("the first range is not on every node")
+		}
+		return err
+	})
+}
+
+func (s seam) drain(ctx context.Context, n *node, _ []*node) error {
+	_, err := s.run(ctx, n.addr, "node", "drain")
+	return err
+}
+
+func (s seam) undrain(ctx context.Context, n *node) error {
+	if err := await(ctx, n.otherAddr, "/readyz"); err != nil {
+		return err
+	}
+	_, err := s.run(ctx, n.addr, "node", "drain", "--cancel")
+	return err
+}
+
+func (s seam) check(ctx context.Context, all []*node) error {
+	_, err := s.run(ctx, endpoints(all), "check")
+	return err
+}
+
+type etcd struct{ program string }
+
+// command departs from etcd's defaults only in its favor: room for the data,
+// the same history as Seam keeps, a log long enough that a member which was away
+// needs no snapshot, and no logging of each slow request.
+func (e etcd) command(n *node, all []*node) []string {
+	var members []string
+	for _, m := range all {
+		members = append(members, m.name+"=http://"+m.otherAddr)
+	}
+	return []string{
+		e.program, "--name", n.name, "--data-dir", n.dir, "--initial-cluster", strings.Join(members, ","),
+		"--listen-client-urls", "http://" + n.addr, "--advertise-client-urls", "http://" + n.addr,
+		"--listen-peer-urls", "http://" + n.otherAddr, "--initial-advertise-peer-urls", "http://" + n.otherAddr,
+		"--quota-backend-bytes", fmt.Sprint(int64(64 << 30)),
+		"--auto-compaction-mode", "periodic", "--auto-compaction-retention", "2m",
+		"--snapshot-count", "100000", "--snapshot-catchup-entries", "200000",
+		"--log-level", "error",
+	}
+}
+
+func (e etcd) form(ctx context.Context, all []*node) error { return e.check(ctx, all) }
+
+func (etcd) drain(ctx context.Context, n *node, all []*node) error {
+	var own, other struct {
+		Leader string
+		Header struct {
+			ID string `json:"member_id"`
+		}
+	}
+	successor := all[0]
+	if successor == n {
+		successor = all[1]
+	}
+	for m, status := range map[*node]any{n: &own, successor: &other} {
+		text, err := fetch(ctx, m.addr, "/v3/maintenance/status", "{}")
+		if err = errors.Join(err, json.Unmarshal(text, status)); err != nil {
+			return err
+		}
+	}
+	if own.Leader != own.Header.ID {
+		return nil
+	}
+	_, err := fetch(ctx, n.addr, "/v3/maintenance/transfer-leadership", fmt.Sprintf(`{"targetID":%q}`, other.Header.ID))
+	return err
+}
+
+func (etcd) undrain(ctx context.Context, n *node) error { return await(ctx, n.addr, "/readyz") }
+
+func (e etcd) check(ctx context.Context, all []*node) (err error) {
+	for _, n := range all {
+		err = errors.Join(err, e.undrain(ctx, n))
+	}
+	return err
+}
+
+func endpoints(all []*node) string {
+	var addrs []string
+	for _, n := range all {
+		addrs = append(addrs, n.addr)
+	}
+	return strings.Join(addrs, ",")
+}
+
+// fetch gets a page, or posts a body if there is one.
+func fetch(ctx context.Context, addr, path, body string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s%s: %s: %s", addr, path, resp.Status, bytes.TrimSpace(text))
+	}
+	return text, err
+}
+
+func await(ctx context.Context, addr, path string) error {
+	return eventually(ctx, func() error {
+		_, err := fetch(ctx, addr, path, "")
+		return err
+	})
+}
