@@ -13,20 +13,41 @@ import (
 // deletion slows every read until it is flushed, so small spans do without.
 const maxPointClear = 2048
 
+// maxIdleArena is the most memory that a batch keeps for its next use.
+const maxIdleArena = 1 << 20
+
 // Batch is a set of changes that commit atomically. Its reads see its own
 // writes. It is used by one goroutine; batches that are open at the same time
 // must change different keys.
 type Batch struct {
 	e *Engine
 	// Pebble's batches in memory cannot fail, so their errors are ignored.
-	writes     *pebble.Batch
-	cleared    []removal
-	key, value []byte // scratch
-	found      []byte // the value last read
+	writes  *pebble.Batch
+	cleared []clearing
+	finder
+	key []byte // scratch
+
+	// The versions that were put, for the batch's own reads and then the cache.
+	puts   []put
+	latest map[uint64]int // by the hash of the key
+	arena  []byte
+}
+
+type put struct {
+	hash         uint64
+	timestamp    int64
+	key, version []byte
+}
+
+type clearing struct {
+	span keys.Span
+	removal
 }
 
 // NewBatch returns an empty batch, which holds nothing that must be released.
-func (e *Engine) NewBatch() *Batch { return &Batch{e: e, writes: e.db.NewIndexedBatch()} }
+func (e *Engine) NewBatch() *Batch {
+	return &Batch{e: e, writes: e.db.NewIndexedBatch(), latest: map[uint64]int{}}
+}
 
 // Empty reports whether Commit would do nothing.
 func (b *Batch) Empty() bool { return b.writes.Empty() }
@@ -42,10 +63,19 @@ func (b *Batch) commit(durability *pebble.WriteOptions) error {
 		return err
 	}
 	b.writes.Reset()
-	for _, r := range b.cleared {
-		b.e.removed.add(r)
+	for _, p := range b.puts {
+		b.e.cache.committed(p.hash, p.key, p.timestamp, p.version)
 	}
-	b.cleared = nil
+	for _, c := range b.cleared {
+		b.e.cache.void(c.span)
+		b.e.removed.add(c.removal)
+	}
+	clear(b.latest)
+	clear(b.puts)
+	b.puts, b.arena, b.cleared = b.puts[:0], b.arena[:0], nil
+	if cap(b.arena) > maxIdleArena {
+		b.arena = nil
+	}
 	return nil
 }
 
@@ -63,27 +93,41 @@ func (b *Batch) DeleteMeta(key []byte) {
 
 // Put adds a version, which must be the key's newest.
 func (b *Batch) Put(key []byte, v Version) {
-	b.key = appendVersionKey(b.key[:0], key, v.Timestamp)
-	b.value = appendVersion(b.value[:0], v)
-	_ = b.writes.Set(b.key, b.value, nil)
+	start := len(b.arena)
+	b.arena = appendVersion(append(b.arena, key...), v)
+	p := put{b.e.cache.hash(key), v.Timestamp, b.arena[start:][:len(key)], b.arena[start+len(key):]}
+	b.latest[p.hash] = len(b.puts)
+	b.puts = append(b.puts, p)
+
+	b.key = appendVersionKey(b.key[:0], p.key, v.Timestamp)
+	_ = b.writes.Set(b.key, p.version, nil)
 }
 
 // Get returns what key held at a timestamp, or the zero Version. Its Value is
 // valid until the next read from b.
 func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error) {
-	b.key = appendVersionKey(b.key[:0], key, at)
-	ts, data, err := seek(b.writes, b.key, b.found[:0])
-	if b.found = data; err != nil || ts == 0 {
-		return Version{}, err
-	}
-	v, err := decodeVersion(ts, data)
+	v, err := b.newest(key, at)
 	return tombstones.visible(key, v, at), err
+}
+
+func (b *Batch) newest(key []byte, at int64) (Version, error) {
+	if len(b.cleared) == 0 {
+		hash := b.e.cache.hash(key)
+		i, written := b.latest[hash]
+		if !written {
+			return b.committed(b.e, hash, key, at)
+		}
+		if p := b.puts[i]; p.timestamp <= at && bytes.Equal(p.key, key) {
+			return decodeVersion(p.timestamp, p.version)
+		}
+	}
+	return b.version(b.writes, key, at)
 }
 
 // FindNonce returns the timestamp of the version of key, later than after, that
 // has a nonce, or 0.
 func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) {
-	it, err := b.writes.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	it, err := b.writes.NewIter(&pointLookup)
 	if err != nil {
 		return 0, err
 	}
@@ -123,10 +167,9 @@ func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 // Record returns the newest record with an ID, if it is later than after. The
 // data is valid until the next read from b.
 func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
-	b.key = appendRecordKey(b.key[:0], key, id, never)
-	ts, data, err := seek(b.writes, b.key, b.found[:0])
-	b.found = data
-	return data, ts > max(after, 0), err
+	b.target = appendRecordKey(b.target[:0], key, id, never)
+	ts, err := b.seek(b.writes)
+	return b.found, ts > max(after, 0), err
 }
 
 // LiveKey is a key that has a value.
@@ -181,6 +224,6 @@ func (b *Batch) Clear(span keys.Span) error {
 			_ = b.writes.Delete(key, nil)
 		}
 	}
-	b.cleared = append(b.cleared, removal{lower, upper, size})
+	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
 )
 
@@ -40,6 +39,7 @@ type Options struct {
 // Engine is one store's data. It is safe for concurrent use.
 type Engine struct {
 	db      *pebble.DB
+	cache   *cache
 	fs      vfs.FS
 	opts    Options
 	tuning  *pebble.Options
@@ -59,7 +59,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
-	e.db = db
+	e.db, e.cache = db, newCache(e.opts.versionCacheBytes())
 	e.load.watch(db)
 	return e, nil
 }
@@ -101,31 +101,6 @@ func (e *Engine) err() error {
 		return *err
 	}
 	return nil
-}
-
-// Get returns what key held at a timestamp, or nil. The item has no Key, and is
-// the caller's to keep.
-func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item, error) {
-	var buf [128]byte
-	ts, data, err := seek(e.db, appendVersionKey(buf[:0], key, at), nil)
-	if err != nil || ts == 0 {
-		return nil, err
-	}
-	v, err := decodeVersion(ts, data)
-	return tombstones.visible(key, v, at).Item(), err
-}
-
-// seek finds the first entry at or after stored that differs from it only in
-// its timestamp, and appends its value to buf. The timestamp is 0 if there is none.
-func seek(r pebble.Reader, stored, buf []byte) (ts int64, value []byte, err error) {
-	it, err := r.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return 0, buf, err
-	}
-	if it.SeekPrefixGE(stored) {
-		ts, buf = timestampOf(it.Key()), append(buf, it.Value()...)
-	}
-	return ts, buf, it.Close()
 }
 
 // ScanMeta calls fn, in order, for the metadata whose keys have a prefix. The

@@ -29,6 +29,7 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	if !clear.Covers(i.span) {
 		return fmt.Errorf("mvcc: installing %v, but clearing only %v", i.span, clear)
 	}
+	defer e.cache.void(clear)
 	if i.spilled {
 		return e.installTable(i, clear, meta)
 	}

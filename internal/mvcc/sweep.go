@@ -34,6 +34,9 @@ type Garbage struct {
 	stored []byte // the stored keys, each after its length
 	sizes  []uint32
 	extent removal
+	// The keys with a version that only a tombstone hides. The cache must forget
+	// them before that is dropped; any other garbage is hidden there by a newer version.
+	uncovered []byte
 }
 
 // Len returns the number of entries to delete.
@@ -122,8 +125,9 @@ func (s *sweep) visitVersion(stored, value []byte, tombstones Tombstones, opts S
 	// The version gives the key a value from its timestamp up to end.
 	replaced, end := s.newer, v.Timestamp
 	s.newer = v.Timestamp
+	deleted := tombstones.firstAfter(s.key, v.Timestamp)
 	if v.Live() {
-		end = min(replaced, tombstones.firstAfter(s.key, v.Timestamp))
+		end = min(replaced, deleted)
 	}
 	if v.Timestamp <= opts.Last && opts.Last < end {
 		s.tally.LiveBytes += LiveSize(s.key, v.Value)
@@ -136,6 +140,9 @@ func (s *sweep) visitVersion(stored, value []byte, tombstones Tombstones, opts S
 		s.held = append(s.held, stored...)
 	default:
 		g.add(stored, len(value))
+		if deleted != never {
+			g.uncovered = appendBytes(g.uncovered, s.key)
+		}
 	}
 	return nil
 }
@@ -176,6 +183,10 @@ func (e *Engine) Collect(g *Garbage) error {
 	}
 	if err := e.commit(b, pebble.NoSync); err != nil {
 		return err
+	}
+	for d := (decoder{rest: g.uncovered}); d.more(); {
+		key := d.bytes()
+		e.cache.forget(e.cache.hash(key), key)
 	}
 	e.removed.add(g.extent)
 	return nil

@@ -26,6 +26,9 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// versionCacheBytes is the cache of versions' share. The rest is for table blocks.
+func (o Options) versionCacheBytes() int64 { return o.CacheBytes / 2 }
+
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
@@ -34,7 +37,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
-		CacheSize:                   e.opts.CacheBytes,
+		CacheSize:                   e.opts.CacheBytes - e.opts.versionCacheBytes() + 2*memTable, // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       4,

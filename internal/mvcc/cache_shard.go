@@ -1,0 +1,149 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+)
+
+// shard is a ring of bytes, in which new versions overwrite the oldest, and a
+// hash table that points at each key's newest. Neither holds a Go pointer, so the
+// garbage collector has nothing to scan, and nothing is ever evicted explicitly:
+// a position counts all the bytes ever written, and tells whether it is still good.
+type shard struct {
+	mu      sync.Mutex
+	ring    []byte
+	end     uint64 // the position after the last node
+	buckets []bucket
+	_       [64]byte // keeps the next shard's lock off this cache line
+}
+
+// bucket fills one cache line. A slot is a position over a tag of the key's hash.
+type bucket struct {
+	stamp uint64 // counts changes to the keys that hash here
+	slots [7]uint64
+}
+
+const (
+	tagBits = 12
+	tagMask = 1<<tagBits - 1
+	// bytesPerBucket leaves half of the slots free when keys have a node of 256 bytes each.
+	bytesPerBucket = 1024
+)
+
+// node is one version in the ring, and whatever follows it. A key's nodes form a
+// skew-binary list (Myers, 1983): beside the link to the version before, each has
+// one that jumps back 2^level - 1 versions, so a search takes logarithmic time.
+type node []byte
+
+const (
+	nodeTimestamp     = 0
+	nodePrevious      = 8
+	nodeJump          = 16
+	nodeJumpTimestamp = 24
+	nodeEpoch         = 32 // the last in which it was known to be good
+	nodeSizes         = 40 // the level (8 bits), and the sizes of the key (24) and the version (32)
+	nodeKey           = 48
+)
+
+func (n node) get(field int) uint64    { return binary.LittleEndian.Uint64(n[field:]) }
+func (n node) set(field int, v uint64) { binary.LittleEndian.PutUint64(n[field:], v) }
+
+func (n node) timestamp() int64 { return int64(n.get(nodeTimestamp)) }
+func (n node) level() uint64    { return n.get(nodeSizes) >> 56 }
+func (n node) key() []byte      { return n[nodeKey:][:n.get(nodeSizes)>>32&0xffffff] }
+func (n node) version() []byte  { return n[nodeKey+len(n.key()):][:uint32(n.get(nodeSizes))] }
+
+func (s *shard) init(size int64) {
+	s.buckets = make([]bucket, max(size/(bytesPerBucket+64), 1))
+	s.ring = make([]byte, len(s.buckets)*bytesPerBucket)
+	s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
+}
+
+// node returns nil if the position has been overwritten.
+func (s *shard) node(position uint64) node {
+	if position+uint64(len(s.ring)) < s.end {
+		return nil
+	}
+	return s.ring[position%uint64(len(s.ring)):]
+}
+
+// place is where a key is in a shard, or where it would go.
+type place struct {
+	bucket *bucket
+	slot   *uint64
+	tag    uint64
+	newest node // nil if the key is not there
+	epoch  int64
+}
+
+func (s *shard) find(hash uint64, key []byte, v *voided) place {
+	b := &s.buckets[(hash>>32)*uint64(len(s.buckets))>>32]
+	p := place{bucket: b, slot: &b.slots[0], tag: hash >> 16 & tagMask, epoch: v.epoch}
+	for i, slot := range &b.slots {
+		if slot < *p.slot {
+			p.slot = &b.slots[i] // the oldest so far
+		}
+		if slot&tagMask != p.tag {
+			continue
+		}
+		n := s.node(slot >> tagBits)
+		if n == nil || !bytes.Equal(n.key(), key) {
+			continue
+		}
+		p.slot = &b.slots[i]
+		if epoch := int64(n.get(nodeEpoch)); epoch == v.epoch {
+			p.newest = n
+		} else if !v.covers(key, epoch) {
+			n.set(nodeEpoch, uint64(v.epoch))
+			p.newest = n
+		}
+		break
+	}
+	return p
+}
+
+// search returns the newest of a key's nodes at a timestamp, or nil if it is gone.
+func (s *shard) search(n node, at int64) node {
+	for n != nil && n.timestamp() > at {
+		if int64(n.get(nodeJumpTimestamp)) > at {
+			n = s.node(n.get(nodeJump))
+		} else {
+			n = s.node(n.get(nodePrevious))
+		}
+	}
+	return n
+}
+
+// push makes a version the key's newest, or drops the key if the version is too
+// large to be worth the room.
+func (s *shard) push(p place, key []byte, ts int64, version []byte) {
+	size, ring := uint64(nodeKey+len(key)+len(version)), uint64(len(s.ring))
+	if size > ring/32 {
+		*p.slot = 0
+		return
+	}
+	var previous, jump, jumpTimestamp, level uint64
+	if before := p.newest; before != nil {
+		previous = *p.slot >> tagBits
+		jump, jumpTimestamp, level = previous, before.get(nodeTimestamp), 1
+		if far := s.node(before.get(nodeJump)); far != nil && far.level() == before.level() {
+			jump, jumpTimestamp, level = far.get(nodeJump), far.get(nodeJumpTimestamp), far.level()+1
+		}
+	}
+	if room := ring - s.end%ring; room < size {
+		s.end += room
+	}
+	*p.slot = s.end<<tagBits | p.tag
+	n := s.node(s.end)
+	s.end += size
+
+	n.set(nodeTimestamp, uint64(ts))
+	n.set(nodePrevious, previous)
+	n.set(nodeJump, jump)
+	n.set(nodeJumpTimestamp, jumpTimestamp)
+	n.set(nodeEpoch, uint64(p.epoch))
+	n.set(nodeSizes, level<<56|uint64(len(key))<<32|uint64(len(version)))
+	copy(n.key(), key)
+	copy(n.version(), version)
+}
