@@ -2,9 +2,12 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +29,7 @@ type Survey struct {
 	Status *seampb.StatusResponse
 	// Nodes are in the order of Status.Nodes.
 	Nodes []*Node
-	// Ranges are the newest known for each key, in key order.
+	// Ranges are in key order, without those known to have been absorbed.
 	Ranges []*Range
 
 	byStore map[uint64]*Node
@@ -126,12 +129,15 @@ func Assemble(status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Rout
 	for _, r := range hints {
 		learn(r)
 	}
-	table := directory.New()
-	for _, r := range newest {
-		table.Learn(r)
-	}
-	for _, r := range table.Span(keys.Span{}, 0) {
-		s.Ranges = append(s.Ranges, newRange(r.Range, replicas[r.Range.Id]))
+	routes := slices.SortedFunc(maps.Values(newest), func(a, b *seampb.Route) int {
+		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(b.Range.Generation, a.Range.Generation))
+	})
+	var left *seampb.Descriptor
+	for _, r := range routes {
+		// A range is no more once a newer one holds its first key (R6).
+		if d := r.Range; left == nil || left.Generation <= d.Generation || !left.Span().Contains(d.Start) {
+			s.Ranges, left = append(s.Ranges, newRange(d, replicas[d.Id])), d
+		}
 	}
 	return s
 }

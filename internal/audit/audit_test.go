@@ -174,9 +174,9 @@ func TestFindings(t *testing.T) {
 		`no range holds ["f", "m")`: {report: func(_ string, r *seampb.InspectResponse) {
 			r.Replicas = slices.Delete(r.Replicas, 1, 2)
 		}},
-		`["", "h") overlaps range 10001`: {report: func(_ string, r *seampb.InspectResponse) {
-			d := r.Replicas[0].Route.Range
-			d.End, d.Generation = []byte("h"), 2
+		`["", "f") overlaps range 10001`: {report: func(_ string, r *seampb.InspectResponse) {
+			d := r.Replicas[1].Route.Range
+			d.Start, d.Generation = []byte("c"), 2
 		}},
 		`["", "h") on b`: {report: func(addr string, r *seampb.InspectResponse) {
 			if addr == "b" {
