@@ -22,6 +22,10 @@ const (
 	windowBytes = 8 << 20
 )
 
+// buffers has every power of two. gRPC's own pool has no size between 32 KiB and
+// 1 MiB, which is where full batches lie.
+var buffers, _ = mem.NewBinaryTieredBufferPool(8, 10, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+
 // grpcLink is a link over one KV.Stream. It has a channel of its own, so that
 // closing it also gets rid of a dead TCP connection.
 type grpcLink struct {
@@ -83,7 +87,7 @@ func (codec) Name() string { return "proto" }
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch v := v.(type) {
 	case []byte:
-		return mem.BufferSlice{mem.Copy(v, mem.DefaultBufferPool())}, nil
+		return mem.BufferSlice{mem.Copy(v, buffers)}, nil
 	case interface{ MarshalVT() ([]byte, error) }:
 		data, err := v.MarshalVT()
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
@@ -96,7 +100,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if !ok {
 		return fmt.Errorf("cannot decode a %T", v)
 	}
-	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
 	return message.UnmarshalVT(buf.ReadOnlyData())
 }

@@ -135,6 +135,7 @@ type stall struct {
 	key     []byte // of one of the calls, to notice a new route by
 	waiting []*call
 	rounds  int
+	turn    int // the next scout's, so that scouts go round the replicas
 	timer   *time.Timer
 }
 
@@ -144,7 +145,7 @@ func (ss *stalls) park(k *call) {
 	defer ss.mu.Unlock()
 	s := ss.byRoute[k.route]
 	if s == nil {
-		s = &stall{c: k.c, route: k.route, key: bytes.Clone(k.req.Key()), rounds: k.failures}
+		s = &stall{c: k.c, route: k.route, key: bytes.Clone(k.req.Key()), rounds: k.failures, turn: k.turn}
 		s.timer = time.AfterFunc(backoff(s.rounds), func() { ss.tick(s) })
 		if ss.byRoute == nil {
 			ss.byRoute = make(map[*seampb.Route]*stall)
@@ -172,7 +173,8 @@ func (ss *stalls) tick(s *stall) {
 		case k.expired(now) != nil:
 			out = append(out, k)
 		case !scouted:
-			k.scout, scouted = true, true
+			k.scout, k.turn, scouted = true, s.turn, true
+			s.turn++
 			out = append(out, k)
 		default:
 			kept = append(kept, k)

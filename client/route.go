@@ -24,10 +24,13 @@ func (k *call) pick() (*node, *seampb.Error) {
 		return nil, errNoRoute
 	}
 	stores := c.nodes.stores()
-	if k.target.leader && k.turn == 0 {
-		if s, ok := stores[k.route.Leader]; ok && s.node.usable() {
+	turn := k.turn
+	if s, ok := stores[k.route.Leader]; k.target.leader && ok && s.node.usable() {
+		// Alternate: the leader may be about to recover, or another may know its successor.
+		if turn%2 == 0 {
 			return s.node, nil
 		}
+		turn /= 2
 	}
 
 	type choice struct {
@@ -50,20 +53,19 @@ func (k *call) pick() (*node, *seampb.Error) {
 		return nil, errNoAddress
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
-	return choices[k.turn%len(choices)].node, nil
+	return choices[turn%len(choices)].node, nil
 }
 
-// rank orders a range's replicas for this call, lowest first.
+// rank orders a range's replicas for a call that the leader need not or could
+// not answer, lowest first.
 func (k *call) rank(s store, leads bool) int {
 	switch {
-	case k.target.leader && leads:
-		return 0
 	case s.node.local:
-		return 1
+		return 0
 	case leads:
-		return 4
+		return 3
 	case s.zone != "" && s.zone == k.c.config.Zone:
-		return 2
+		return 1
 	}
-	return 3
+	return 2
 }

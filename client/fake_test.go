@@ -1,0 +1,351 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// A fake is a cluster whose nodes speak the real protocol over loopback, share
+// one copy of the data, and misbehave on request. Every range is on every node.
+type fake struct {
+	t     testing.TB
+	nodes []*fakeNode
+
+	mu       sync.Mutex
+	clock    int64
+	ranges   []*fakeRange
+	nextID   uint64
+	versions map[string][]*seampb.Item // oldest first; Version 0 is a deletion
+	seen     []sighting
+	// script may answer a request in place of the node, or drop it by returning
+	// noAnswer. It runs under mu.
+	script func(n *fakeNode, req *seampb.Request) *seampb.Response
+}
+
+var noAnswer = &seampb.Response{}
+
+type fakeRange struct {
+	route *seampb.Route
+	last  int64
+}
+
+type sighting struct {
+	store uint64
+	req   *seampb.Request
+}
+
+type fakeNode struct {
+	seampb.UnimplementedKVServer
+	f      *fake
+	store  uint64
+	addr   string
+	server *grpc.Server
+	// frozen is held to make the node silent, with its connections open.
+	frozen  sync.RWMutex
+	batches atomic.Int64
+	streams atomic.Int64
+}
+
+// fakeEpoch is far from any real clock, to show which one the client uses.
+const fakeEpoch = int64(1) << 50
+
+func newFake(t testing.TB, nodes int) *fake {
+	f := &fake{t: t, clock: fakeEpoch, versions: make(map[string][]*seampb.Item), nextID: 2}
+	first := &seampb.Descriptor{Id: 1, Generation: 1}
+	for i := range nodes {
+		n := &fakeNode{f: f, store: uint64(i + 1)}
+		n.serve("127.0.0.1:0", n)
+		f.nodes = append(f.nodes, n)
+		first.Members = append(first.Members, &seampb.Member{Store: n.store})
+	}
+	f.ranges = []*fakeRange{{route: &seampb.Route{Range: first, Leader: 1, Term: 1}, last: f.clock}}
+	return f
+}
+
+func (n *fakeNode) serve(addr string, service seampb.KVServer, options ...grpc.ServerOption) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		n.f.t.Fatal(err)
+	}
+	server := grpc.NewServer(append(options, grpc.ForceServerCodecV2(codec{}))...)
+	n.f.locked(func() { n.addr, n.server = listener.Addr().String(), server })
+	seampb.RegisterKVServer(server, service)
+	go server.Serve(listener)
+	n.f.t.Cleanup(server.Stop)
+}
+
+// freeze silences the node until the test ends.
+func (n *fakeNode) freeze() {
+	n.frozen.Lock()
+	n.f.t.Cleanup(n.frozen.Unlock)
+}
+
+func (n *fakeNode) awaitThaw() {
+	n.frozen.RLock()
+	defer n.frozen.RUnlock()
+}
+
+func (f *fake) client(config Config) *Client {
+	if config.Endpoints == nil {
+		for _, n := range f.nodes {
+			config.Endpoints = append(config.Endpoints, n.addr)
+		}
+	}
+	c, err := New(config)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (f *fake) locked(fn func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fn()
+}
+
+func (f *fake) play(script func(*fakeNode, *seampb.Request) *seampb.Response) {
+	f.locked(func() { f.script = script })
+}
+
+// failWith answers the next requests with these errors, one each.
+func (f *fake) failWith(codes ...seampb.Error_Code) {
+	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+		if len(codes) == 0 {
+			return nil
+		}
+		code := codes[0]
+		codes = codes[1:]
+		return failure(code)
+	})
+}
+
+func failure(code seampb.Error_Code) *seampb.Response {
+	return &seampb.Response{Error: &seampb.Error{Code: code, Message: "scripted"}}
+}
+
+// sightings returns the requests that arrived since the last call.
+func (f *fake) sightings() (seen []sighting) {
+	f.locked(func() { seen, f.seen = f.seen, nil })
+	return seen
+}
+
+// The methods from here to the gRPC handlers run under mu.
+
+func (f *fake) find(key []byte) int {
+	return slices.IndexFunc(f.ranges, func(r *fakeRange) bool { return r.route.Range.Span().Contains(key) })
+}
+
+func (f *fake) elect(key string, store uint64) {
+	r := f.ranges[f.find([]byte(key))]
+	r.route = &seampb.Route{Range: r.route.Range, Leader: store, Term: r.route.Term + 1}
+}
+
+func (f *fake) split(key string) {
+	i := f.find([]byte(key))
+	old := f.ranges[i]
+	if string(old.route.Range.Start) == key {
+		return
+	}
+	left, right := old.route.CloneVT(), old.route.CloneVT()
+	left.Range.Generation++
+	right.Range.Generation++
+	left.Range.End, right.Range.Start, right.Range.Id = []byte(key), []byte(key), f.nextID
+	right.Leader = f.nextID%uint64(len(f.nodes)) + 1
+	f.nextID++
+	f.ranges = slices.Replace(f.ranges, i, i+1, &fakeRange{left, old.last}, &fakeRange{right, old.last})
+}
+
+func (f *fake) merge(i int) {
+	left, right := f.ranges[i], f.ranges[i+1]
+	merged := left.route.CloneVT()
+	merged.Range.End = right.route.Range.End
+	merged.Range.Generation = max(merged.Range.Generation, right.route.Range.Generation) + 1
+	f.ranges = slices.Replace(f.ranges, i, i+2, &fakeRange{merged, max(left.last, right.last)})
+}
+
+func (f *fake) itemAt(key string, at int64) *seampb.Item {
+	for _, v := range slices.Backward(f.versions[key]) {
+		if v.Modified <= at {
+			if v.Version == 0 {
+				return nil
+			}
+			return v
+		}
+	}
+	return nil
+}
+
+func (f *fake) keysIn(span keys.Span, at int64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.versions)), func(key string) bool {
+		return !span.Contains([]byte(key)) || f.itemAt(key, at) == nil
+	})
+}
+
+// put stores a version; a nil value deletes.
+func (f *fake) put(key string, value []byte) int64 {
+	f.clock++
+	f.ranges[f.find([]byte(key))].last = f.clock
+	item := &seampb.Item{Key: []byte(key), Value: value, Modified: f.clock}
+	if value != nil {
+		item.Version = f.itemAt(key, f.clock).GetVersion() + 1
+	}
+	f.versions[key] = append(f.versions[key], item)
+	return f.clock
+}
+
+func (n *fakeNode) answer(req *seampb.Request) *seampb.Response {
+	f := n.f
+	f.seen = append(f.seen, sighting{n.store, req})
+	if f.script != nil {
+		if resp := f.script(n, req); resp != nil {
+			return resp
+		}
+	}
+	r := f.ranges[f.find(req.Key())]
+	switch {
+	case r.route.Leader != n.store && req.Read.GetMode() == seampb.Read_CURRENT:
+		return &seampb.Response{Error: &seampb.Error{Code: seampb.Error_REDIRECT, Route: r.route}}
+	case req.Write != nil:
+		return f.write(r, req.Write)
+	case req.Read != nil:
+		return f.read(r, req.Read)
+	case req.RangeOp.Kind == seampb.RangeOp_SPLIT:
+		f.split(string(req.Key()))
+	case req.RangeOp.Kind == seampb.RangeOp_MERGE && bytes.Equal(req.RangeOp.Boundary, r.route.Range.End):
+		f.merge(f.find(req.Key()))
+	}
+	return &seampb.Response{Replica: &seampb.ReplicaInfo{Route: f.ranges[f.find(req.Key())].route}}
+}
+
+// clip returns the part of a span that a range holds, and where to resume.
+func (r *fakeRange) clip(start, end []byte) (span keys.Span, resume []byte) {
+	span = keys.Span{Start: start, End: end}.Intersect(r.route.Range.Span())
+	if !bytes.Equal(span.End, end) {
+		resume = span.End
+	}
+	return span, resume
+}
+
+// write knows only puts and span deletes.
+func (f *fake) write(r *fakeRange, w *seampb.Write) *seampb.Response {
+	if w.Mutation.Kind != seampb.Mutation_DELETE_SPAN {
+		return &seampb.Response{Timestamp: f.put(string(w.Key), append([]byte{}, w.Mutation.Value...))}
+	}
+	span, resume := r.clip(w.Key, w.Mutation.End)
+	for _, key := range f.keysIn(span, f.clock) {
+		f.put(key, nil)
+	}
+	return &seampb.Response{Timestamp: f.clock, Resume: resume}
+}
+
+// fakeChunk is the most items in one response.
+const fakeChunk = 7
+
+func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
+	resp := &seampb.Response{Timestamp: r.last}
+	if read.Mode == seampb.Read_AT {
+		resp.Timestamp = read.Timestamp
+	}
+	if read.Shape == seampb.Read_GET {
+		resp.Item = f.itemAt(string(read.Key), resp.Timestamp)
+		return resp
+	}
+	var span keys.Span
+	if span, resp.Resume = r.clip(read.Key, read.End); read.Shape == seampb.Read_BOUNDS {
+		return resp
+	}
+	for _, key := range f.keysIn(span, resp.Timestamp) {
+		switch n := len(resp.Items); {
+		case read.Shape == seampb.Read_COUNT:
+			resp.Count++
+		case n == fakeChunk || n > 0 && n == int(read.Limit):
+			resp.Resume, resp.More = []byte(key), true
+			return resp
+		default:
+			resp.Items = append(resp.Items, f.itemAt(key, resp.Timestamp))
+		}
+	}
+	return resp
+}
+
+func (n *fakeNode) Stream(stream seampb.KV_StreamServer) error {
+	n.streams.Add(1)
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		n.awaitThaw()
+		n.batches.Add(1)
+		out := &seampb.ResponseBatch{}
+		n.f.locked(func() {
+			for _, req := range batch.Requests {
+				if resp := n.answer(req); resp != noAnswer {
+					resp.Tag = req.Tag
+					out.Responses = append(out.Responses, resp)
+				}
+			}
+			out.Now = n.f.clock
+		})
+		if len(out.Responses) > 0 || len(batch.Requests) == 0 {
+			if err := stream.Send(out); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (n *fakeNode) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	n.awaitThaw()
+	f := n.f
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	resp := &seampb.RoutesResponse{Now: f.clock}
+	for _, r := range f.ranges {
+		if r.route.Range.Span().Overlaps(keys.Span{Start: req.Start, End: req.End}) && (req.Limit == 0 || len(resp.Routes) < int(req.Limit)) {
+			resp.Routes = append(resp.Routes, r.route)
+		}
+	}
+	for _, n := range f.nodes {
+		resp.Addresses = append(resp.Addresses, &seampb.Address{Store: n.store, Addr: n.addr, Zone: fmt.Sprint("zone", n.store)})
+	}
+	return resp, nil
+}
+
+// testContext ends long after any test should have.
+func testContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func briefly(t testing.TB, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// warm returns a client that knows the routes and has written once.
+func (f *fake) warm(config Config) *Client {
+	c := f.client(config)
+	if _, err := c.Put(testContext(f.t), []byte("k"), []byte("v")); err != nil {
+		f.t.Fatal(err)
+	}
+	f.sightings()
+	return c
+}
