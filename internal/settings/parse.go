@@ -43,24 +43,32 @@ func (s *Settings) Definitions() []Definition {
 // one for a name wins.
 func Parse(assignments []string) (Settings, error) {
 	s := Default()
-	definitions := s.Definitions()
 	given := map[string]bool{}
 	for _, a := range assignments {
 		name, text, ok := strings.Cut(a, "=")
 		if !ok {
 			return s, fmt.Errorf("setting %q has no value: write NAME=VALUE", a)
 		}
-		i := slices.IndexFunc(definitions, func(d Definition) bool { return d.Name == name })
-		if i < 0 {
-			return s, unknown(name, definitions)
-		}
-		if err := definitions[i].value.set(text); err != nil {
-			return s, fmt.Errorf("setting %s: %w", name, err)
+		if err := s.Set(name, text); err != nil {
+			return s, err
 		}
 		given[name] = true
 	}
 	err := s.reconcile(given)
 	return s, err
+}
+
+// Set changes one setting, without regard to the others.
+func (s *Settings) Set(name, text string) error {
+	definitions := s.Definitions()
+	i := slices.IndexFunc(definitions, func(d Definition) bool { return d.Name == name })
+	if i < 0 {
+		return unknown(name, definitions)
+	}
+	if err := definitions[i].value.set(text); err != nil {
+		return fmt.Errorf("setting %s: %w", name, err)
+	}
+	return nil
 }
 
 // reconcile moves a default out of the way of a setting that was given, so

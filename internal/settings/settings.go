@@ -26,7 +26,7 @@ func Default() Settings {
 	return Settings{
 		RangeMaxBytes:   64 << 20,
 		RangeMinBytes:   256 << 10,
-		RangeMergeAfter: 5 * time.Minute,
+		RangeMergeAfter: time.Minute,
 		RangeSplitLoad:  20_000,
 		RangeColdLoad:   250,
 		LogMaxEntries:   50_000,
