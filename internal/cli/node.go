@@ -101,11 +101,15 @@ node's disk was restored from a copy: see "Lose a majority" in docs/operations.m
 		case noWait:
 			return s.print(describeNode(node), "%s is leaving, and has %s left.", name, plural(node.Replicas, "replica"))
 		}
-		req.Node = strconv.FormatUint(node.Store, 10)
 		err = s.countDown(ctx, "Moving replicas", "replica", func() (uint32, error) {
-			r, err := s.admin.Remove(ctx, req)
-			node = r.GetNode()
-			return node.GetReplicas(), err
+			status, err := s.admin.Status(ctx)
+			node.Replicas, node.Leaders = 0, 0 // an empty node that is down is not listed
+			for _, n := range status.GetNodes() {
+				if n.Store == node.Store {
+					node = n
+				}
+			}
+			return node.Replicas, err
 		})
 		if err != nil {
 			return err
