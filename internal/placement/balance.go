@@ -8,13 +8,14 @@ import "slices"
 // know what the others do. A gap then decays without overshooting as long as
 // the gain times the delay, from a decision until the facts show its effect,
 // stays near 1/e. The gains are per call, and so per second.
-var (
-	replicaGain = 0.1
+const (
+	shiftGain = 0.1
+	// Following is quicker, so that ranges leave a full store in runs.
+	followGain = 0.6
 	// A jump is three moves in a row, so its effect takes longest to show.
 	jumpGain = 0.05
 	// gatherChance is how likely a scattered range is to take its next step.
 	gatherChance = 0.5
-	followGain = 0.5
 )
 
 // replicaTolerance is the gap between two stores that is not worth a move.
@@ -27,44 +28,73 @@ func (p *plan) balance() Step {
 	if step := p.balanceLeaders(); step.Action != Stay {
 		return step
 	}
-	if count(p.voters, p.reachable) < len(p.voters) || slices.ContainsFunc(p.voters, offTheRing) {
+	if slices.ContainsFunc(p.voters, func(s *store) bool { return s.place == offRing || !p.reachable(s) }) {
 		return Step{}
 	}
 	if p.shouldGather() {
 		return p.gather()
 	}
-	if step := p.follow(); step.Action != Stay {
-		return step
-	}
-	if step := p.shift(); step.Action != Stay {
-		return step
-	}
-	if step := p.jump(); step.Action != Stay {
-		return step
-	}
-	return p.shedLoad()
-}
-
-func offTheRing(s *store) bool { return s.place == offRing }
-
-// shift moves one replica to an emptier store within reach of the other two.
-func (p *plan) shift() Step {
 	i := p.rnd.IntN(Replication)
-	from := p.voters[i]
 	var room [Replication]*store
-	kept := append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
-	to := p.sample(kept, from)
-	if to == nil || !p.canAdd(to) {
-		return Step{}
+	from, kept := p.voters[i], append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
+	to := p.follow(from, kept)
+	if to == nil {
+		to = p.shift(from, kept)
 	}
-	tolerance := max(replicaTolerance(from), replicaTolerance(to))
-	// A store with a vast surplus must not flood the few within its reach.
-	gap := min(from.excess()-to.excess(), 4*(tolerance-to.excess()))
-	weight := Replication * affinity(p.neighborsOn(to)-p.neighborsOn(from))
-	if gap <= tolerance || !p.chance(weight*replicaGain*gap/float64(max(from.Replicas, 1))) {
-		return Step{}
+	if to == nil {
+		to = p.jump()
+	}
+	if to == nil {
+		return p.shedLoad()
 	}
 	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+}
+
+// flows decides whether this range's replica is part of the flow across a gap.
+// Each of the range's replicas is considered only in one call of three.
+func (p *plan) flows(from, to *store, gap, gain float64) bool {
+	return gap > max(replicaTolerance(from), replicaTolerance(to)) &&
+		p.chance(Replication*gain*gap/float64(max(from.Replicas, 1)))
+}
+
+// follow may pick, to replace from, an emptier store that holds a neighbor.
+func (p *plan) follow(from *store, kept []*store) *store {
+	neighbor := p.r.Left
+	if p.rnd.IntN(2) == 0 {
+		neighbor = p.r.Right
+	}
+	if len(neighbor) == 0 {
+		return nil
+	}
+	to := p.c.byID[neighbor[p.rnd.IntN(len(neighbor))]]
+	if to == nil || !p.canAdd(to) || spreadOf(kept, to) < spreadOf(kept, from) || p.neighborsOn(to) < p.neighborsOn(from) {
+		return nil
+	}
+	gap := min(from.excess()-to.excess(), -2*to.excess())
+	if !p.c.ring.around(kept...).has(to) {
+		// This is a jump: the kept ones will have to come too.
+		for _, s := range kept {
+			gap = min(gap, s.excess()-to.excess())
+		}
+	}
+	if !p.flows(from, to, gap, followGain) {
+		return nil
+	}
+	return to
+}
+
+// shift may pick, to replace from, an emptier store within reach of the kept ones.
+func (p *plan) shift(from *store, kept []*store) *store {
+	to := p.sample(kept, from)
+	if to == nil || !p.canAdd(to) {
+		return nil
+	}
+	// A store with a vast surplus must not flood the few within its reach.
+	gap := min(from.excess()-to.excess(), 4*(replicaTolerance(to)-to.excess()))
+	if !p.flows(from, to, gap, shiftGain*affinity(p.neighborsOn(to)-p.neighborsOn(from))) {
+		return nil
+	}
+	return to
 }
 
 // sample returns a store within reach of the kept ones that spreads the range
@@ -80,12 +110,12 @@ func (p *plan) sample(kept []*store, from *store) *store {
 	return nil
 }
 
-// jump starts to move the whole range to an emptier part of the ring, which
-// shifts could reach only through every store on the way. The new replica
-// leaves the range scattered, and gather brings the others after it.
-func (p *plan) jump() Step {
+// jump may pick a store in an emptier part of the ring, which shifts could
+// reach only through every store on the way. The new replica leaves the range
+// scattered, and gather brings the others after it.
+func (p *plan) jump() *store {
 	if p.c.ring.small() {
-		return Step{}
+		return nil
 	}
 	to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
 	var excess, replicas float64
@@ -94,11 +124,11 @@ func (p *plan) jump() Step {
 		replicas += float64(s.Replicas) / Replication
 	}
 	target := max(to.excess(), to.regionExcess)
-	if gap := excess - target; gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) ||
-		!p.chance(jumpGain*gap/max(replicas, 1)) {
-		return Step{}
+	gap := excess - target
+	if gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) || !p.chance(jumpGain*gap/max(replicas, 1)) {
+		return nil
 	}
-	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+	return to
 }
 
 // shouldGather reports whether the range is scattered from a newest voter that
@@ -133,38 +163,4 @@ func (p *plan) gather() Step {
 		step.Reason = "to keep the stores' peers few"
 	}
 	return step
-}
-
-// follow moves a replica to an emptier store that holds a neighbor. Its high
-// gain makes ranges leave a full store in runs, for the same place.
-func (p *plan) follow() Step {
-	neighbor := p.r.Left
-	if p.rnd.IntN(2) == 0 {
-		neighbor = p.r.Right
-	}
-	if len(neighbor) == 0 {
-		return Step{}
-	}
-	to := p.c.byID[neighbor[p.rnd.IntN(len(neighbor))]]
-	if to == nil || !p.canAdd(to) {
-		return Step{}
-	}
-	i := p.rnd.IntN(Replication)
-	from := p.voters[i]
-	var room [Replication]*store
-	kept := append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
-	if spreadOf(kept, to) < spreadOf(kept, from) || p.neighborsOn(to) < p.neighborsOn(from) {
-		return Step{}
-	}
-	tolerance := max(replicaTolerance(from), replicaTolerance(to))
-	gap := min(from.excess()-to.excess(), -2*to.excess())
-	if !p.c.ring.around(kept...).has(to) {
-		for _, s := range p.voters {
-			gap = min(gap, s.excess()-to.excess())
-		}
-	}
-	if gap <= tolerance || !p.chance(Replication*Replication*followGain*gap/max(float64(from.Replicas), 1)) {
-		return Step{}
-	}
-	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
 }

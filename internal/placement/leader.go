@@ -1,13 +1,10 @@
 package placement
 
 // The gains mean what they do in balance.go.
-var (
-	leaderGain = 0.1
-	// Each range has a favorite among its voters, picked by a hash. Moves to it
-	// can be fast, as at worst all ranges end up there, which is nearly balanced.
-	favoriteGain = 0.5
-	// Load is a moving average, and so slower to show a change than a count is.
-	loadGain = 0.1
+const (
+	leaderGain = 0.07
+	loadGain   = 0.07
+	// Shedding is a move and then a transfer, and slower to show.
 	shedGain = 0.03
 )
 
@@ -41,12 +38,6 @@ func (p *plan) handOver(reason string) Step {
 // does not unbalance load.
 func (p *plan) balanceLeaders() Step {
 	from, load := p.leader, p.r.Load
-	var favorite *store
-	for _, s := range p.voters {
-		if favorite == nil || mix(p.r.ID, s.ID) > mix(p.r.ID, favorite.ID) {
-			favorite = s
-		}
-	}
 	for _, to := range p.voters {
 		if !to.serving() || !p.ready(to) {
 			continue
@@ -59,11 +50,7 @@ func (p *plan) balanceLeaders() Step {
 		if gap <= p.c.leaderTolerance() || !cold && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
 			continue
 		}
-		gain := leaderGain / 2
-		if to == favorite {
-			gain = favoriteGain
-		}
-		if p.chance(gain * gap / float64(from.Leaders)) {
+		if p.chance(leaderGain * gap / float64(from.Leaders)) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance leaders"}
 		}
 	}
@@ -81,8 +68,7 @@ func (p *plan) relieves(to *store) (gap float64, ok bool) {
 // shedLoad gives a busy range a replica on a quiet store, when all of its own
 // are too busy to take its leader. Leadership then follows by itself.
 func (p *plan) shedLoad() Step {
-	tolerance := p.c.loadTolerance()
-	if p.leader.Load <= p.c.meanLoad+tolerance {
+	if p.leader.Load <= p.c.meanLoad+p.c.loadTolerance() {
 		return Step{}
 	}
 	for _, s := range p.voters {
@@ -90,9 +76,17 @@ func (p *plan) shedLoad() Step {
 			return Step{}
 		}
 	}
-	to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
-	if gap, ok := p.relieves(to); !ok || to.Load > p.c.meanLoad || !p.canAdd(to) || !p.chance(shedGain*gap/p.leader.Load) {
-		return Step{}
+	// Near the end quiet stores are few, and one look would seldom find any.
+	for range 4 {
+		to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
+		gap, ok := p.relieves(to)
+		if !ok || to.Load > p.c.meanLoad || !p.canAdd(to) {
+			continue
+		}
+		if p.chance(shedGain * gap / p.leader.Load) {
+			return Step{Action: AddLearner, Store: to.ID, Reason: "to balance load"}
+		}
+		break
 	}
-	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance load"}
+	return Step{}
 }

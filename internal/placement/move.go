@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -163,6 +164,4 @@ func (p *plan) neighborsOn(s *store) int {
 
 // affinity weighs a change by the replicas, from -2 to 2, that it gains in
 // common with the range's neighbors.
-func affinity(gained int) float64 { return Affinity[gained+2] }
-
-var Affinity = [...]float64{0.25, 0.5, 1, 2, 4}
+func affinity(gained int) float64 { return math.Ldexp(1, gained) }

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+// expect runs the model to rest, and bounds the seconds until replicas and
+// leaders were even, and the replicas moved.
+func (m *model) expect(name string, within float64, seconds, moves int) {
+	m.t.Helper()
+	m.expectGoal(name, func() bool { return m.even(replicas, within) && m.even(leaders, 2*within) }, seconds, moves)
+}
+
+func (m *model) expectGoal(name string, goal func() bool, seconds, moves int) {
+	m.t.Helper()
+	o := m.run(goal)
+	m.t.Logf("%s: %+v; %s", name, o, m)
+	if o.balanced > seconds || o.moves > moves {
+		m.t.Errorf("%s: want balance in %d seconds and %d moves", name, seconds, moves)
+	}
+}
+
+// threeStores returns a balanced cluster whose ranges all split off one leader.
+func threeStores(t *testing.T, zones, ranges int) *model {
+	t.Parallel()
+	m := newModel(t, 1)
+	m.addStores(3, zones)
+	m.addRanges(ranges)
+	m.expect("3 stores", 0.05, 15, 0)
+	return m
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	for _, zones := range []int{1, 3} {
+		t.Run(fmt.Sprint(zones, " zones"), func(t *testing.T) {
+			m := threeStores(t, zones, 2000)
+			m.addStores(9, zones)
+			m.expect("12 stores", 0.1, 90, 4500*1.05)
+			if m.apart() > 1.4 {
+				t.Error("neighbors are little closer than by chance, which is 2.25 moves apart")
+			}
+			m.moves, m.transfers = 0, 0
+			for range 200 {
+				m.tick()
+			}
+			if m.moves+m.transfers > 0 {
+				t.Errorf("once balanced, it made %d moves and %d transfers", m.moves, m.transfers)
+			}
+
+			for i := range m.stores[3:] {
+				m.stores[3+i].Leaving = true
+			}
+			m.expect("3 stores again", 0.1, 90, 4500*1.4)
+			if least, _, _ := m.extent(replicas); least != 2000 {
+				t.Error("replicas are left on stores that are leaving")
+			}
+		})
+	}
+}
+
+func TestGrowWithStalerFactsAndSlowSnapshots(t *testing.T) {
+	m := threeStores(t, 3, 1000)
+	m.staleness, m.snapshots, m.inFlight = 10, 2, math.MaxInt
+	m.addStores(9, 3)
+	m.expect("12 stores", 0.1, 240, 2250*1.2)
+}
+
+func TestUnequalZonesComeToRest(t *testing.T) {
+	m := threeStores(t, 3, 600)
+	m.addStores(3, 1)
+	m.expectGoal("four stores in one zone", func() bool {
+		return m.stores[0].Replicas < 165 && m.stores[1].Replicas == 600 && m.even(leaders, 0.2)
+	}, 90, 450*1.1)
+}
+
+func TestSilentStoreKeepsItsReplicasUntilDead(t *testing.T) {
+	m := threeStores(t, 3, 600)
+	m.addStores(6, 3)
+	m.expect("9 stores", 0.1, 90, 1300)
+	m.stores[4].Status = Silent
+	m.expect("one silent", 0.1, 40, 0)
+	m.stores[4].Status = Live
+	m.expect("back", 0.1, 60, 0)
+
+	held := m.stores[4].Replicas
+	m.stores[4].Status = Dead
+	m.expectGoal("one dead", func() bool { return m.stores[4].Replicas == 0 }, 10, held*11/10)
+}
+
+func TestSkewedLoadSpreads(t *testing.T) {
+	m := threeStores(t, 3, 1000)
+	for rank, i := range m.rnd.Perm(len(m.ranges)) {
+		m.ranges[i].Load = 10_000 / math.Pow(float64(rank+1), 0.9)
+	}
+	m.addStores(9, 3)
+	m.expectGoal("12 stores", func() bool { return m.even(load, 0.5) && m.even(leaders, 0.3) }, 120, 2250*1.1+25)
+}
+
+func TestHotSpanLeavesItsStores(t *testing.T) {
+	m := threeStores(t, 3, 600)
+	m.addStores(9, 3)
+	m.expect("12 stores", 0.1, 90, 1450)
+	m.addRanges(36)
+	for _, r := range m.ranges[600:] {
+		r.Load = 2000
+	}
+	m.expectGoal("hot span", func() bool { _, mean, most := m.extent(load); return most < 1.4*mean }, 120, 200)
+}
+
+func TestLargeClusterKeepsPeersFew(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it models 300 stores and 8,000 ranges")
+	}
+	t.Parallel()
+	m := newModel(t, 1)
+	m.snapshots, m.inFlight = 200, 128
+	m.addStores(300, 3)
+	m.addRanges(8000)
+	m.expect("300 stores", 0.2, 240, 24_000*1.5)
+	m.addStores(1, 3)
+	m.expect("one more", 0.2, 60, 400)
+	if mean, most := m.peers(); mean > 15 || most > 30 {
+		t.Error("stores have too many peers")
+	}
+}

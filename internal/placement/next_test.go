@@ -1,0 +1,223 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// parseStores reads stores such as "a1 b2:dead,full": zone a and machine 1, and
+// so on. Their IDs count from 1.
+func parseStores(text string) (stores []Store) {
+	for i, field := range strings.Fields(text) {
+		place, flags, _ := strings.Cut(field, ":")
+		has := func(flag string) bool { return strings.Contains(flags, flag) }
+		stores = append(stores, Store{
+			ID: uint64(i + 1), Zone: place[:1], Machine: place[1:],
+			Status:   Status(max(0, slices.IndexFunc([]string{"live", "silent", "dead", "gone"}, has))),
+			Draining: has("draining"), Leaving: has("leaving"), Full: has("full"),
+		})
+	}
+	return stores
+}
+
+// parseRange reads members such as "1 2? 4L". The first leads; L marks a
+// learner, ? one that is unreachable, and < one that is behind.
+func parseRange(text string) (r Range) {
+	for _, field := range strings.Fields(text) {
+		id, _ := strconv.ParseUint(strings.TrimRight(field, "L?<"), 10, 64)
+		r.Members = append(r.Members, Member{
+			Store: id, Learner: strings.Contains(field, "L"),
+			Reachable: !strings.Contains(field, "?"), CaughtUp: !strings.ContainsAny(field, "?<"),
+		})
+	}
+	r.Leader = r.Members[0].Store
+	return r
+}
+
+// converge takes steps until there is none, with learners catching up at once.
+// A step is shown as its action's initial and its store, and ! if a repair.
+func converge(c *Cluster, r *Range, rnd *rand.Rand) (steps []string, err error) {
+	for len(steps) < 40 {
+		step := Next(c, *r, rnd)
+		if step.Action == Stay {
+			return steps, nil
+		}
+		steps = append(steps, fmt.Sprintf("%c%d%s", " APRT"[step.Action], step.Store, "!"[:oneIf(step.Repair)]))
+		if err := apply(r, step); err != nil {
+			return steps, err
+		}
+		if step.Action == AddLearner {
+			r.Members[len(r.Members)-1].CaughtUp = true
+		}
+	}
+	return steps, fmt.Errorf("there is no end to it")
+}
+
+func TestNext(t *testing.T) {
+	for _, c := range []struct {
+		name, stores, members string
+		align                 []uint64
+		want                  string
+	}{
+		{"alone", "a1", "1", nil, ""},
+		{"two stores", "a1 a1", "1", nil, "A2! P2!"},
+		{"grows over zones first", "a1 a2 b3", "1", nil, "A3! P3! A2! P2!"},
+		{"then over machines", "a1 a1 a2 a2:full", "1", nil, "A3! P3! A2! P2!"},
+		{"healthy", "a1 b2 c3 a4", "1 2 3", nil, ""},
+		{"spreads to a new zone", "a1 b2 b3:silent c4", "1 2 3?", nil, "A4! P4 R3"},
+		{"spreads to a new machine", "a1 a2 a2 a3", "1 2 3?", nil, "A4! P4 R3"},
+
+		{"silent keeps its replica", "a1 b2 c3:silent c4", "1 2 3?", nil, ""},
+		{"so does one not heard of", "a1 b2 c3", "1 2 9?", nil, ""},
+		{"dead is replaced in its zone", "a1 b2 c3:dead a4 c5", "1 2 3?", nil, "A5! P5! R3!"},
+		{"or else anywhere", "a1 b2 c3:dead a1", "1 2 3?", nil, "A4! P4! R3!"},
+		{"dead with no replacement", "a1 b2 c3:dead c4:full c5:draining c6:silent", "1 2 3?", nil, ""},
+		{"dead to gossip but heard from", "a1 b2 c3:dead c4", "1 2 3", nil, ""},
+		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "A4! P4! R3!"},
+		{"no quorum", "a1 b2:silent c3:dead c4", "1 2? 3?", nil, ""},
+		{"leaving", "a1:leaving b2 c3 a4", "1 2 3<", nil, "T2! A4! P4! R1!"},
+		{"leaving while another is silent", "a1 b2:leaving c3:silent b4", "1 2 3?", nil, "A4! P4! R2!"},
+		{"the only voter leaves", "a1:leaving a2", "1", nil, "A2! P2! T2!"},
+		{"draining keeps its replica", "a1:draining b2:draining c3 a4", "1 2 3", nil, "T3!"},
+		{"draining with nobody ready", "a1:draining b2 c3", "1 2< 3?", nil, ""},
+
+		{"waits for a learner", "a1 b2 c3:dead c4 c5", "1 2 3? 4L<", nil, ""},
+		{"gives up on a silent learner", "a1 b2 c3:dead c4:silent c5", "1 2 3? 4L?", nil, "R4! A5! P5! R3!"},
+		{"a move for balance serves as repair", "a1 b2 c3:dead c4", "1 2 3? 4L", nil, "P4! R3!"},
+		{"the leader's replica goes", "a1 b2 c3 a4", "1 2< 3< 4", nil, "T4 R1"},
+		{"five voters keep their quorum", "a1 b2:leaving c3 a4:silent b5:silent", "1 2 3 4? 5?", nil, "R4! R2!"},
+
+		{"aligned", "a1 b2 c3 a4", "1 2 3", []uint64{3, 2, 1}, ""},
+		{"aligns", "a1 b2 c3 a4 b5", "1 2< 3<", []uint64{4, 5, 3}, "A4 P4 T4 R1 A5 P5 R2"},
+		{"aligns from four voters", "a1 b2 c3 a4", "1 2 3 4", []uint64{1, 2, 3}, "R4"},
+		{"aligns past a learner", "a1 b2 c3 b4 c5", "1 2 3 4L<", []uint64{1, 2, 5}, "R4 A5 P5 R3"},
+		{"aligns at the cost of spread", "a1 b2 c3 a4", "1 2 3", []uint64{1, 2, 4}, "A4 P4 R3"},
+		{"repairs by aligning", "a1 b2 c3:dead c4 a5", "1 2 3?", []uint64{1, 2, 5}, "A5! P5! R3!"},
+		{"repairs rather than stay aligned", "a1 b2 c3:dead c4", "1 2 3?", []uint64{1, 2, 3}, "A4! P4! R3!"},
+		{"does not align to a silent store", "a1 b2 c3 b4 c5:silent", "1 2 3", []uint64{1, 4, 5}, ""},
+	} {
+		for seed := range uint64(20) {
+			r := parseRange(c.members)
+			r.ID, r.Align = seed, c.align
+			steps, err := converge(NewCluster(parseStores(c.stores)), &r, rand.New(rand.NewPCG(seed, 0)))
+			if got := strings.Join(steps, " "); got != c.want || err != nil {
+				t.Errorf("%s: got %q, %v; want %q", c.name, got, err, c.want)
+				break
+			}
+		}
+	}
+}
+
+func TestLearnerCutOffFromItsLeaderIsDroppedInTime(t *testing.T) {
+	c, r, rnd := NewCluster(parseStores("a1 b2 c3 c4")), parseRange("1 2 3 4L?"), rand.New(rand.NewPCG(1, 1))
+	drops := 0
+	for range 100 * learnerPatience {
+		drops += oneIf(Next(c, r, rnd).Action == Remove)
+	}
+	if drops < 70 || drops > 130 {
+		t.Errorf("it was dropped %d times, not about 100", drops)
+	}
+}
+
+func randomCase(rnd *rand.Rand) (stores []Store, r Range) {
+	rare := func() bool { return rnd.IntN(8) == 0 }
+	for i := range 1 + rnd.IntN(8) + 40*oneIf(rare()) {
+		stores = append(stores, Store{
+			ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(4)), Machine: fmt.Sprint(rnd.IntN(2)),
+			Status: Status(rnd.IntN(4) * oneIf(rare())), Draining: rare(), Leaving: rare(), Full: rare(),
+			Replicas: rnd.IntN(100), Leaders: rnd.IntN(30),
+		})
+	}
+	for n, i := range rnd.Perm(len(stores))[:1+rnd.IntN(min(len(stores), 5))] {
+		up := n == 0 || stores[i].Status == Live
+		r.Members = append(r.Members, Member{Store: stores[i].ID, Learner: n > 0 && rare(), Reachable: up, CaughtUp: up})
+	}
+	r.ID, r.Leader = rnd.Uint64(), r.Members[0].Store
+	for _, i := range rnd.Perm(len(stores))[:min(len(stores), Replication)*rnd.IntN(2)] {
+		r.Align = append(r.Align, stores[i].ID)
+	}
+	return stores, r
+}
+
+// Whatever the facts, every step is safe, the steps end, and they end where
+// they should if nothing stands in the way.
+func TestAnyRangeConvergesSafely(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(2, 2))
+	for range 50_000 {
+		stores, r := randomCase(rnd)
+		c, before := NewCluster(stores), fmt.Sprintf("%+v", r)
+		steps, err := converge(c, &r, rnd)
+		p := plan{c: c, r: &r}
+		for _, m := range r.Members {
+			p.voters = append(p.voters, p.store(m.Store))
+		}
+		unhindered := count(p.voters, func(s *store) bool { return s.Status == Live && !s.Draining }) == len(p.voters)
+		switch {
+		case err != nil || !unhindered:
+		case len(r.Members) > Replication && count(p.voters, p.doomed) < len(p.voters):
+			err = fmt.Errorf("a move is unfinished")
+		case p.healthy() < Replication && slices.ContainsFunc(c.open, p.canAdd):
+			err = fmt.Errorf("it is not repaired")
+		case p.canAlign() && slices.ContainsFunc(p.voters, func(s *store) bool { return !slices.Contains(r.Align, s.ID) }):
+			err = fmt.Errorf("it is not aligned")
+		case len(r.Align) == 0 && spreadOf(p.voters, nil) < c.attainable:
+			err = fmt.Errorf("it is not spread")
+		}
+		if err != nil {
+			t.Fatalf("%v after %s\nstores %+v\nrange %s", err, steps, stores, before)
+		}
+	}
+}
+
+func TestShares(t *testing.T) {
+	for stores, want := range map[string][]float64{
+		"a1 a2":                   {300, 300},
+		"a1 a1 a1 a1":             {150, 150, 150, 150},
+		"a1 b2 c3 c4":             {200, 200, 100, 100},
+		"a1 a2 a3 a4 a5 b6":       {80, 80, 80, 80, 80, 200},
+		"a1 a1 a1 a2 a3 a4":       {200. / 3, 200. / 3, 200. / 3, 400. / 3, 400. / 3, 400. / 3},
+		"a1 b2 c3:silent c4:dead": {200, 200, 200, 0},
+	} {
+		facts := parseStores(stores)
+		facts[0].Replicas = 600
+		c := NewCluster(facts)
+		for i, share := range want {
+			if got := c.byID[uint64(i+1)].share; math.Abs(got-share) > 1e-9 {
+				t.Errorf("%s: store %d has a share of %v, want %v", stores, i+1, got, share)
+			}
+		}
+	}
+}
+
+func thousandStores(b *testing.B) []Store {
+	m := newModel(b, 1)
+	m.addStores(1000, 3)
+	for i := range m.stores {
+		m.stores[i].Replicas, m.stores[i].Leaders = 78+i%5, 26+i%2
+	}
+	return m.stores
+}
+
+func BenchmarkNewCluster(b *testing.B) {
+	stores := thousandStores(b)
+	for b.Loop() {
+		NewCluster(stores)
+	}
+}
+
+func BenchmarkNextAtRest(b *testing.B) {
+	c, rnd := NewCluster(thousandStores(b)), rand.New(rand.NewPCG(1, 1))
+	r := Range{Leader: c.ring[0].ID, Settled: true}
+	for _, s := range c.ring[:Replication] {
+		r.Members = append(r.Members, Member{Store: s.ID, Reachable: true, CaughtUp: true})
+		r.Left, r.Right = append(r.Left, s.ID), append(r.Right, s.ID)
+	}
+	for b.Loop() {
+		Next(c, r, rnd)
+	}
+}
