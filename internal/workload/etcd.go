@@ -103,8 +103,21 @@ func (e *etcdStore) spawn(job func()) {
 	}()
 }
 
+// do makes a call. A leader that is handing over drops proposals unapplied, and
+// has only these words to say so.
 func (e *etcdStore) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
-	var best *endpoint
+	for {
+		c := e.leastBusy()
+		c.busy.Add(1)
+		resp, err := c.Do(ctx, op)
+		c.busy.Add(-1)
+		if err == nil || rpctypes.ErrorDesc(err) != "raft proposal dropped" || !sleep(ctx, 5*time.Millisecond) {
+			return resp, err
+		}
+	}
+}
+
+func (e *etcdStore) leastBusy() (best *endpoint) {
 	least, turn := int64(math.MaxInt64), e.turn.Add(1)
 	for i := range uint64(min(len(e.endpoints), 8)) {
 		c := e.endpoints[(turn+i)%uint64(len(e.endpoints))]
@@ -112,9 +125,7 @@ func (e *etcdStore) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse
 			best, least = c, load
 		}
 	}
-	best.busy.Add(1)
-	defer best.busy.Add(-1)
-	return best.Do(ctx, op)
+	return best
 }
 
 // read retries until the deadline. A member that lags calls a revision "future".
@@ -130,7 +141,7 @@ func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clie
 	}
 }
 
-// Send implements Store. A write is sent once, because a retry might apply twice.
+// Send implements Store. A write that may have been applied is not sent again.
 func (e *etcdStore) Send(req *Request, done func(Result)) {
 	if req.Kind == Add {
 		e.add(pendingAdd{req, done})
