@@ -20,8 +20,7 @@ const (
 )
 
 var (
-	// ErrCorrupt means that a file is damaged.
-	ErrCorrupt = errors.New("damaged file")
+	errDamaged = errors.New("damaged file")
 	// ErrNewerFormat means that a file was written by a later version.
 	ErrNewerFormat = errors.New("written in a newer format than this version of Seam can read")
 )
@@ -29,28 +28,24 @@ var (
 // Saved is what a data folder remembers of its cluster.
 type Saved struct {
 	identity *Identity
-	records  Records
+	records  []*Record
 }
 
-// Load reads a data folder. A damaged list of peers counts as empty, since it is
-// soon heard again. With ErrCorrupt, the result holds what could be read.
+// Load reads a data folder. A damaged file counts as missing: both can be heard
+// again from peers. The caller must not let a store that has replicas, and no
+// identity, join whichever cluster it finds.
 func Load(disk vfs.FS, dir string) (*Saved, error) {
-	s := new(Saved)
-	switch err := readFile(disk, dir, recordsFile, &s.records); {
-	case errors.Is(err, ErrCorrupt):
-		s.records.Records = nil
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return nil, err
+	id, records := new(Identity), new(Records)
+	for name, m := range map[string]message{identityFile: id, recordsFile: records} {
+		err := readFile(disk, dir, name, m)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
+			return nil, err
+		}
 	}
-	id := new(Identity)
-	switch err := readFile(disk, dir, identityFile, id); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return s, err
-	default:
-		s.identity = id
+	if !id.complete() {
+		id = nil
 	}
-	return s, nil
+	return &Saved{identity: id, records: records.Records}, nil
 }
 
 // InCluster reports whether the folder belongs to a cluster.
@@ -58,7 +53,7 @@ func (s *Saved) InCluster() bool { return s.identity != nil }
 
 // Peers returns the addresses of the known stores that were not declared gone.
 func (s *Saved) Peers() (addrs []string) {
-	for _, r := range s.records.Records {
+	for _, r := range s.records {
 		if r.Facts != nil && !r.gone() {
 			addrs = append(addrs, r.Facts.Addr)
 		}
@@ -93,13 +88,11 @@ func readFile(disk vfs.FS, dir, name string, m message) error {
 func decodeFile(data []byte, m message) error {
 	switch {
 	case len(data) < 5 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]):
-		return ErrCorrupt
+		return errDamaged
 	case data[4] > fileVersion:
 		return ErrNewerFormat
-	case m.UnmarshalVT(data[5:]) != nil:
-		return ErrCorrupt
 	}
-	return nil
+	return m.UnmarshalVT(data[5:])
 }
 
 func encodeFile(version byte, body []byte) []byte {

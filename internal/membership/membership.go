@@ -103,7 +103,7 @@ func Start(cfg Config) (*Membership, error) {
 	for _, addr := range cfg.Seeds {
 		m.seeds[addr] = 0
 	}
-	m.hear(cfg.Saved.records.Records)
+	m.hear(cfg.Saved.records)
 	m.Refresh()
 
 	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })

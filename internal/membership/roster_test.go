@@ -1,0 +1,140 @@
+package membership
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/placement"
+)
+
+func facts(store uint64, addr string, version int64) *Record {
+	return &Record{Store: store, Facts: &Facts{Addr: addr, Version: version}}
+}
+
+func expectStatus(t *testing.T, v *View, store uint64, want placement.Status) {
+	t.Helper()
+	if got, ok := v.Cluster.Store(store); !ok || got.Status != want {
+		t.Errorf("store %d has status %d (known: %t), want %d", store, got.Status, ok, want)
+	}
+}
+
+func TestSilenceTurnsToDeath(t *testing.T) {
+	r, start := newRoster(1, time.Minute), time.Now()
+	r.merge(facts(2, "b", 1))
+	r.alive[place{2, "b"}] = true
+	r.mention(3)
+	v := r.view(start)
+	expectStatus(t, v, 2, placement.Live)
+	expectStatus(t, v, 3, placement.Silent)
+
+	delete(r.alive, place{2, "b"})
+	if v = r.view(start.Add(time.Second)); !v.expires.Equal(start.Add(time.Minute)) {
+		t.Errorf("the view expires after %v", v.expires.Sub(start))
+	}
+	v = r.view(v.expires)
+	expectStatus(t, v, 2, placement.Silent)
+	expectStatus(t, v, 3, placement.Dead)
+}
+
+func TestOnlyANewStoreReplacesAnother(t *testing.T) {
+	r := newRoster(1, time.Minute)
+	r.merge(facts(2, "b", 1))
+	r.merge(&Record{Store: 3, Facts: &Facts{Addr: "b", Version: 2, Moved: true}})
+	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
+
+	r.merge(facts(4, "b", 3))
+	expectStatus(t, r.view(time.Now()), 2, placement.Gone)
+
+	r.merge(facts(2, "b", 4)) // the old disk is put back
+	r.merge(facts(4, "b", 3)) // and the rumor comes again
+	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
+	expectStatus(t, r.view(time.Now()), 4, placement.Gone)
+}
+
+func TestRecordsMergeInAnyOrder(t *testing.T) {
+	mark := func(kind Mark_Kind, version int64) *Record {
+		return &Record{Store: 2, Mark: &Mark{Kind: kind, Version: version}}
+	}
+	for _, marks := range [][]*Record{ // the winner is first
+		{mark(Mark_GONE, 1), mark(Mark_LEAVING, 2), mark(Mark_NONE, 3)},
+		{mark(Mark_NONE, 3), mark(Mark_LEAVING, 2)},
+		{mark(Mark_LEAVING, 2), mark(Mark_NONE, 2)},
+	} {
+		records := append(marks, facts(2, "old", 1), facts(2, "new", 2))
+		for range 50 {
+			r := newRoster(1, time.Minute)
+			for _, i := range rand.Perm(len(records)) {
+				r.merge(records[i])
+			}
+			got := r.changes(0)[0]
+			if got.Facts.Addr != "new" || got.Mark != marks[0].Mark || r.merge(got) != unchanged {
+				t.Fatalf("got %v", got)
+			}
+		}
+	}
+}
+
+func TestNeighborsMakeASmallWorld(t *testing.T) {
+	const n = 1000
+	rnd, all := rand.New(rand.NewPCG(1, 2)), make([]place, n)
+	for i := range all {
+		all[i].store = rnd.Uint64N(1 << 53)
+	}
+	edges := map[place][]place{}
+	for i, p := range all {
+		for _, q := range pickNeighbors(p.store, append(append([]place(nil), all[:i]...), all[i+1:]...)) {
+			edges[p], edges[q] = append(edges[p], q), append(edges[q], p)
+		}
+	}
+	degree, diameter := 0, 0
+	for _, from := range all[:100] {
+		hops := map[place]int{from: 0}
+		for queue := []place{from}; len(queue) > 0; queue = queue[1:] {
+			degree, diameter = max(degree, len(edges[queue[0]])), max(diameter, hops[queue[0]])
+			for _, q := range edges[queue[0]] {
+				if _, seen := hops[q]; !seen {
+					hops[q], queue = hops[queue[0]]+1, append(queue, q)
+				}
+			}
+		}
+		if len(hops) != n {
+			t.Fatalf("news reaches only %d nodes", len(hops))
+		}
+	}
+	if t.Logf("at most %d neighbors and %d hops", degree, diameter); degree > 16 || diameter > 8 {
+		t.Fail()
+	}
+}
+
+func TestFileTellsDamageFromANewerFormat(t *testing.T) {
+	if err := decodeFile(encodeFile(fileVersion+1, nil), new(Identity)); !errors.Is(err, ErrNewerFormat) {
+		t.Errorf("got %v", err)
+	}
+	body, _ := (&Identity{Cluster: "c"}).MarshalVT()
+	for i := range encodeFile(fileVersion, body) {
+		data := encodeFile(fileVersion, body)
+		data[i] ^= 2
+		if err := decodeFile(data, new(Identity)); !errors.Is(err, errDamaged) {
+			t.Errorf("with byte %d changed: %v", i, err)
+		}
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	body, _ := (&Records{Records: []*Record{facts(2, "b", 1), {Store: 1, Mark: &Mark{Kind: Mark_GONE}}}}).MarshalVT()
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		decodeFile(body, new(Identity))
+		records := new(Records)
+		if decodeFile(encodeFile(fileVersion, body), records) != nil {
+			return
+		}
+		r := newRoster(1, time.Minute)
+		for _, record := range records.Records {
+			r.merge(record)
+		}
+		r.view(time.Now())
+	})
+}

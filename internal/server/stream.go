@@ -1,0 +1,279 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const (
+	// Requests go to the store in groups of at most these sizes. A group of reads
+	// is a few hundred microseconds of work, enough to be worth another core.
+	writeGroup = 512
+	readGroup  = 64
+
+	// responseBatchBytes ends a message, which may exceed it by one response.
+	responseBatchBytes = 1 << 20
+	// responseOverhead is about what a queued response takes beyond its encoding.
+	responseOverhead = 256
+
+	// A stream whose unsent responses pass pauseBacklog is not read from. Past
+	// shedBacklog, large responses to what was already read become errors.
+	// Both fall to tightBacklog while the node's budget for responses is used up.
+	pauseBacklog  = 16 << 20
+	shedBacklog   = 64 << 20
+	tightBacklog  = 1 << 20
+	largeResponse = 1 << 10
+)
+
+// stream is one client's KV.Stream. Its reader submits requests, the store queues
+// responses without ever waiting, and its sender sends all that has gathered.
+type stream struct {
+	s     *Server
+	admin bool
+	wake  chan struct{} // for the sender
+	room  chan struct{} // for the reader
+
+	mu       sync.Mutex
+	queue    []sizedResponse
+	backlog  int64 // the size of the queue and of what is being sent
+	inFlight int64 // the stream's part of the budget
+	pinged   bool
+	ending   error // why no more requests are taken
+	ended    bool  // responses have nowhere to go
+}
+
+type sizedResponse struct {
+	*seampb.Response
+	size int64
+}
+
+// Stream serves batches of requests.
+func (s *Server) Stream(conn seampb.KV_StreamServer) error {
+	s.metrics.Streams.Add(1)
+	defer s.metrics.Streams.Add(-1)
+	st := &stream{s: s, admin: s.isAdmin(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	defer st.discard()
+	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
+	go func() { st.end(st.receive(conn)) }()
+	if err := st.send(conn); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// end lets the stream finish with err, once its requests have been answered.
+func (st *stream) end(err error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.ending == nil {
+		st.ending = err
+	}
+	signal(st.wake)
+}
+
+func (st *stream) discard() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.s.backlog.Add(-st.backlog)
+	st.ended, st.queue = true, nil
+}
+
+func (st *stream) receive(conn seampb.KV_StreamServer) error {
+	var reads, writes []*seampb.Request
+	for {
+		batch, err := conn.Recv()
+		if err != nil {
+			return err
+		}
+		if len(batch.Requests) == 0 {
+			st.mu.Lock()
+			st.pinged = true
+			st.mu.Unlock()
+			signal(st.wake)
+		}
+		for part := range slices.Chunk(batch.Requests, writeGroup) {
+			if err := st.awaitRoom(conn.Context()); err != nil {
+				return err
+			}
+			reads, writes = st.sort(part, reads[:0], writes[:0])
+			st.submitWrites(writes)
+			st.submitReads(reads)
+			clear(reads)
+			clear(writes)
+		}
+	}
+}
+
+// sort divides requests into reads and the rest, and refuses what is forbidden.
+func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
+	for i, req := range reqs {
+		switch {
+		case req.RangeOp.GetKind() != seampb.RangeOp_DESCRIBE && !st.admin:
+			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, "changing a range needs an admin certificate")
+		case req.Write != nil:
+			writes = append(writes, req)
+		default:
+			reads = append(reads, req)
+		}
+	}
+	return reads, writes
+}
+
+func (st *stream) submitWrites(reqs []*seampb.Request) {
+	if t := st.admit(reqs, true); t != nil {
+		t.submit(reqs)
+	}
+}
+
+// submitReads keeps the last group for this goroutine, and any that no other is free for.
+func (st *stream) submitReads(reqs []*seampb.Request) {
+	t := st.admit(reqs, false)
+	if t == nil {
+		return
+	}
+	for ; len(reqs) > readGroup; reqs = reqs[readGroup:] {
+		group := slices.Clone(reqs[:readGroup])
+		select {
+		case st.s.readers <- func() { t.submit(group) }:
+		default:
+			t.submit(group)
+		}
+	}
+	t.submit(reqs)
+}
+
+// admit returns a ticket for all of reqs, or refuses them all. One stream may take
+// half of the node's budget.
+func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
+	if len(reqs) == 0 {
+		return nil
+	}
+	var total int64
+	for _, req := range reqs {
+		total += st.s.budget.cost(req)
+	}
+	n := int64(len(reqs))
+	out := &outlet{st: st, share: total / n, writes: writes}
+	st.mu.Lock()
+	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2
+	st.inFlight += n * out.share
+	st.mu.Unlock()
+	if ending {
+		st.s.refuse(reqs, out, seampb.Error_UNAVAILABLE, "the node is stopping")
+		return nil
+	}
+	if !greedy {
+		if t := st.s.admit(len(reqs), out.share, writes, out); t != nil {
+			return t
+		}
+	}
+	st.s.refuseExcess(reqs, out)
+	return nil
+}
+
+// over reports whether the backlog is past a limit. The caller holds mu.
+func (st *stream) over(limit int64) bool {
+	return st.backlog > limit || st.backlog > tightBacklog && st.s.backlog.Load() > st.s.budget.limit
+}
+
+func (st *stream) awaitRoom(ctx context.Context) error {
+	for {
+		st.mu.Lock()
+		full := st.over(pauseBacklog)
+		st.mu.Unlock()
+		if !full {
+			return nil
+		}
+		select {
+		case <-st.room:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// outlet queues the responses to one group of requests.
+type outlet struct {
+	st     *stream
+	share  int64
+	writes bool
+}
+
+func (o *outlet) Respond(resp *seampb.Response) {
+	st, size := o.st, int64(resp.SizeVT())
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.inFlight -= o.share; st.ended {
+		return
+	}
+	if size > largeResponse && resp.Error == nil && st.over(shedBacklog) {
+		shed := &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the client is not reading its responses"}
+		if o.writes {
+			shed.Code = seampb.Error_UNKNOWN_OUTCOME
+		}
+		resp, size = &seampb.Response{Tag: resp.Tag, Error: shed}, 0
+	}
+	size += responseOverhead
+	st.backlog += size
+	st.s.backlog.Add(size)
+	if st.queue = append(st.queue, sizedResponse{resp, size}); len(st.queue) == 1 {
+		signal(st.wake)
+	}
+}
+
+func (st *stream) send(conn seampb.KV_StreamServer) error {
+	var taken []sizedResponse
+	var batch seampb.ResponseBatch
+	for {
+		select {
+		case <-st.wake:
+		case <-conn.Context().Done():
+			return conn.Context().Err()
+		}
+		st.mu.Lock()
+		taken, st.queue = st.queue, taken[:0]
+		pinged, ending, answered := st.pinged, st.ending, st.inFlight == 0
+		st.pinged = false
+		st.mu.Unlock()
+
+		for rest := taken; len(rest) > 0 || pinged; pinged = false {
+			var size int64
+			for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
+				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
+			}
+			batch.Now = st.s.Now()
+			if err := conn.Send(&batch); err != nil { // it encodes before it returns
+				return err
+			}
+			clear(batch.Responses)
+			st.sent(size)
+		}
+		clear(taken)
+		if ending != nil && answered {
+			return ending
+		}
+	}
+}
+
+func (st *stream) sent(size int64) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.backlog -= size
+	st.s.backlog.Add(-size)
+	signal(st.room)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
