@@ -14,7 +14,7 @@ import (
 const (
 	// laneRate is the most requests a second that one lane is given, if there
 	// are cores for more lanes.
-	laneRate = 100_000
+	laneRate = 50_000
 	// nap is the shortest sleep. At high rates a lane wakes this often and sends
 	// what fell due meanwhile. The wait counts as latency.
 	nap = 100 * time.Microsecond
@@ -77,9 +77,9 @@ func (r *run) drive(ctx context.Context, report *Report) {
 }
 
 func (r *run) newLanes(end time.Duration) []*lane {
-	n := min(runtime.GOMAXPROCS(0)/2, r.Concurrency/64)
+	n := min(runtime.GOMAXPROCS(0)*3/4, r.Concurrency/64)
 	if r.Rate > 0 {
-		n = min(runtime.GOMAXPROCS(0)/2, int(r.Rate/float64(r.Shards)/laneRate)+1)
+		n = min(runtime.GOMAXPROCS(0)*3/4, int(r.Rate/float64(r.Shards)/laneRate)+1)
 	}
 	lanes := make([]*lane, max(1, n))
 	for i := range lanes {

@@ -10,6 +10,7 @@ import (
 // history is what answers have shown of one key. Versions may be missing from
 // it until their writes have ended.
 type history struct {
+	key Key
 	// In timestamp order, with each one's through below the next one's ts. The
 	// first has been audited. Its ts is 0 if it was made from a key at rest,
 	// and then it is known by its value.
@@ -34,11 +35,19 @@ func (h *history) newest() *version { return &h.versions[len(h.versions)-1] }
 
 // search returns where the version with a timestamp is, or would go.
 func (h *history) search(ts int64) (int, bool) {
+	// A hot key has thousands, and most answers are about the last few.
+	for i := len(h.versions); i > max(0, len(h.versions)-4); i-- {
+		if last := h.versions[i-1].ts; last == ts {
+			return i - 1, true
+		} else if last < ts {
+			return i, false
+		}
+	}
 	return slices.BinarySearchFunc(h.versions, ts, func(v version, ts int64) int { return cmp.Compare(v.ts, ts) })
 }
 
 // learn records that the key took a value at ts, and returns the version's index.
-func (h *history) learn(value, ts int64, now time.Duration) (int, error) {
+func (h *history) learn(value, ts int64, now func() time.Duration) (int, error) {
 	i, found := h.search(ts)
 	switch {
 	case found && h.versions[i].value != value:
@@ -51,11 +60,11 @@ func (h *history) learn(value, ts int64, now time.Duration) (int, error) {
 		before := h.versions[i-1]
 		return 0, fmt.Errorf("value %d was written at %d, but a read at %d still saw %d", value, ts, before.through, before.value)
 	}
-	h.versions = slices.Insert(h.versions, i, version{ts: ts, value: value, through: ts, learned: now})
+	h.versions = slices.Insert(h.versions, i, version{ts: ts, value: value, through: ts, learned: now()})
 	return i, nil
 }
 
-func (h *history) saw(r Read, seen Seen, now time.Duration) (err error) {
+func (h *history) saw(r Read, seen Seen, now func() time.Duration) (err error) {
 	i := 0
 	if first := h.versions[0]; first.ts != 0 || first.value != seen.Value {
 		if _, found := h.search(seen.Modified); !found && h.open == 0 && !h.inDoubt() {
@@ -80,7 +89,7 @@ func (h *history) saw(r Read, seen Seen, now time.Duration) (err error) {
 	return nil
 }
 
-func (h *history) applied(w Write, ts int64, now time.Duration) error {
+func (h *history) applied(w Write, ts int64, now func() time.Duration) error {
 	i, err := h.learn(w.Value, ts, now)
 	if err != nil {
 		return err

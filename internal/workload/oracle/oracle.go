@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 )
 
@@ -61,14 +60,13 @@ type Write struct {
 	// The caller may set it before sending the write.
 	Expect int64
 
-	newest int64 // the newest version's timestamp when the write began
-	after  int64 // the latest timestamp that any answer had covered by then
+	history *history // stays the key's until the write ends
+	newest  int64    // the newest version's timestamp when the write began
+	after   int64    // the latest timestamp that any answer had covered by then
 }
 
 // Anything is the Expect of a write with no condition.
 const Anything = -1
-
-const stripeCount = 1024
 
 // Oracle is safe for concurrent use. The errors that its methods return are
 // wrong answers.
@@ -77,22 +75,8 @@ type Oracle struct {
 	stripes [stripeCount]stripe
 }
 
-type stripe struct {
-	mu      sync.Mutex
-	active  map[Key]*history
-	resting [Families][]uint32 // the values of the keys that are not active
-	issued  int64              // the last value given to a put
-	spare   []*history
-}
-
 // New returns an oracle that reads the time for Settle from now.
-func New(now func() time.Duration) *Oracle {
-	o := &Oracle{now: now}
-	for i := range o.stripes {
-		o.stripes[i].active = map[Key]*history{}
-	}
-	return o
-}
+func New(now func() time.Duration) *Oracle { return &Oracle{now: now} }
 
 func (o *Oracle) lock(k Key) *stripe {
 	s := &o.stripes[k.Index()%stripeCount]
@@ -112,7 +96,7 @@ func (o *Oracle) Share(k Key) {
 func (o *Oracle) BeginRead(k Key) Read {
 	s := o.lock(k)
 	defer s.mu.Unlock()
-	if h := s.active[k]; h != nil {
+	if h, _ := s.find(k); h != nil {
 		return Read{Key: k, asOf: h.newest().ts}
 	}
 	return Read{Key: k}
@@ -128,10 +112,11 @@ func (o *Oracle) Saw(r Read, seen Seen) error {
 	}
 	s := o.lock(r.Key)
 	defer s.mu.Unlock()
-	if h := s.active[r.Key]; h != nil {
-		return h.saw(r, seen, o.now())
+	h, want := s.find(r.Key)
+	if h != nil {
+		return h.saw(r, seen, o.now)
 	}
-	if want := s.rest(r.Key); seen.Value != want {
+	if seen.Value != want {
 		return fmt.Errorf("read value %d from %d, but the key has long held %d", seen.Value, seen.Modified, want)
 	}
 	return nil
@@ -160,7 +145,12 @@ func (s *stripe) begin(k Key) Write {
 	h := s.activate(k)
 	h.open++
 	v := h.newest()
-	return Write{Key: k, Known: v.value, Expect: Anything, newest: v.ts, after: v.through}
+	return Write{Key: k, Known: v.value, Expect: Anything, history: h, newest: v.ts, after: v.through}
+}
+
+func (w Write) end() *history {
+	w.history.open--
+	return w.history
 }
 
 // Applied judges the acknowledgement of a write. Total is the counter after an
@@ -168,39 +158,36 @@ func (s *stripe) begin(k Key) Write {
 func (o *Oracle) Applied(w Write, ts, total int64) error {
 	s := o.lock(w.Key)
 	defer s.mu.Unlock()
-	h := s.active[w.Key]
-	h.open--
+	h := w.end()
 	if w.Delta > 0 {
 		w.Value = total
 	}
-	return h.applied(w, ts, o.now())
+	return h.applied(w, ts, o.now)
 }
 
 // Refused judges a put whose condition failed on the version seen.
 func (o *Oracle) Refused(w Write, seen Seen) error {
 	s := o.lock(w.Key)
 	defer s.mu.Unlock()
-	h := s.active[w.Key]
-	h.open--
+	h := w.end()
 	if w.Expect == Anything || seen.Value == w.Expect {
 		return errors.New("a write was refused although its condition held")
 	}
-	return h.saw(Read{asOf: w.newest}, seen, o.now())
+	return h.saw(Read{asOf: w.newest}, seen, o.now)
 }
 
 // Failed notes that a write was not applied, and never will be.
 func (o *Oracle) Failed(w Write) {
 	s := o.lock(w.Key)
 	defer s.mu.Unlock()
-	s.active[w.Key].open--
+	w.end()
 }
 
 // Unknown notes that a write may have been applied once, or may yet be.
 func (o *Oracle) Unknown(w Write) {
 	s := o.lock(w.Key)
 	defer s.mu.Unlock()
-	h := s.active[w.Key]
-	h.open--
+	h := w.end()
 	if w.Delta > 0 {
 		h.slack += w.Delta
 	} else {
@@ -216,52 +203,14 @@ func (o *Oracle) Settle(ended time.Duration, oldest int64, wrong func(Key, error
 	for i := range o.stripes {
 		s := &o.stripes[i]
 		s.mu.Lock()
-		for k, h := range s.active {
+		for slot, h := range s.active {
 			if err := h.settle(ended, oldest); err != nil {
-				wrong(k, err)
+				wrong(h.key, err)
 			}
 			if h.atRest(ended, oldest) {
-				s.retire(k, h)
+				s.retire(slot)
 			}
 		}
 		s.mu.Unlock()
 	}
-}
-
-func (s *stripe) rest(k Key) int64 {
-	values, i := s.resting[k.Family()], int(k.Index()/stripeCount)
-	if i >= len(values) {
-		return 0
-	}
-	return int64(values[i])
-}
-
-func (s *stripe) activate(k Key) *history {
-	h := s.active[k]
-	if h != nil {
-		return h
-	}
-	if n := len(s.spare); n > 0 {
-		h, s.spare = s.spare[n-1], s.spare[:n-1]
-	} else {
-		h = new(history)
-	}
-	*h = history{}
-	h.versions = append(h.inline[:0], version{value: s.rest(k)})
-	s.active[k] = h
-	return h
-}
-
-func (s *stripe) retire(k Key, h *history) {
-	value := h.newest().value
-	if value < 0 || value > math.MaxUint32 {
-		return
-	}
-	values, i := &s.resting[k.Family()], int(k.Index()/stripeCount)
-	if short := i + 1 - len(*values); short > 0 {
-		*values = append(*values, make([]uint32, short)...)
-	}
-	(*values)[i] = uint32(value)
-	delete(s.active, k)
-	s.spare = append(s.spare, h)
 }

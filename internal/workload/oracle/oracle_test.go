@@ -156,13 +156,13 @@ func TestSettleKeepsWhatMayStillBeRead(t *testing.T) {
 	s := &script{Oracle: New(func() time.Duration { return 5 })}
 	first := s.put(10)
 	s.put(20)
-	active := s.stripes[key.Index()%stripeCount].active
 	for _, limits := range [][2]int64{{4, 20}, {5, 19}} {
 		s.Settle(time.Duration(limits[0]), limits[1], func(_ Key, err error) { s.note(err) })
 		s.readAt(19, first)
 	}
-	if s.Settle(5, 20, nil); s.wrong != nil || len(active) != 0 {
-		t.Errorf("%v, with %d keys still active", s.wrong, len(active))
+	s.Settle(5, 20, nil)
+	if h, _ := s.stripes[key.Index()%stripeCount].find(key); s.wrong != nil || h != nil {
+		t.Errorf("%v, and still kept: %v", s.wrong, h)
 	}
 }
 
