@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,9 @@ type Batch struct {
 	puts   []put
 	latest map[uint64]int // by the hash of the key
 	arena  []byte
+	// The hashes of the records that were put, and how many keys are new.
+	records []uint64
+	added   int64
 }
 
 type put struct {
@@ -64,8 +68,14 @@ func (b *Batch) commit(durability *pebble.WriteOptions) error {
 	}
 	b.writes.Reset()
 	for _, p := range b.puts {
+		b.e.census.add(p.hash)
 		b.e.cache.committed(p.hash, p.key, p.timestamp, p.version)
 	}
+	for _, hash := range b.records {
+		b.e.census.add(hash)
+	}
+	b.e.census.count.Add(b.added)
+	b.records, b.added = b.records[:0], 0
 	for _, c := range b.cleared {
 		b.e.cache.void(c.span)
 		b.e.removed.add(c.removal)
@@ -98,6 +108,9 @@ func (b *Batch) Put(key []byte, v Version) {
 	p := put{b.e.cache.hash(key), v.Timestamp, b.arena[start:][:len(key)], b.arena[start+len(key):]}
 	b.latest[p.hash] = len(b.puts)
 	b.puts = append(b.puts, p)
+	if v.Count == 1 {
+		b.added++
+	}
 
 	b.key = appendVersionKey(b.key[:0], p.key, v.Timestamp)
 	_ = b.writes.Set(b.key, p.version, nil)
@@ -162,12 +175,17 @@ func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 	b.key = appendRecordKey(b.key[:0], key, id, ts)
 	_ = b.writes.Set(b.key, data, nil)
+	b.records = append(b.records, b.e.censusHash(b.key))
+	b.added++
 }
 
 // Record returns the newest record with an ID, if it is later than after. The
 // data is valid until the next read from b.
 func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
 	b.target = appendRecordKey(b.target[:0], key, id, never)
+	if hash := b.e.censusHash(b.target); !b.e.census.mayHave(hash) && !slices.Contains(b.records, hash) {
+		return nil, false, nil
+	}
 	ts, err := b.seek(b.writes)
 	return b.found, ts > max(after, 0), err
 }

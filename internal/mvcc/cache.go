@@ -58,10 +58,7 @@ type ticket struct {
 
 func newCache(size int64) *cache {
 	shards := 1 << (bits.Len64(uint64(min(max(size/shardBytes, 1), maxShards))) - 1)
-	c := &cache{seed: maphash.MakeSeed(), shards: make([]shard, shards)}
-	for i := range c.shards {
-		c.shards[i].init(size / int64(shards))
-	}
+	c := &cache{seed: maphash.MakeSeed(), shards: makeShards(shards, size)}
 	c.voided.Store(new(voided))
 	return c
 }

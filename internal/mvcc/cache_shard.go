@@ -15,7 +15,7 @@ type shard struct {
 	ring    []byte
 	end     uint64 // the position after the last node
 	buckets []bucket
-	_       [64]byte // keeps the next shard's lock off this cache line
+	_       [cacheLine]byte // keeps the next shard's lock off this cache line
 }
 
 // bucket fills one cache line. A slot is a position over a tag of the key's hash.
@@ -25,8 +25,9 @@ type bucket struct {
 }
 
 const (
-	tagBits = 12
-	tagMask = 1<<tagBits - 1
+	cacheLine = 64
+	tagBits   = 12
+	tagMask   = 1<<tagBits - 1
 	// bytesPerBucket leaves half of the slots free when keys have a node of 256 bytes each.
 	bytesPerBucket = 1024
 )
@@ -54,10 +55,17 @@ func (n node) level() uint64    { return n.get(nodeSizes) >> 56 }
 func (n node) key() []byte      { return n[nodeKey:][:n.get(nodeSizes)>>32&0xffffff] }
 func (n node) version() []byte  { return n[nodeKey+len(n.key()):][:uint32(n.get(nodeSizes))] }
 
-func (s *shard) init(size int64) {
-	s.buckets = make([]bucket, max(size/(bytesPerBucket+64), 1))
-	s.ring = make([]byte, len(s.buckets)*bytesPerBucket)
-	s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
+// makeShards divides about size bytes among n shards.
+func makeShards(n int, size int64) []shard {
+	each := max(int(size)/n/(bytesPerBucket+cacheLine), 1)
+	buckets, rings := makeTable[bucket](n*each), makeTable[byte](n*each*bytesPerBucket)
+	shards := make([]shard, n)
+	for i := range shards {
+		s := &shards[i]
+		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]
+		s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
+	}
+	return shards
 }
 
 // node returns nil if the position has been overwritten.

@@ -40,7 +40,7 @@ var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
 	c.Name = "seam.mvcc.v1"
 	c.Split = prefixLen
-	c.ImmediateSuccessor = nil // only range keys need it
+	c.ImmediateSuccessor = nextPrefix
 	return &c
 }()
 
@@ -58,6 +58,15 @@ func prefixLen(stored []byte) int {
 		return min(at+1+recordIDSize, len(stored))
 	}
 	return len(stored)
+}
+
+// nextPrefix appends the first prefix after one.
+func nextPrefix(dst, prefix []byte) []byte {
+	longer := append(append(dst, prefix...), 0)
+	if prefixLen(longer[len(dst):]) > len(prefix) {
+		return longer
+	}
+	return append(dst, prefixEnd(prefix)...) // a longer key would be a timestamp of it
 }
 
 // kindOffset returns where a stored key's kind is, or -1 if it has none.

@@ -40,10 +40,12 @@ type Options struct {
 type Engine struct {
 	db      *pebble.DB
 	cache   *cache
+	census  *census
 	fs      vfs.FS
 	opts    Options
 	tuning  *pebble.Options
 	failure atomic.Pointer[error]
+	syncs   atomic.Uint64
 	removed removals
 	load    load
 }
@@ -59,7 +61,10 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
-	e.db, e.cache = db, newCache(e.opts.versionCacheBytes())
+	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
+	if err := e.recount(recountAtOpen); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
 	e.load.watch(db)
 	return e, nil
 }
@@ -86,9 +91,15 @@ func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error 
 	}
 	if err := b.Commit(durability); err != nil {
 		e.fail(err)
+	} else if durability.Sync {
+		e.syncs.Add(1)
 	}
 	return e.err()
 }
+
+// Syncs counts the times that a caller has waited for durability. Whatever else
+// has become durable did so by chance, and nobody may rely on it.
+func (e *Engine) Syncs() uint64 { return e.syncs.Load() }
 
 func (e *Engine) fail(err error) {
 	if e.failure.CompareAndSwap(nil, &err) {

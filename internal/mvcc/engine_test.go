@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 func TestMetadata(t *testing.T) {
@@ -91,21 +93,26 @@ func TestFailedDiskFailsEveryLaterWrite(t *testing.T) {
 func TestCorruptTableIsNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e := must(Open(fs, "db", Options{}))
+	fill(t, e, "a", 2*recountAtOpen, 1) // so that Open does not get as far
+	lower, upper := storedSpan(everything)
+	check(t, e.db.Compact(t.Context(), lower, upper, false))
 	fill(t, e, "k", 1000, 1)
 	check(t, e.db.Flush())
+	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables())[0][0].BackingSSTNum)
 	check(t, e.Close())
-	for _, name := range must(fs.List("db")) {
-		if strings.HasSuffix(name, ".sst") {
-			must(fs.UnsafeGetFileDataBuffer("db/" + name))[100] ^= 1
-		}
-	}
+	must(fs.UnsafeGetFileDataBuffer(damaged))[10_000] ^= 1
 
 	var fatal atomic.Int32
 	e = must(Open(fs, "db", Options{Fatal: func(error) { fatal.Add(1) }}))
 	defer e.Close()
-	_, err := e.Get(numbered("k", 0), 1, Tombstones{})
+	var err error
+	for i := 0; i < 1000 && err == nil; i++ {
+		var item *seampb.Item
+		item, err = e.Get(numbered("k", i), 1, Tombstones{})
+		equal(t, item == nil, err != nil)
+	}
 	equal(t, pebble.IsCorruptionError(err), true)
-	v := must(e.Pin(everything, Tombstones{}))
+	v := must(e.Pin(span("k", ""), Tombstones{}))
 	defer v.Close()
 	_, _, err = v.SplitKey(1, 1<<20)
 	equal(t, pebble.IsCorruptionError(err), true)

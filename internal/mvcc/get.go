@@ -34,6 +34,9 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 		return decodeVersion(ts, f.found)
 	}
 	if ticket.missed {
+		if !e.census.mayHave(hash) {
+			return Version{}, nil
+		}
 		newest, err := f.version(e.db, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err

@@ -37,7 +37,8 @@ type Import struct {
 
 	chunks   int64
 	sawLast  bool
-	previous []byte // the last stored key
+	previous []byte   // the last stored key
+	hashes   []uint64 // for the census
 
 	// The entries are kept in small until they outgrow it and spill to a table.
 	small   []byte
@@ -101,6 +102,9 @@ func (i *Import) check(stored, value []byte) error {
 		return fmt.Errorf("%w: stored key %q is out of order or outside %v", ErrCorrupt, stored, i.span)
 	}
 	i.previous = append(i.previous[:0], stored...)
+	if hash := i.e.censusHash(stored); len(i.hashes) == 0 || hash != i.hashes[len(i.hashes)-1] {
+		i.hashes = append(i.hashes, hash)
+	}
 	if e.kind == kindVersion {
 		_, err = decodeVersion(e.timestamp, value)
 	}
@@ -153,7 +157,7 @@ func (i *Import) Discard() {
 		i.e.remove(i.path)
 		i.e.remove(i.metaPath())
 	}
-	i.state, i.small, i.spilled = importEnded, nil, false
+	i.state, i.small, i.hashes, i.spilled = importEnded, nil, nil, false
 }
 
 func (i *Import) metaPath() string { return i.path + ".meta" }

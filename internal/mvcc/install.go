@@ -29,7 +29,13 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	if !clear.Covers(i.span) {
 		return fmt.Errorf("mvcc: installing %v, but clearing only %v", i.span, clear)
 	}
-	defer e.cache.void(clear)
+	defer func() {
+		for _, hash := range i.hashes {
+			e.census.add(hash)
+		}
+		e.census.count.Add(int64(len(i.hashes)))
+		e.cache.void(clear)
+	}()
 	if i.spilled {
 		return e.installTable(i, clear, meta)
 	}

@@ -56,9 +56,14 @@ func (rs *removals) take(enough int64) []removal {
 }
 
 // Reclaim compacts the spans from which much was deleted, which Pebble does by
-// itself only while writes keep coming. It blocks while it works and returns at
-// once if there is nothing to do; call it every few seconds.
+// itself only while writes keep coming, and clears deleted keys out of the census.
+// It blocks while it works, and returns at once if there is nothing to do. Call
+// it every few seconds from the start: inserts are slow until it has finished the
+// first census.
 func (e *Engine) Reclaim(ctx context.Context) error {
+	if err := e.recount(recountStep); err != nil {
+		return err
+	}
 	for _, r := range e.removed.take(max(e.Metrics().TableBytes, 4*e.opts.MemTableBytes)) {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
 		if err != nil {

@@ -26,8 +26,10 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// versionCacheBytes is the cache of versions' share. The rest is for table blocks.
+// The shares of CacheBytes. The census has two filters during a recount.
 func (o Options) versionCacheBytes() int64 { return o.CacheBytes / 2 }
+func (o Options) blockCacheBytes() int64   { return o.CacheBytes * 3 / 8 }
+func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
 
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
@@ -37,7 +39,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
-		CacheSize:                   e.opts.CacheBytes - e.opts.versionCacheBytes() + 2*memTable, // Pebble takes its memtables out of this
+		CacheSize:                   e.opts.blockCacheBytes() + 2*memTable, // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       4,
