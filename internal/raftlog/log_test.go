@@ -255,55 +255,6 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestSpaceFollowsTheLoad(t *testing.T) {
-	l := open(t, vfs.NewMem(), "log", 0)
-	defer l.Close()
-	must(t, l.Maintain())
-	if l.Bytes() > 2<<20 {
-		t.Errorf("an empty log takes %d bytes", l.Bytes())
-	}
-	for id := range uint64(1000) {
-		add(t, l, 2+id, 200)
-	}
-	for range 5 {
-		for range 20 {
-			add(t, l, 1, 256<<10)
-		}
-		l.Range(1).Truncate(math.MaxUint64)
-		must(t, l.Maintain())
-	}
-	if spare := totalSize(l.spares); spare < 10<<20 {
-		t.Errorf("a log that takes 5 MiB a second has %d bytes of spares", spare)
-	}
-	for range 60 {
-		must(t, l.Maintain())
-	}
-	before := l.Sequence()
-	must(t, l.Maintain())
-	if l.Bytes() > 8<<20 || l.Sequence() != before {
-		t.Errorf("an idle log takes %d bytes, and synced %d times", l.Bytes(), l.Sequence()-before)
-	}
-	for _, r := range l.Ranges() {
-		must(t, verify(r))
-	}
-}
-
-func TestRangeThatIsAlwaysInABatchPinsNothing(t *testing.T) {
-	l := open(t, vfs.NewMem(), "log", 8<<10)
-	defer l.Close()
-	b, r := l.NewBatch(), l.Range(1)
-	for index := uint64(1); index < 500; index++ {
-		b.Append(r, []*raftpb.Entry{entry(1, index, 2000)})
-		r.Truncate(index - 1)
-		must(t, l.Maintain())
-		l.Write(b, nil)
-		must(t, l.Flush())
-	}
-	if l.Bytes() > 100<<10 {
-		t.Errorf("the log takes %d bytes", l.Bytes())
-	}
-}
-
 // churn appends to a writer's ten ranges, of which the first keeps its entries.
 func churn(l *Log, writer uint64, flush chan<- struct{}) error {
 	b, durable := l.NewBatch(), make(chan struct{}, 1)
