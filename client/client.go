@@ -99,8 +99,12 @@ type Client struct {
 	search search
 	stalls stalls
 
+	// These change all the time, so they keep off the cache lines of the rest.
+	_           [64]byte
 	clockOffset atomic.Int64 // the cluster's clock minus mono
+	_           [64]byte
 	pending     atomic.Int64
+	_           [64]byte
 }
 
 // New returns a client. It connects on first use; see [Client.Connect].
