@@ -81,14 +81,14 @@ func (m *Membership) Found(ctx context.Context) (nodes int, err error) {
 func (m *Membership) survey(ctx context.Context) (map[uint64]string, error) {
 	present := map[uint64]string{m.self.store: m.self.addr}
 	answered := map[string]bool{m.self.addr: true}
-	for deadline := time.Now().Add(seedPatience); m.currentIdentity() == nil; {
+	for deadline := time.Now().Add(seedPatience); m.identity.Load() == nil; {
 		m.mu.Lock()
 		addrs := m.contacts()
 		m.mu.Unlock()
 		m.canvass(ctx, addrs, answered, present)
 		waiting := slices.ContainsFunc(m.cfg.Seeds, func(addr string) bool { return !answered[addr] })
 		alone := len(present) == 1 && time.Since(m.started) < noticeTime
-		if (!waiting || time.Now().After(deadline)) && !alone && m.currentIdentity() == nil {
+		if (!waiting || time.Now().After(deadline)) && !alone && m.identity.Load() == nil {
 			return present, ctx.Err()
 		}
 		if !sleep(ctx, tick/4) {
@@ -137,7 +137,7 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string) er
 	defer cancel()
 	for _, store := range slices.Sorted(maps.Keys(present)) {
 		for !m.claim(ctx, store, present[store]) {
-			if m.currentIdentity() != nil {
+			if m.identity.Load() != nil {
 				return ErrInCluster
 			}
 			if !sleep(ctx, tick/4) {

@@ -25,12 +25,6 @@ const (
 	seekers = 3
 )
 
-func (m *Membership) currentIdentity() *Identity {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.identity
-}
-
 // adopt puts the node in a cluster for good, and reports whether it was in none.
 func (m *Membership) adopt(id *Identity) (bool, error) {
 	m.adopting.Lock()
@@ -64,9 +58,7 @@ func (m *Membership) enter(id *Identity) error {
 	}
 	m.detector.Store(d)
 	m.cfg.Endpoint.SetCluster(id.Cluster)
-	m.mu.Lock()
-	m.identity = id
-	m.mu.Unlock()
+	m.identity.Store(id)
 	close(m.joined)
 	m.cfg.Logger.Info("in a cluster", "cluster", id.Cluster)
 	m.seekMissing()
@@ -83,7 +75,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (place
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	if c.Peer.Cluster == "" {
-		g.Identity = m.currentIdentity()
+		g.Identity = m.identity.Load()
 	}
 	w := new(Welcome)
 	if err := errors.Join(c.Send(g), c.Receive(w, maxGreeting)); err != nil {
@@ -109,7 +101,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		m.adopt(g.Identity) // if it fails, the answer says that we are in no cluster
 	}
 	m.mu.Lock()
-	if m.identity == nil {
+	if m.identity.Load() == nil {
 		m.lobby.visitors[c.Peer.Addr] = time.Now()
 	}
 	m.mu.Unlock()
@@ -122,15 +114,15 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 
 	m.mu.Lock()
-	switch e := m.roster.entries[c.Peer.Store]; {
-	case m.identity == nil && !g.Wait:
+	switch id, e := m.identity.Load(), m.roster.entries[c.Peer.Store]; {
+	case id == nil && !g.Wait:
 		w.Contacts = m.contacts()
 		w.ClaimGranted = g.Claim && m.lobby.claim(c.Peer.Store)
-	case m.identity == nil:
+	case id == nil:
 	case c.Peer.Cluster == "":
-		w.Identity = m.identity
+		w.Identity = id
 	default:
-		w.Identity = &Identity{Cluster: m.identity.Cluster}
+		w.Identity = &Identity{Cluster: id.Cluster}
 		w.Banished = e != nil && e.gone()
 	}
 	m.mu.Unlock()
@@ -139,7 +131,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 
 // awaitCluster keeps a greeting waiting at one seed, until the node is in a cluster.
 func (m *Membership) awaitCluster(addr string) {
-	for complained := false; m.currentIdentity() == nil; {
+	for complained := false; m.identity.Load() == nil; {
 		peer, _, err := m.greet(m.ctx, addr, &Greeting{Wait: true})
 		if peer.store == m.self.store || !sleep(m.ctx, tick/2) {
 			return
@@ -157,7 +149,7 @@ func (m *Membership) seekMissing() {
 	view := m.View()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.identity == nil || m.ctx.Err() != nil {
+	if m.identity.Load() == nil || m.ctx.Err() != nil {
 		return
 	}
 	missing := map[string]bool{}
@@ -188,7 +180,7 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 		return ""
 	}
 	m.mu.Lock()
-	cluster, ours := w.Identity.GetCluster(), m.identity.GetCluster()
+	cluster, ours := w.Identity.GetCluster(), m.ClusterID()
 	if _, seed := m.seeds[addr]; seed && cluster == ours {
 		m.seeds[addr] = peer.store
 	}

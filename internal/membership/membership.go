@@ -59,7 +59,8 @@ type Membership struct {
 	wg     sync.WaitGroup
 
 	view     atomic.Pointer[View]
-	detector atomic.Pointer[detector] // nil outside a cluster
+	identity atomic.Pointer[Identity] // nil outside a cluster
+	detector atomic.Pointer[detector] // likewise
 	joined   chan struct{}
 	banished chan struct{}
 	banish   func()
@@ -71,15 +72,14 @@ type Membership struct {
 	// adopted is whether an identity is on disk. adopting guards it.
 	adopted bool
 
-	mu       sync.Mutex
-	identity *Identity
-	roster   *roster
-	own      *Facts        // as last published
-	pending  urgency       // of the changes that are not in the view yet
-	spread   chan struct{} // closed when records should go out
-	lobby    lobby
-	seeds    map[string]uint64 // the store found at each, or 0
-	cursors  map[uint64]*Cursor
+	mu      sync.Mutex
+	roster  *roster
+	own     *Facts        // as last published
+	pending urgency       // of the changes that are not in the view yet
+	spread  chan struct{} // closed when records should go out
+	lobby   lobby
+	seeds   map[string]uint64 // the store found at each, or 0
+	cursors map[uint64]*Cursor
 
 	// These belong to refresh.
 	publishedAt, spreadAt time.Time
@@ -149,7 +149,7 @@ func (m *Membership) Leave() {
 func (m *Membership) View() *View { return m.view.Load() }
 
 // ClusterID names the cluster, or is "" while the node is in none.
-func (m *Membership) ClusterID() string { return m.currentIdentity().GetCluster() }
+func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
 
 // Banished is closed if this store turns out to have been declared gone. Its
 // ranges may have gone on without it, so it must never take part again.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/placement"
 )
 
@@ -127,6 +128,11 @@ type Member struct {
 	Facts   *Facts
 	Status  placement.Status
 	Leaving bool
+}
+
+// Address says where clients find the store.
+func (m Member) Address() *seampb.Address {
+	return &seampb.Address{Store: m.Store, Addr: m.Facts.GetAddr(), Zone: m.Facts.GetZone(), Live: m.Status == placement.Live}
 }
 
 // View is an immutable picture of the cluster.

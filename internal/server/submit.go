@@ -7,7 +7,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/placement"
 )
 
 // maxInFlight is how many requests the budget holds, however small they are.
@@ -121,9 +120,7 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 			}
 			named[replica.Store] = true
 			if m, _ := view.Member(replica.Store); m.Facts != nil {
-				resp.Addresses = append(resp.Addresses, &seampb.Address{
-					Store: m.Store, Addr: m.Facts.Addr, Zone: m.Facts.Zone, Live: m.Status == placement.Live,
-				})
+				resp.Addresses = append(resp.Addresses, m.Address())
 			}
 		}
 	}

@@ -3,15 +3,21 @@ package testcluster
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"os"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/certs"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/settings"
 )
@@ -29,6 +35,8 @@ type Config struct {
 	Prepare func(i int, cfg *node.Config)
 	// NoInit leaves the nodes waiting for Init.
 	NoInit bool
+	// Secure makes certificates, and has the nodes require them.
+	Secure bool
 }
 
 // Cluster is a set of nodes, numbered from 0, that ends with its test. Its
@@ -36,7 +44,9 @@ type Config struct {
 type Cluster struct {
 	t       testing.TB
 	cfg     Config
+	host    string
 	witness string
+	certs   string
 	slots   []*slot
 }
 
@@ -54,7 +64,13 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	if cfg.Nodes == 0 {
 		cfg.Nodes = 3
 	}
-	c := &Cluster{t: t, cfg: cfg, witness: t.TempDir()}
+	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), witness: t.TempDir()}
+	if cfg.Secure {
+		c.certs = t.TempDir()
+		if err := certs.Generate(c.certs, []string{c.host}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for range cfg.Nodes {
 		c.Add()
 	}
@@ -67,10 +83,22 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	return c
 }
 
+// privateLoopback returns an address that nothing else uses, where the system has
+// more than one, so that the port of a node that is down is not taken.
+func privateLoopback() string {
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	l, err := net.Listen("tcp", host+":0")
+	if err != nil {
+		return "127.0.0.1"
+	}
+	l.Close()
+	return host
+}
+
 // Add starts one more node, and returns its number.
 func (c *Cluster) Add() int {
 	c.t.Helper()
-	i, s := len(c.slots), &slot{dir: c.t.TempDir(), listen: "127.0.0.1:0"}
+	i, s := len(c.slots), &slot{dir: c.t.TempDir(), listen: c.host + ":0"}
 	c.slots = append(c.slots, s)
 	c.t.Cleanup(func() {
 		c.Kill(i)
@@ -92,7 +120,7 @@ func (c *Cluster) Restart(i int) {
 		level = slog.LevelDebug
 	}
 	cfg := node.Config{
-		Dir: s.dir, Listen: s.listen, HTTP: "127.0.0.1:0", Insecure: true,
+		Dir: s.dir, Listen: s.listen, HTTP: c.host + ":0", CertsDir: c.certs, Insecure: !c.cfg.Secure,
 		WitnessDir: c.witness, Settings: settings.Default(), Workers: 2,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", i),
 	}
@@ -116,9 +144,23 @@ func (c *Cluster) Restart(i int) {
 	if s.conn != nil {
 		s.conn.Close()
 	}
-	if s.conn, err = grpc.NewClient(s.listen, grpc.WithTransportCredentials(insecure.NewCredentials())); err != nil {
+	creds := insecure.NewCredentials()
+	if c.cfg.Secure {
+		creds = credentials.NewTLS(c.TLS(certs.Admin))
+	}
+	if s.conn, err = grpc.NewClient("passthrough:///"+s.listen, grpc.WithTransportCredentials(creds), grpc.WithNoProxy()); err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+// TLS returns a client's configuration for a role, in a secure cluster.
+func (c *Cluster) TLS(role certs.Role) *tls.Config {
+	c.t.Helper()
+	config, err := certs.ClientTLS(c.certs, role)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return config
 }
 
 // Kill stops a node with no warning to its peers or clients.
