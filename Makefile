@@ -1,7 +1,7 @@
 TOOLS := bin/tools
 GOTEST := go test -timeout 15m
 
-.PHONY: build demo test test-race test-system lint generate
+.PHONY: build demo test test-race test-system test-bench lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -31,6 +31,10 @@ CHAOS ?= run
 chaos: build
 	go build -o bin/seam-chaos ./cmd/seam-chaos
 	bin/seam-chaos $(CHAOS)
+
+# The harness in bench/, which is a module of its own, for Linux.
+test-bench: $(TOOLS)/buf
+	cd bench && go vet . && ../$(TOOLS)/staticcheck . && $(GOTEST) .
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }

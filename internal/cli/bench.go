@@ -43,7 +43,7 @@ func newBench() *cobra.Command {
 }
 
 func newLedger() *cobra.Command {
-	cfg, api := workload.Default(), "native"
+	cfg, api, clients := workload.Default(), "native", 0
 	cmd := clientCommand(&cobra.Command{
 		Use:     "ledger",
 		Short:   "Run a payments ledger's traffic, and check every answer",
@@ -62,7 +62,7 @@ func newLedger() *cobra.Command {
 		}
 		defer relaxCollector()()
 		cfg.Progress = showProgress(s.err)
-		report, err := workload.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd"}.Run(ctx, cfg)
+		report, err := workload.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd", Clients: clients}.Run(ctx, cfg)
 		if isTerminal(s.err) {
 			fmt.Fprint(s.err, "\r\x1b[K")
 		}
@@ -73,6 +73,7 @@ func newLedger() *cobra.Command {
 	})
 	addLedgerFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
+	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
 	return cmd
 }
 

@@ -127,7 +127,7 @@ func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 		key := r.layout.appendKey(text, k)
 		value := r.layout.appendValue(key[len(key):], k, 0)
 		text = value[len(value):]
-		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline}
+		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline, Sender: int(from / loadBatch)}
 		r.store.Send(req, func(res Result) {
 			if errs[i] = res.Err; res.Refused && !bytes.Equal(res.Item.Value, req.Value) {
 				r.judge(req.Key, errors.New("a new key could not be inserted"))

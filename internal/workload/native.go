@@ -11,7 +11,7 @@ import (
 // native is a Store that uses Seam's Go client. A context for each request would
 // cost more than the request, so the client's own Timeout must be the run's.
 type native struct {
-	client *client.Client
+	clients []*client.Client
 }
 
 // Send implements Store.
@@ -31,7 +31,7 @@ func (n native) Send(req *Request, done func(Result)) {
 	default:
 		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious())
 	}
-	n.client.Go(context.Background(), op, func(r client.Result, err error) {
+	n.clients[req.Sender%len(n.clients)].Go(context.Background(), op, func(r client.Result, err error) {
 		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}}
 		if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
 			res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
@@ -46,7 +46,7 @@ func (n native) Scan(ctx context.Context, start, end []byte, at int64) ([]Item, 
 	if at != 0 {
 		options = append(options, client.At(at))
 	}
-	page, err := n.client.Scan(ctx, start, end, options...)
+	page, err := n.clients[0].Scan(ctx, start, end, options...)
 	items := make([]Item, len(page.Items))
 	for i, item := range page.Items {
 		items[i] = Item{item.Key, item.Value, item.Modified}
@@ -56,20 +56,20 @@ func (n native) Scan(ctx context.Context, start, end []byte, at int64) ([]Item, 
 
 // DeleteSpan implements Store.
 func (n native) DeleteSpan(ctx context.Context, start, end []byte) (int64, error) {
-	return n.client.DeleteSpan(ctx, start, end)
+	return n.clients[0].DeleteSpan(ctx, start, end)
 }
 
 // Split is for Ranges.
-func (n native) Split(ctx context.Context, key []byte) error { return n.client.Split(ctx, key) }
+func (n native) Split(ctx context.Context, key []byte) error { return n.clients[0].Split(ctx, key) }
 
 // Join is for Ranges. The key must not end in a zero byte.
 func (n native) Join(ctx context.Context, key []byte) (bool, error) {
-	right, err := n.client.Describe(ctx, key)
+	right, err := n.clients[0].Describe(ctx, key)
 	if err != nil || !bytes.Equal(right.Start, key) {
 		return false, err
 	}
 	before := append(bytes.Clone(key), 0xff)
 	before[len(key)-1]--
-	_, err = n.client.Merge(ctx, before)
+	_, err = n.clients[0].Merge(ctx, before)
 	return true, err
 }

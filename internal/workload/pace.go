@@ -27,6 +27,7 @@ var errBacklog = errors.New("not sent, because too many earlier requests were un
 // lane is one goroutine's part of the traffic.
 type lane struct {
 	*run
+	index    int
 	rand     *rand.Rand
 	accounts zipf
 	end      time.Duration
@@ -84,7 +85,7 @@ func (r *run) newLanes(end time.Duration) []*lane {
 	lanes := make([]*lane, max(1, n))
 	for i := range lanes {
 		lanes[i] = &lane{
-			run: r, end: end, open: map[int64]int{}, tally: newTally(),
+			run: r, index: i, end: end, open: map[int64]int{}, tally: newTally(),
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(r.Shard<<16+i)))),
 			accounts: newZipf(r.Accounts, r.Skew, r.layout.seed),
 		}

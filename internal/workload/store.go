@@ -51,6 +51,9 @@ type Request struct {
 	// Guess is the counter's likely total before an Add.
 	Guess    int64
 	Deadline time.Time
+	// Sender tells apart the goroutines that send, so that a Store can give each
+	// a connection of its own.
+	Sender int
 }
 
 // Result is the answer to a Request.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,11 +26,17 @@ type Target struct {
 	TLS       *tls.Config // nil to connect in the clear
 	// Etcd sends the traffic through the etcd API.
 	Etcd bool
+	// Clients is how many of Seam's clients share the traffic; 0 picks a number.
+	// Fewer batch better, but each handles a node's answers on one goroutine.
+	Clients int
 }
 
 // Run connects, and runs the ledger as the function Run does. Against Seam,
 // ranges are split and counted through its own API, whichever the traffic uses.
 func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
 	lister := &lister{target: t}
 	defer lister.close()
 	_, err := lister.IDs(ctx)
@@ -46,12 +53,16 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 		ranges Ranges
 	)
 	if isSeam {
-		c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
-		if err != nil {
-			return nil, err
+		var n native
+		for range t.clients(cfg) {
+			c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
+			if err != nil {
+				return nil, err
+			}
+			defer c.Close()
+			n.clients = append(n.clients, c)
 		}
-		defer c.Close()
-		store, ranges = native{c}, seamRanges{native{c}, lister}
+		store, ranges = n, seamRanges{n, lister}
 	}
 	if t.Etcd {
 		e, err := dialEtcd(t.Endpoints, t.TLS)
@@ -62,6 +73,19 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 		store = e
 	}
 	return Run(ctx, cfg, store, ranges)
+}
+
+// clientRate is the requests a second that one client is trusted with.
+const clientRate = 150_000
+
+func (t Target) clients(cfg Config) int {
+	switch {
+	case t.Clients > 0:
+		return t.Clients
+	case cfg.Rate == 0:
+		return max(1, runtime.GOMAXPROCS(0)/4)
+	}
+	return min(runtime.GOMAXPROCS(0), int(cfg.Rate/float64(cfg.Shards)/clientRate)+1)
 }
 
 type seamRanges struct {

@@ -96,7 +96,7 @@ func (l *lane) chooseKind(o *op) (family int) {
 
 // send starts a chosen request that was due at a time.
 func (l *lane) send(o *op, due time.Duration) {
-	o.lane, o.due, o.Deadline = l, due, l.began.Add(due+l.Timeout)
+	o.lane, o.due, o.Deadline, o.Sender = l, due, l.began.Add(due+l.Timeout), l.index
 	now, err := l.admit(o)
 	if err != nil {
 		l.finish(o, err)
