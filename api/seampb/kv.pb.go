@@ -314,8 +314,8 @@ const (
 	RangeOp_DESCRIBE RangeOp_Kind = 0
 	// Makes key the first key of a range.
 	RangeOp_SPLIT RangeOp_Kind = 1
-	// Removes the boundary at the given key, which must not lie inside or
-	// before the range.
+	// Absorbs the right neighbor if the range ends at boundary, and does nothing
+	// if boundary already lies inside it.
 	RangeOp_MERGE RangeOp_Kind = 2
 	// Hands leadership to the given store.
 	RangeOp_TRANSFER RangeOp_Kind = 3

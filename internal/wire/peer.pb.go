@@ -780,7 +780,9 @@ type MergeTerms struct {
 	LiveBytes int64                  `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	ByHand    bool                   `protobuf:"varint,3,opt,name=by_hand,json=byHand,proto3" json:"by_hand,omitempty"`
 	// In an answer: why not.
-	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The refusal will not last long.
+	Passing       bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *MergeTerms) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *MergeTerms) GetPassing() bool {
+	if x != nil {
+		return x.Passing
+	}
+	return false
 }
 
 // RecoveryQuestion comes from a replica whose disk may be old (R19).
@@ -1408,14 +1417,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\v2\x15.seam.wire.v1.AttemptR\x06frozen\x12<\n" +
 	"\x0efreeze_refused\x18\f \x01(\v2\x15.seam.wire.v1.AttemptR\rfreezeRefused\x12\x1d\n" +
 	"\n" +
-	"ids_wanted\x18\r \x01(\x06R\tidsWanted\"\x84\x01\n" +
+	"ids_wanted\x18\r \x01(\x06R\tidsWanted\"\x9e\x01\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12\x17\n" +
 	"\aby_hand\x18\x03 \x01(\bR\x06byHand\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"B\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
+	"\apassing\x18\x05 \x01(\bR\apassing\"B\n" +
 	"\x10RecoveryQuestion\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"\xdb\x01\n" +

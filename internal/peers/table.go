@@ -1,0 +1,230 @@
+// Package peers tracks the stores that one store talks to: which boot of each
+// is current, whether it answers, and what time it thinks it is.
+//
+// One heartbeat between two stores stands in for those of all the ranges that
+// they share, which is what lets a range sleep.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/wire"
+)
+
+const (
+	// Interval is how often Tick should be called.
+	Interval = 100 * time.Millisecond
+	// timeout is the age of the last echo at which a peer is given up on. A
+	// healthy echo can be three intervals old.
+	timeout = 800 * time.Millisecond
+	// idleAfter ends the heartbeats with a peer that nobody asks about.
+	idleAfter = 40 * time.Second
+)
+
+// Health is what a store knows first-hand about another.
+type Health int
+
+const (
+	// Silent peers have not completed a round trip lately.
+	Silent Health = iota
+	// Sick peers answer, but their disk is stalled.
+	Sick
+	// Healthy peers answer, and can lead.
+	Healthy
+)
+
+// Change reports that a peer's health changed, or that it restarted.
+type Change struct {
+	Store     uint64
+	Health    Health
+	Restarted bool
+}
+
+// Table is safe for concurrent use.
+type Table struct {
+	self, boot uint64
+	clock      clock
+	anySick    atomic.Bool
+
+	mu       sync.Mutex
+	peers    map[uint64]*peer
+	sick     bool
+	lastTick time.Duration
+	// A store that was itself paused blames nobody until this time.
+	graceUntil time.Duration
+}
+
+type peer struct {
+	id, boot  uint64
+	adoptedAt time.Duration
+	health    Health
+	// heard is the latest reading of its clock, and echo the latest of ours that
+	// it has returned.
+	heard int64
+	echo  time.Duration
+	// wallOffset is its wall clock less our monotonic one.
+	wallOffset int64
+
+	sentAt, watchUntil, watchedUntil time.Duration
+}
+
+// NewTable returns the table of one boot of one store.
+func NewTable(self, boot uint64, source Source) *Table {
+	t := &Table{self: self, boot: boot, peers: map[uint64]*peer{}, lastTick: source.Mono()}
+	t.clock.source = source
+	t.clock.offset.Store(t.clock.own())
+	return t
+}
+
+// Health returns a store's health, and starts or keeps watching it.
+func (t *Table) Health(store uint64) Health {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if store != t.self {
+		p := t.peer(store)
+		p.watchUntil = t.lastTick + idleAfter
+		return p.health
+	}
+	if t.sick {
+		return Sick
+	}
+	return Healthy
+}
+
+// AnySick is a cheap way to learn that no peer is Sick.
+func (t *Table) AnySick() bool { return t.anySick.Load() }
+
+// Boot returns the current boot of a store, or 0.
+func (t *Table) Boot(store uint64) uint64 {
+	if store == t.self {
+		return t.boot
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peer(store).boot
+}
+
+func (t *Table) peer(store uint64) *peer {
+	p := t.peers[store]
+	if p == nil {
+		p = &peer{id: store}
+		t.peers[store] = p
+	}
+	return p
+}
+
+// Address fills in the header of a batch for b.To. It returns the batch to
+// send: b, or a first greeting in its place, or nil if the peer is silent.
+func (t *Table) Address(b *wire.Batch) *wire.Batch {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(b.To)
+	p.watchUntil = now + idleAfter
+	switch {
+	case p.health != Silent:
+		return t.stamp(b, p, now)
+	case now-p.sentAt >= Interval:
+		return t.stamp(&wire.Batch{}, p, now)
+	}
+	return nil
+}
+
+func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
+	b.From, b.To, b.FromBoot, b.ToBoot = t.self, p.id, t.boot, p.boot
+	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
+	b.Sick, b.Watching = t.sick, now < p.watchUntil
+	if !b.Bulk {
+		p.sentAt = now
+	}
+	return b
+}
+
+// Admit reads the header of an incoming batch, and reports whether the rest may
+// be acted on. Any reply must be sent, and any change announced.
+//
+// Boot IDs have no order. A new one is believed once it echoes a time after the
+// last one was adopted, which a boot that had already ended cannot do.
+func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change) {
+	if b.To != t.self || b.From == t.self || b.From == 0 || b.FromBoot == 0 {
+		return false, nil, nil
+	}
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(b.From)
+	echo, newBoot := time.Duration(b.Echo), b.FromBoot != p.boot
+	if b.ToBoot != t.boot || echo > now || newBoot && echo < p.adoptedAt {
+		if b.Greeting {
+			return false, nil, nil
+		}
+		return false, t.stamp(&wire.Batch{Greeting: true}, &peer{id: b.From, boot: b.FromBoot, heard: b.Sent}, now), nil
+	}
+	restarted := newBoot && p.boot != 0
+	if newBoot {
+		p.boot, p.adoptedAt, p.heard = b.FromBoot, now, 0
+	}
+	if b.Watching {
+		p.watchedUntil = now + idleAfter/4
+	}
+	before := p.health
+	p.echo = max(p.echo, echo)
+	if b.Sent >= p.heard {
+		p.heard = b.Sent
+		if now-p.echo < timeout {
+			p.health, p.wallOffset = Healthy, b.Wall-int64(now)
+			if b.Sick {
+				p.health = Sick
+				t.anySick.Store(true)
+			}
+		}
+	}
+	if p.health != before || restarted {
+		// The reply lets the peer see us before anything that the change prompts.
+		return true, t.stamp(&wire.Batch{}, p, now), &Change{Store: p.id, Health: p.health, Restarted: restarted}
+	}
+	return true, nil, nil
+}
+
+// Tick records whether this store is sick. It returns the heartbeats that are
+// due and the peers that have fallen silent.
+func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.lastTick > 3*Interval {
+		t.graceUntil = now + timeout/2
+	}
+	t.lastTick, t.sick = now, sick
+	var offsets []int64
+	anySick := false
+	for _, p := range t.sorted() {
+		if p.health != Silent && now-p.echo >= timeout && now >= t.graceUntil {
+			p.health = Silent
+			changes = append(changes, Change{Store: p.id})
+		}
+		anySick = anySick || p.health == Sick
+		if p.health != Silent {
+			offsets = append(offsets, p.wallOffset)
+		}
+		if now < max(p.watchUntil, p.watchedUntil) && now-p.sentAt >= Interval/2 {
+			heartbeats = append(heartbeats, t.stamp(&wire.Batch{}, p, now))
+		}
+	}
+	t.anySick.Store(anySick)
+	t.clock.agree(offsets)
+	return heartbeats, changes
+}
+
+func (t *Table) sorted() []*peer {
+	all := make([]*peer, 0, len(t.peers))
+	for _, p := range t.peers {
+		all = append(all, p)
+	}
+	slices.SortFunc(all, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	return all
+}

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/eval"
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// applyOutcome is what Apply leaves for Publish, which runs once the batch is committed.
+type applyOutcome struct {
+	answered  []Call
+	responses []*seampb.Response
+	// retries are calls that the log has shown to have changed nothing.
+	retries []Call
+	// changed is set if a Change was applied.
+	changed bool
+}
+
+// Apply puts committed entries in the batch, up to one that involves another
+// replica. Call it on the worker; commit the batch and call Publish next.
+func (r *Replica) Apply(b *mvcc.Batch) error {
+	if r.raft == nil || len(r.raft.queue) == 0 {
+		return nil
+	}
+	layout, n := r.layout, 0
+	for _, e := range r.raft.queue {
+		if r.removed() {
+			break
+		}
+		if r.reshapes(e) {
+			r.host.Reshape(r)
+			break
+		}
+		if err := r.applyEntry(b, e); err != nil {
+			return err
+		}
+		n++
+	}
+	if n == 0 {
+		return nil
+	}
+	if r.layout != layout {
+		r.saveLayout(b)
+	}
+	r.finishEntries(n)
+	r.saveProgress(b)
+	return nil
+}
+
+// reshapes reports whether the next entry to apply is a split or a merge's Commit.
+func (r *Replica) reshapes(e *raftpb.Entry) bool {
+	if len(r.changes) == 0 {
+		return false
+	}
+	c := r.changes[0]
+	return c.index == e.GetIndex() && (c.Split != nil || c.Commit != nil)
+}
+
+// enter moves the applied position to an entry. It returns the entry's change,
+// if it has one, and the local proposal that it came from, if any.
+func (r *Replica) enter(e *raftpb.Entry) (*wire.Change, proposal) {
+	r.assert(e.GetIndex() == r.applied.index+1, "entries are applied out of order")
+	r.applied = position{e.GetIndex(), e.GetTerm()}
+	p := r.takeProposal(r.applied)
+	if len(r.changes) == 0 || r.changes[0].index != r.applied.index {
+		return nil, p
+	}
+	change := r.changes[0].Change
+	r.changes = r.changes[1:]
+	r.outcome.changed = true
+	return change, p
+}
+
+// finishEntries tells Raft that the first n entries of the queue are applied.
+func (r *Replica) finishEntries(n int) {
+	g := r.raft
+	_ = g.node.Step(&raftpb.Message{Type: applyResponse, From: applyThread, Entries: g.queue[:n]})
+	rest := copy(g.queue, g.queue[n:])
+	clear(g.queue[rest:])
+	g.queue = g.queue[:rest]
+}
+
+var (
+	applyResponse = raftpb.MsgStorageApplyResp.Enum()
+	applyThread   = new(raft.LocalApplyThread)
+)
+
+func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
+	change, p := r.enter(e)
+	switch {
+	case change != nil:
+		r.applyChange(change)
+	case r.layout.Frozen != nil:
+		r.outcome.retries = append(r.outcome.retries, p.calls...)
+	case p.writes != nil:
+		return r.applyWrites(b, p.writes, p.calls)
+	case len(e.Data) > 0:
+		var writes wire.Writes
+		if err := writes.UnmarshalVTUnsafe(e.Data[1:]); err != nil {
+			return fmt.Errorf("%w: range %d, entry %d: %w", ErrCorrupt, r.rangeID, e.GetIndex(), err)
+		}
+		return r.applyWrites(b, &writes, nil)
+	}
+	return nil
+}
+
+// applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
+func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) error {
+	if len(entry.Writes) == 0 {
+		r.data.Last = max(r.data.Last, entry.Proposed)
+		return nil
+	}
+	span, out, tombstones := r.desc().Span(), &r.outcome, r.data.Tombstones.Len()
+	var responses []seampb.Response
+	if calls != nil {
+		responses = make([]seampb.Response, len(calls))
+		r.env.Counters.Writes.Add(uint64(len(calls)))
+	}
+	for i, w := range entry.Writes {
+		if !span.Contains(w.Key) { // a split came first
+			if calls != nil {
+				out.retries = append(out.retries, calls[i])
+			}
+			continue
+		}
+		var response *seampb.Response
+		if calls != nil {
+			response = &responses[i]
+			out.answered, out.responses = append(out.answered, calls[i]), append(out.responses, response)
+		}
+		r.meter.count(w.Key)
+		if err := eval.Write(b, &r.data, span, entry.Proposed, w, response); err != nil {
+			return err
+		}
+	}
+	if r.data.Tombstones.Len() != tombstones {
+		r.saveTombstones(b)
+	}
+	return nil
+}
+
+// applyChange applies any change but a split or a Commit. One whose conditions
+// no longer hold does nothing, on every replica alike.
+func (r *Replica) applyChange(c *wire.Change) {
+	switch {
+	case c.Thaw != nil:
+		r.applyThaw(c.Thaw)
+	case r.layout.Frozen != nil:
+	case c.SettleSplit != 0, c.CloseSplit != 0:
+		r.applySplitProgress(c)
+	case c.Begin != nil:
+		r.applyBegin(c)
+	case c.Freeze != nil:
+		r.applyFreeze(c.Freeze)
+	case c.Abort != nil, c.CloseMerge != nil:
+		r.applyAbortOrClose(c)
+	case c.Members != nil:
+		r.applyMemberChange(c)
+	case c.Horizons != nil:
+		r.applyHorizons(c.Horizons)
+	case c.GrantIds != nil:
+		r.applyGrant(c.GrantIds)
+	}
+}
+
+// editLayout replaces the layout with a copy, which the caller may change.
+func (r *Replica) editLayout() *wire.Layout {
+	r.layout = r.layout.CloneVT()
+	return r.layout
+}
+
+// Publish makes what Apply did visible, and answers the writes. Call it on the worker.
+func (r *Replica) Publish() {
+	v := r.View()
+	if r.raft == nil {
+		return
+	}
+	if v.Applied != r.applied.index || r.outcome.changed {
+		if r.state != r.settledState() {
+			r.become(r.settledState())
+		}
+		if r.data.Horizon != v.horizon {
+			r.restrict()
+		} else {
+			r.publish()
+		}
+		r.answerWrites()
+		r.afterApply(v)
+	}
+	if g := r.raft; g.node.HasReady() {
+		r.host.Schedule(r)
+	}
+}
+
+func (r *Replica) answerWrites() {
+	out := &r.outcome
+	for i, c := range out.answered {
+		c.Respond(out.responses[i])
+	}
+	clear(out.answered)
+	clear(out.responses)
+	r.parked = append(r.parked, out.retries...)
+	out.answered, out.responses, out.retries = out.answered[:0], out.responses[:0], nil
+}
+
+// afterApply starts whatever the new state calls for.
+func (r *Replica) afterApply(before *View) {
+	changed := r.outcome.changed
+	r.outcome.changed = false
+	r.log.Release(r.applied.index)
+	r.checkpoint()
+	r.meter.weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
+	r.maybeSweep()
+	if r.state == Frozen && before.Layout.Frozen != r.layout.Frozen {
+		r.syncFreeze()
+	}
+	if r.removed() {
+		r.host.Collect(r)
+	}
+	r.unpark()
+	if r.serving() && (changed || !before.serving || r.wantsSplit()) {
+		r.tendNow()
+	}
+}

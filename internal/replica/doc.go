@@ -1,0 +1,15 @@
+// Package replica is one copy of one range: its Raft group, its state, the gate
+// that every read passes, and what its leader does to split, merge and move it.
+//
+// A replica has no goroutine, lock or timer of its own. Its store calls it in
+// three ways, and each exported method says which:
+//
+//   - On its worker. One worker owns the replica, and calls it in rounds: first
+//     with inputs (Step, Handle, Tick), then Advance, Apply and Publish.
+//   - Exclusively, while no worker is in a round. Whatever involves two replicas
+//     happens here: applying a split or a merge, installing a snapshot, and
+//     collecting a replica.
+//   - From anywhere. These methods see only the published View.
+//
+// Rules such as R8 are stated in docs/architecture.md.
+package replica

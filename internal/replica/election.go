@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// A follower trusts its leader for as long as the leader's store is healthy, and
+// sleeps. It checks on the leader itself only when it has a reason to: somebody
+// asked it the way, a commit is overdue, or it has heard nothing for a long time.
+const (
+	commitOverdue = 500 * time.Millisecond
+	auditInterval = 10 * time.Second
+	probeRetry    = 250 * time.Millisecond
+	probeTimeout  = time.Second
+
+	// campaignStagger separates the voters' first campaigns, to avoid split votes.
+	campaignStagger = 60 * time.Millisecond
+	campaignRetry   = 200 * time.Millisecond
+	maxBackoffShift = 4
+)
+
+type election struct {
+	// heardAt is the time of the leader's last message.
+	heardAt time.Duration
+	// probedAt is when an unanswered check on the leader began, or 0.
+	probedAt, pokedAt time.Duration
+	// deferred is a pre-vote that came while the leader was still trusted.
+	deferred *wire.Message
+
+	campaignAt time.Duration
+	campaigns  int
+}
+
+func (r *Replica) tickElection() {
+	g := r.raft
+	if g.lead != 0 && !r.trustsLeader() {
+		r.forgetLeader()
+	}
+	if g.lead != 0 {
+		r.watchLeader()
+	} else if r.due(g.campaignAt) {
+		r.campaign()
+	}
+}
+
+func (r *Replica) trustsLeader() bool {
+	g := r.raft
+	store := r.storeOf(g.lead)
+	unanswered := g.probedAt != 0 && r.due(g.probedAt+probeTimeout)
+	return store != 0 && !unanswered && r.env.Peers.Health(store) != peers.Silent && !r.shuns(store)
+}
+
+// shuns reports whether a store is too sick to lead, and this one could do better.
+func (r *Replica) shuns(store uint64) bool {
+	return r.env.Peers.AnySick() && r.env.Peers.Health(store) == peers.Sick && r.healthy()
+}
+
+func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) == peers.Healthy }
+
+func (r *Replica) watchLeader() {
+	g, quiet := r.raft, auditInterval
+	if r.log.LastIndex() > r.meta.Commit || r.state == Uninitialized {
+		quiet = commitOverdue
+	}
+	if g.probedAt != 0 || r.due(g.heardAt+quiet) {
+		r.reachableVoters() // keeps the heartbeats going that an election would need
+		r.collectIfObsolete()
+		r.probeLeader()
+	}
+}
+
+// probeLeader asks the leader for a sign of life.
+func (r *Replica) probeLeader() {
+	g, now := r.raft, r.host.Now()
+	if g.lead == 0 || g.leader != nil {
+		return
+	}
+	if g.probedAt == 0 {
+		g.probedAt = now
+	}
+	if g.pokedAt == 0 || r.due(g.pokedAt+probeRetry) {
+		g.pokedAt = now
+		r.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead})
+		r.wakeIn(probeRetry)
+	}
+}
+
+func (r *Replica) forgetLeader() {
+	g := r.raft
+	deferred := g.deferred
+	_ = g.node.ForgetLeader()
+	r.Advance()
+	g.election = election{campaignAt: r.host.Now() + r.stagger()}
+	r.wakeAt(g.campaignAt)
+	if deferred != nil {
+		r.stepVoteRequest(deferred)
+	}
+}
+
+// stagger is this replica's wait before a first campaign. The order of voters
+// differs from range to range, so a dead store's leaders scatter.
+func (r *Replica) stagger() time.Duration {
+	voters := r.reachableVoters()
+	wait := time.Duration(r.host.Rand().Int64N(int64(campaignStagger / 3)))
+	if self, _ := r.env.Cluster().Store(r.env.Store); self.Draining || self.Leaving {
+		return wait + 2*campaignRetry
+	}
+	if i := slices.Index(voters, r.env.Store); i >= 0 {
+		wait += time.Duration((uint64(i)+r.rangeID)%uint64(len(voters))) * campaignStagger
+	}
+	return wait
+}
+
+func (r *Replica) campaignBackoff() time.Duration {
+	return r.jitter(campaignRetry << min(r.raft.campaigns, maxBackoffShift))
+}
+
+func (r *Replica) reachableVoters() []uint64 {
+	return slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) == peers.Silent })
+}
+
+func (r *Replica) majority() int { return len(Voters(r.desc()))/2 + 1 }
+
+// campaign starts with a pre-vote, which disturbs nobody if there is a leader,
+// and draws a heartbeat from it. A replica that cannot win only asks for that.
+func (r *Replica) campaign() {
+	g := r.raft
+	g.campaignAt = r.host.Now() + r.campaignBackoff()
+	g.campaigns++
+	r.wakeAt(g.campaignAt)
+	r.collectIfObsolete()
+	voters := r.reachableVoters()
+	if slices.Contains(voters, r.env.Store) && len(voters) >= r.majority() && !r.behindFloor() {
+		_ = g.node.Campaign()
+		return
+	}
+	r.pokeMembers()
+}
+
+func (r *Replica) pokeMembers() {
+	for _, m := range r.desc().GetMembers() {
+		if m.Replica != r.id {
+			r.send(&wire.Message{Kind: wire.Message_POKE, To: m.Replica})
+		}
+	}
+}
+
+func (r *Replica) stepVoteRequest(m *wire.Message) {
+	g, theirs := r.raft, &wire.Position{Index: m.Index, Term: m.LogTerm}
+	if theirs.Before(r.floor()) {
+		return
+	}
+	if m.RaftType() == raftpb.MsgPreVote {
+		switch {
+		case g.leader != nil && g.leader.quorum && r.healthy():
+			r.heartbeat(m.From)
+			return
+		case g.leader != nil:
+		case g.lead == m.From && m.Term > r.meta.Term:
+			g.deferred = m
+			r.forgetLeader() // it no longer thinks that it leads
+			return
+		case g.lead != 0:
+			g.deferred = m
+			r.probeLeader()
+			return
+		case !theirs.Before(r.lastEntry()):
+			g.campaignAt = max(g.campaignAt, r.host.Now()+campaignStagger) // let it win
+		case g.campaigns == 0:
+			g.campaignAt = r.host.Now() // it cannot win without this replica's log
+			r.wakeIn(0)
+		}
+	}
+	r.stepRaft(m.ToRaft())
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// Old versions go in two steps. The leader raises the range's horizon through the
+// log, which makes them unreadable; then each replica sweeps its own disk at its
+// own pace. A sweep also counts the range, after a split or a span delete.
+const (
+	// minHistory is kept whatever history.keep says, because a retried write is
+	// recognized by the version that it left (R3).
+	minHistory = 10 * time.Second
+	// A sweep reads the whole range, so it waits until garbage is a worthwhile
+	// share of it, or is this many times history.keep old.
+	worthwhileShare = 4
+	overdueFactor   = 5
+	sweepStepKeys   = 2048
+)
+
+// upkeep is the background work that a replica has under way.
+type upkeep struct {
+	sweepQueued bool
+	// counting is set while a sweep has taken over data.SizeStale.
+	counting bool
+	// swept is the horizon of the last whole sweep.
+	swept         int64
+	checkpointing bool
+	snapshots     uint32
+}
+
+func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.counting }
+
+func (r *Replica) garbageSince() int64 {
+	return mvcc.Earliest(r.data.GarbageSince, r.data.Tombstones.Oldest())
+}
+
+// raiseHorizons reports whether it proposed to.
+func (r *Replica) raiseHorizons() bool {
+	d, now := &r.data, r.env.Peers.Now()
+	keep, keepRequests := int64(max(r.env.Settings.HistoryKeep, minHistory)), int64(r.env.Settings.RequestKeep)
+	h := &wire.Horizons{History: now - keep, Requests: now - keepRequests}
+	since := r.garbageSince()
+	worthwhile := d.GarbageBytes*worthwhileShare >= d.LiveBytes || since < now-overdueFactor*keep
+	history := since != 0 && since <= h.History && worthwhile
+	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
+	if !history && !requests || h.History < d.Horizon+keep/2 {
+		return false
+	}
+	r.proposeChange(&wire.Change{Horizons: h})
+	return true
+}
+
+func (r *Replica) applyHorizons(h *wire.Horizons) {
+	d := &r.data
+	d.Horizon, d.RequestHorizon = max(d.Horizon, h.History), max(d.RequestHorizon, h.Requests)
+	d.Last = max(d.Last, d.Horizon, d.RequestHorizon)
+}
+
+// maybeSweep queues a sweep if there is something to count or to remove.
+func (r *Replica) maybeSweep() {
+	d, u := &r.data, &r.upkeep
+	if u.sweepQueued || !r.state.HasData() {
+		return
+	}
+	since := r.garbageSince()
+	expired := since != 0 && since <= d.Horizon || d.RequestsSince != 0 && d.RequestsSince <= d.RequestHorizon
+	if d.SizeStale || expired && u.swept < d.Horizon {
+		u.sweepQueued = true
+		r.host.Background(d.SizeStale, r.startSweep)
+	}
+}
+
+func (r *Replica) startSweep() Job {
+	data, ok := r.pin()
+	if !ok {
+		r.upkeep.sweepQueued = false
+		return nil
+	}
+	d := &r.data
+	r.upkeep.counting, d.SizeStale = d.SizeStale, false
+	return &sweepJob{
+		View: data, replica: r, epoch: r.View().epoch, live: d.LiveBytes, garbage: d.GarbageBytes,
+		options: mvcc.SweepOptions{Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, MaxKeys: sweepStepKeys},
+	}
+}
+
+type sweepJob struct {
+	*mvcc.View
+	replica *Replica
+	options mvcc.SweepOptions
+	// These are as they were when the data was pinned.
+	epoch         uint64
+	live, garbage int64
+}
+
+func (j *sweepJob) Step() (bool, error) {
+	r := j.replica
+	garbage, done, err := j.Sweep(j.options)
+	if err != nil {
+		return true, err
+	}
+	current, err := r.gate.whileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage) })
+	if err != nil || current && !done {
+		return err != nil, err
+	}
+	tally := j.Tally()
+	r.host.Post(func() { r.finishSweep(j, tally) })
+	return true, nil
+}
+
+// finishSweep takes the sweep's counts, plus whatever was written meanwhile.
+func (r *Replica) finishSweep(j *sweepJob, tally mvcc.Tally) {
+	d, u := &r.data, &r.upkeep
+	counting := u.counting
+	u.sweepQueued, u.counting = false, false
+	if r.View().epoch != j.epoch {
+		d.SizeStale = d.SizeStale || counting
+		r.maybeSweep()
+		return
+	}
+	if d.Last > j.options.Last {
+		if d.GarbageBytes > j.garbage {
+			tally.GarbageSince = mvcc.Earliest(tally.GarbageSince, j.options.Last)
+		}
+		if d.RequestsSince != 0 {
+			tally.RequestsSince = mvcc.Earliest(tally.RequestsSince, j.options.Last)
+		}
+	}
+	d.LiveBytes = max(0, tally.LiveBytes+d.LiveBytes-j.live)
+	d.GarbageBytes = max(0, tally.GarbageBytes+d.GarbageBytes-j.garbage)
+	d.GarbageSince, d.RequestsSince = tally.GarbageSince, tally.RequestsSince
+	d.Tombstones, u.swept = d.Tombstones.DropThrough(j.options.Horizon), j.options.Horizon
+
+	b := r.env.Engine.NewBatch()
+	r.saveProgress(b)
+	r.saveTombstones(b)
+	if err := b.Commit(); err != nil {
+		r.host.Fail(err)
+		return
+	}
+	r.publish()
+	r.meter.weigh(r.host.Now(), d.LiveBytes, r.env.Settings)
+	r.maybeSweep()
+	if r.serving() {
+		r.tendNow()
+	}
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/raftlog"
+	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// Env is what all the replicas of a store share. It is safe for concurrent use.
+type Env struct {
+	Store, Life, Boot uint64
+
+	Settings  *settings.Settings
+	Engine    *mvcc.Engine
+	Log       *raftlog.Log
+	Peers     *peers.Table
+	Directory *directory.Table
+	Cluster   func() *placement.Cluster
+	Logger    *slog.Logger
+	Counters  Counters
+	// MergePace spreads a storm of merges out, for the sake of other traffic.
+	MergePace *rate.Limiter
+	// Full is set while the disk has no room for more data.
+	Full atomic.Bool
+}
+
+// Counters count events since the store started.
+type Counters struct {
+	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
+	Reads, FollowerReads, Writes, Refused                  atomic.Uint64
+}
+
+// Host is a replica's worker, through which it acts on the world. Every
+// callback runs on that worker.
+type Host interface {
+	// Now is the monotonic clock at the start of the round.
+	Now() time.Duration
+	Rand() *rand.Rand
+	// Schedule asks for Advance, Apply and Publish; SetTimer for Ring.
+	Schedule(*Replica)
+	SetTimer(r *Replica, at time.Duration)
+	// Post may be called from anywhere.
+	Post(func())
+
+	Send(store uint64, m *wire.Message)
+	// SendAfterLog and AfterLog wait until LogBatch, and all before it, is durable.
+	SendAfterLog(store uint64, m *wire.Message)
+	AfterLog(func())
+	LogBatch() *raftlog.Batch
+	// AfterSync waits until all that is committed to the engine is durable.
+	// AfterCheckpoint is the same, but in no hurry.
+	AfterSync(func())
+	AfterCheckpoint(func())
+
+	// Local returns the store's replica of a range, or nil. It may belong to
+	// another worker.
+	Local(rangeID uint64) *Replica
+	// Resubmit routes a call again: its key has moved, or its read may now pass.
+	Resubmit(Call)
+	// Reshape asks for the replica's next entry to be applied exclusively.
+	Reshape(*Replica)
+	// Collect asks for the replica to be removed if it is still Obsolete.
+	Collect(*Replica)
+
+	// Background queues a scan of the replica's data. When its turn comes, start
+	// pins the data and returns the job, or nil.
+	Background(urgent bool, start func() Job)
+	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
+	// store calls PinSnapshot, and in the end SnapshotEnded.
+	OfferSnapshot(r *Replica, store uint64)
+	// SnapshotsBackedUp reports whether so many are waiting that no range should
+	// move just for balance.
+	SnapshotsBackedUp() bool
+	// NextRangeID returns an unused ID, or false while more are being fetched.
+	NextRangeID() (uint64, bool)
+	// GrantIDs delivers a block of IDs to the store that asked.
+	GrantIDs(store uint64, grant *wire.IDGrant)
+
+	// Fail stops the store, whose disk cannot be trusted.
+	Fail(error)
+}
+
+// Job is blocking work, done off the worker one bounded step at a time.
+type Job interface {
+	Step() (done bool, err error)
+	// Close is called once, also if the job is abandoned.
+	Close()
+}

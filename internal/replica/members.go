@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+const (
+	// handOverTimeout bounds the pause of writes if a new leader fails to take over.
+	handOverTimeout = 400 * time.Millisecond
+	// learnerTimeout is how long a learner may ignore its leader.
+	learnerTimeout = 20 * time.Second
+	// caughtUpWithin is how many entries a follower may lack and still count as caught up.
+	caughtUpWithin = 64
+	// unsettledFor keeps a range that has just moved or merged from being moved for balance.
+	unsettledFor = 3 * time.Second
+)
+
+// nextPlacement asks the policy for the range's next move.
+func (r *Replica) nextPlacement() placement.Step {
+	l, desc, now := r.raft.leader, r.desc(), r.host.Now()
+	facts := placement.Range{
+		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(),
+		Left:    Voters(r.env.Directory.Before(desc.Start).GetRange()),
+		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt && !r.host.SnapshotsBackedUp(),
+	}
+	if len(desc.End) > 0 {
+		facts.Right = Voters(r.env.Directory.Lookup(desc.End).GetRange())
+	}
+	if r.engagedTo() != 0 {
+		facts.Align = l.talks.align
+	}
+	for _, m := range desc.Members {
+		member := placement.Member{Store: m.Store, Learner: m.Learner, Reachable: true, CaughtUp: true}
+		if f := l.follower(m.Replica); f != nil {
+			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
+			member.CaughtUp = member.Reachable && r.caughtUp(f)
+			if m.Learner && !member.CaughtUp {
+				if !f.offered && now >= f.heardAt+learnerTimeout {
+					return placement.Step{Action: placement.Remove, Store: m.Store, Repair: true, Reason: "the learner does not answer"}
+				}
+				r.tendIn(followerCheck)
+			}
+		}
+		facts.Members = append(facts.Members, member)
+	}
+	return placement.Next(r.env.Cluster(), facts, r.host.Rand())
+}
+
+func (r *Replica) caughtUp(f *follower) bool {
+	fresh := f.match+caughtUpWithin >= r.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
+	return f.flowing && f.stuck == 0 && f.match+1 >= r.log.FirstIndex() && fresh
+}
+
+// takeStep reports whether it set a step going.
+func (r *Replica) takeStep(step placement.Step) bool {
+	if step.Action == placement.Stay || r.changing() {
+		return false
+	}
+	if step.Action == placement.Transfer {
+		return r.handOver(r.desc().OnStore(step.Store).Replica)
+	}
+	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store}
+	if store, ok := r.env.Cluster().Store(step.Store); ok {
+		change.Life = store.Life
+	}
+	conf := r.confChange(change)
+	if conf == nil {
+		return false
+	}
+	conf.Context = encodeEntry(changeTag, &wire.Change{Generation: r.desc().Generation, Members: change})
+	if r.raft.node.ProposeConfChange(conf) != nil {
+		return false
+	}
+	r.changeProposed(r.noteProposed())
+	r.raft.leader.settledAt = r.host.Now() + unsettledFor
+	r.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "reason", step.Reason)
+	return true
+}
+
+var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
+	placement.AddLearner: wire.MemberChange_ADD_LEARNER,
+	placement.Promote:    wire.MemberChange_PROMOTE,
+	placement.Remove:     wire.MemberChange_REMOVE,
+}
+
+// confChange puts a change in Raft's terms. It returns nil if the layout does not allow it.
+func (r *Replica) confChange(c *wire.MemberChange) *raftpb.ConfChangeV2 {
+	var kind raftpb.ConfChangeType
+	m := r.desc().OnStore(c.Store)
+	id := m.GetReplica()
+	switch {
+	case !r.steady():
+		return nil
+	case c.Kind == wire.MemberChange_ADD_LEARNER && m == nil:
+		kind, id = raftpb.ConfChangeAddLearnerNode, r.desc().NextReplica
+	case c.Kind == wire.MemberChange_PROMOTE && m.GetLearner():
+		kind = raftpb.ConfChangeAddNode
+	case c.Kind == wire.MemberChange_REMOVE && m != nil && (m.Learner || len(Voters(r.desc())) > 1):
+		kind = raftpb.ConfChangeRemoveNode
+	default:
+		return nil
+	}
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &id}}}
+}
+
+func (r *Replica) applyMemberChange(c *wire.Change) {
+	change := c.Members
+	conf := r.confChange(change)
+	if conf == nil || c.Generation != r.desc().Generation {
+		return
+	}
+	desc := r.editLayout().Range
+	desc.Generation++
+	switch change.Kind {
+	case wire.MemberChange_ADD_LEARNER:
+		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true, Life: change.Life})
+		desc.NextReplica++
+	case wire.MemberChange_PROMOTE:
+		desc.OnStore(change.Store).Learner = false
+	case wire.MemberChange_REMOVE:
+		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m.Store == change.Store })
+	}
+	r.raft.node.ApplyConfChange(conf)
+	r.raft.strangers = nil
+	if !r.leads() || r.removed() {
+		return
+	}
+	r.trackMembers()
+	if change.Kind == wire.MemberChange_REMOVE {
+		r.tell(change.Store, r.rangeID, &wire.Control{News: &seampb.Route{Range: desc, Leader: r.env.Store, Term: r.meta.Term}})
+	}
+}
+
+// removed reports whether the replica has applied its own removal.
+func (r *Replica) removed() bool { return r.layout != nil && r.desc().Replica(r.id) == nil }
+
+func (r *Replica) handOver(replica uint64) bool {
+	l := r.raft.leader
+	if f := l.follower(replica); f == nil || !r.caughtUp(f) || r.layout.Merge != nil {
+		return false
+	}
+	r.proposeWaitingWrites()
+	l.handingOver, l.handOverBy = replica, r.host.Now()+handOverTimeout
+	r.raft.node.TransferLeader(replica)
+	r.host.Schedule(r)
+	r.tendIn(handOverTimeout)
+	return true
+}
+
+func (r *Replica) checkHandOver() {
+	l := r.raft.leader
+	switch {
+	case l.handingOver == 0:
+	case r.host.Now() < l.handOverBy:
+		r.tendIn(l.handOverBy - r.host.Now())
+	default:
+		l.handingOver = 0
+		r.raft.node.TransferLeader(r.id) // this calls it off
+		r.unpark()
+	}
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// maxEarly bounds the messages kept while Raft is not running. They spare the
+// right half of a split from waiting for its first election to be retried.
+const maxEarly = 8
+
+type earlyMessage struct {
+	*wire.Message
+	from uint64
+}
+
+// Step takes a message from a store. Call it on the worker.
+func (r *Replica) Step(from uint64, m *wire.Message) {
+	switch {
+	case r.state >= Destroyed:
+	case m.Kind == wire.Message_CONTROL:
+		r.control(m.Control)
+	case r.raft == nil:
+		if len(r.early) < maxEarly {
+			r.early = append(r.early, earlyMessage{m, from})
+		}
+	case !r.recognize(from, m.From):
+	case m.Kind == wire.Message_RAFT:
+		r.stepPeer(m)
+	case m.Kind == wire.Message_NOTICE:
+		r.stepNotice(m)
+	case !r.leads():
+	case m.Kind == wire.Message_POKE:
+		r.heartbeat(m.From)
+	case m.Kind == wire.Message_ADVANCE:
+		r.advanceTo(m.Timestamp)
+	}
+}
+
+// recognize reports whether to listen to a replica. One that was removed is told
+// so; one that is newer than the descriptor is remembered, so it can be answered.
+func (r *Replica) recognize(store, replica uint64) bool {
+	desc := r.desc()
+	if m := desc.Replica(replica); m != nil {
+		return m.Store == store && replica != r.id
+	}
+	if replica < desc.GetNextReplica() {
+		r.tell(store, r.rangeID, &wire.Control{News: r.View().Route()})
+		return false
+	}
+	if r.raft.strangers == nil {
+		r.raft.strangers = map[uint64]uint64{}
+	}
+	r.raft.strangers[replica] = store
+	return replica != 0 && replica != r.id
+}
+
+// storeOf returns the store of a replica, or 0.
+func (r *Replica) storeOf(replica uint64) uint64 {
+	if m := r.desc().Replica(replica); m != nil {
+		return m.Store
+	}
+	return r.raft.strangers[replica]
+}
+
+func (r *Replica) stepPeer(m *wire.Message) {
+	if m.Term == 0 {
+		return // Raft would take it for a local message
+	}
+	newTerm := m.Term > r.meta.Term
+	if newTerm {
+		r.Advance() // proposes waiting writes, while this replica may still lead
+	}
+	switch m.RaftType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.stepFromLeader(m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.stepFromFollower(m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.stepVoteRequest(m)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		r.stepRaft(m.ToRaft())
+		r.Advance() // a winner must know it before its followers answer
+	case raftpb.MsgTimeoutNow:
+		if !r.behindFloor() {
+			r.stepRaft(m.ToRaft())
+		}
+	}
+	if newTerm {
+		r.Advance() // so r.meta.Term and r.leads are never out of date
+	}
+}
+
+func (r *Replica) stepFromLeader(m *wire.Message) {
+	if m.Term < r.meta.Term {
+		r.stepRaft(m.ToRaft()) // the answer deposes the sender
+		return
+	}
+	if r.shuns(r.storeOf(m.From)) {
+		return
+	}
+	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > r.log.LastIndex() {
+		r.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", ErrCorrupt, r.rangeID))
+		return
+	}
+	stuck := r.admit(m)
+	r.stepRaft(m.ToRaft())
+	g := r.raft
+	if m.Term > r.meta.Term || g.lead != m.From {
+		r.Advance()
+	}
+	if stuck != nil {
+		g.stuck = stuck
+	}
+	g.heardAt, g.probedAt = r.host.Now(), 0
+	if m.Kept > g.kept {
+		g.kept = m.Kept
+		r.truncateLog()
+	}
+}
+
+// silent marks a heartbeat whose answer is not to be sent.
+var silent = []byte{0}
+
+// stepNotice takes a commit index as a heartbeat would, but sends no answer.
+func (r *Replica) stepNotice(m *wire.Message) {
+	if m.Term == r.meta.Term && m.From == r.raft.lead {
+		m.Type, m.Context = uint32(raftpb.MsgHeartbeat), silent
+		r.stepFromLeader(m)
+	}
+}
+
+// outgoing converts a message of Raft's. It returns nil for one not worth sending.
+func (r *Replica) outgoing(m *raftpb.Message) *wire.Message {
+	kind := m.GetType()
+	if kind == raftpb.MsgHeartbeatResp && len(m.Context) > 0 || kind == raftpb.MsgApp && !r.worthSending(m) {
+		return nil
+	}
+	out := wire.FromRaft(r.rangeID, m)
+	switch kind {
+	case raftpb.MsgApp:
+		r.annotateAppend(out)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		out.Stuck = r.stuckAt()
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.introduce(out)
+	}
+	return out
+}
+
+// introduce lets the receiver create its replica, if it has none yet.
+func (r *Replica) introduce(m *wire.Message) {
+	desc := r.desc()
+	if member := desc.Replica(m.To); member != nil {
+		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation, Life: member.Life}
+	}
+}
+
+func (r *Replica) send(m *wire.Message) {
+	if store := r.storeOf(m.To); store != 0 {
+		m.Range, m.From = r.rangeID, r.id
+		r.host.Send(store, m)
+	}
+}

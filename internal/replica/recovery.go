@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// An old copy of a disk looks, from inside, like an honest restart. So when a
+// store starts a new life, each of its replicas stays out of Raft until every
+// other voter has said how far it has got (R19). Whatever this replica promised
+// and forgot, one of them was party to. It then
+//
+//   - takes the highest term, with its vote spent;
+//   - takes the highest last entry as its floor, and neither campaigns with nor
+//     votes for a log below that;
+//   - moves to a later term than a leader that counts on entries which it lacks,
+//     since Raft forgets what a follower has matched only between terms.
+
+const (
+	recoveryResend    = 100 * time.Millisecond
+	maxRecoveryResend = 2 * time.Second
+)
+
+type recovery struct {
+	answers map[uint64]*wire.RecoveryAnswer
+	// newest is the latest descriptor heard of that covers the replica's start.
+	newest *seampb.Descriptor
+	// missing is replaced, not changed, because views share it.
+	missing       []uint64
+	askAt, resend time.Duration
+}
+
+// needsRecovery is false only if the replica began, or was vouched for, in the store's present life.
+func (r *Replica) needsRecovery() bool {
+	life := r.env.Life
+	return life != r.env.Store && life != r.meta.Life && life != r.desc().Replica(r.id).GetLife()
+}
+
+func (r *Replica) floor() *wire.Position {
+	return &wire.Position{Index: r.meta.FloorIndex, Term: r.meta.FloorTerm}
+}
+
+func (r *Replica) behindFloor() bool {
+	return r.meta.FloorIndex != 0 && r.lastEntry().Before(r.floor())
+}
+
+func (r *Replica) beginRecovery() {
+	if r.recovery == nil {
+		r.recovery = &recovery{answers: map[uint64]*wire.RecoveryAnswer{}, resend: recoveryResend}
+	}
+	r.publish()
+	r.wakeIn(0)
+	r.unpark()
+}
+
+func (r *Replica) tickRecovery() {
+	rec := r.recovery
+	if !r.due(rec.askAt) || r.reviewRecovery() {
+		return
+	}
+	rec.askAt, rec.resend = r.host.Now()+rec.resend, min(2*rec.resend, maxRecoveryResend)
+	r.wakeAt(rec.askAt)
+	r.collectIfObsolete()
+	for _, store := range rec.missing {
+		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.env.Boot, Replica: r.id}})
+	}
+}
+
+func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) {
+	if r.recovery == nil || answer.Nonce != r.env.Boot {
+		return
+	}
+	r.recovery.answers[store] = answer
+	r.recovery.hearOf(answer.Range)
+	if answer.Range != nil {
+		r.env.Directory.Learn(&seampb.Route{Range: answer.Range})
+	}
+	r.reviewRecovery()
+}
+
+func (rec *recovery) hearOf(desc *seampb.Descriptor) {
+	if desc.GetGeneration() > rec.newest.GetGeneration() {
+		rec.newest = desc
+	}
+}
+
+// reviewRecovery works out who has yet to answer, and finishes if nobody has.
+func (r *Replica) reviewRecovery() (finished bool) {
+	rec := r.recovery
+	rec.hearOf(r.desc())
+	rec.hearOf(r.env.Directory.Lookup(r.meta.Start).GetRange())
+	// A replica of a range that was merged away never runs again: with a second
+	// stale one it could form a majority.
+	listed := rec.newest.GetId() == r.rangeID && rec.newest.Replica(r.id) != nil
+	var witnesses []uint64
+	if listed {
+		witnesses = r.witnesses()
+	} else if rec.newest.GetGeneration() < r.generation() {
+		for _, m := range r.early {
+			rec.missing = []uint64{m.from} // it introduced this replica, so it has a descriptor
+		}
+		return false
+	}
+	missing := slices.DeleteFunc(slices.Clone(witnesses), func(store uint64) bool {
+		facts, known := r.env.Cluster().Store(store)
+		return rec.answers[store] != nil || known && facts.Status == placement.Gone
+	})
+	if listed && len(missing) == 0 && r.state != Installing {
+		r.finishRecovery(witnesses)
+		return true
+	}
+	if !slices.Equal(missing, rec.missing) {
+		rec.missing = missing
+		r.publish()
+	}
+	return false
+}
+
+// witnesses returns the other stores that are voters, or are about to be.
+func (r *Replica) witnesses() []uint64 {
+	rec := r.recovery
+	stores := Voters(rec.newest)
+	for _, answer := range rec.answers {
+		if answer.Range.GetGeneration() == rec.newest.Generation {
+			stores = append(stores, answer.Promoted...)
+		}
+	}
+	slices.Sort(stores)
+	return slices.DeleteFunc(slices.Compact(stores), func(store uint64) bool { return store == r.env.Store })
+}
+
+func (r *Replica) finishRecovery(witnesses []uint64) {
+	floor := r.floor()
+	for _, store := range witnesses {
+		answer := r.recovery.answers[store]
+		r.raiseTerm(answer.GetTerm())
+		if floor.Before(answer.GetLast()) {
+			floor = answer.Last
+		}
+		if r.forgot(answer) {
+			r.logger().Warn("this disk is an old copy: it lacks entries that it acknowledged", "acknowledged", answer.Match.Index)
+			r.raiseTerm(answer.Term + 1)
+		}
+	}
+	if r.meta.Vote == 0 && r.meta.Term > 0 {
+		r.meta.Vote = r.id
+	}
+	r.meta.FloorIndex, r.meta.FloorTerm, r.meta.Life = floor.Index, floor.Term, r.env.Life
+	r.host.LogBatch().SetMeta(r.log, r.meta)
+	r.recovery, r.early = nil, nil
+	r.Start()
+}
+
+// forgot reports whether a leader counts on an entry that the log may not hold.
+func (r *Replica) forgot(answer *wire.RecoveryAnswer) bool {
+	match, last := answer.GetMatch(), r.lastEntry()
+	return match != nil && !r.holds(match) && (last.Term != answer.Term || last.Index < match.Index)
+}
+
+// answerRecovery is done in any state, since the others may all be waiting too.
+func (r *Replica) answerRecovery(store uint64, q *wire.RecoveryQuestion) {
+	r.Advance()
+	// What the asker's last boot sent must not be stepped after this answer.
+	r.early = slices.DeleteFunc(r.early, func(m earlyMessage) bool { return m.from == store })
+	answer := &wire.RecoveryAnswer{Nonce: q.Nonce, Term: r.meta.Term, Last: r.lastEntry(), Range: r.desc()}
+	if answer.Last.Before(r.applied.wire()) {
+		answer.Last = r.applied.wire()
+	}
+	if known := r.env.Directory.Lookup(r.meta.Start).GetRange(); r.layout == nil && known.GetId() == r.rangeID {
+		answer.Range = known
+	}
+	for _, c := range r.changes {
+		if c.index <= r.meta.Commit && c.Members.GetKind() == wire.MemberChange_PROMOTE {
+			answer.Promoted = append(answer.Promoted, c.Members.Store)
+		}
+	}
+	if f := r.followerOn(store); f != nil && f.replica == q.Replica {
+		term, _ := r.log.Term(f.match) // 0 if it is truncated
+		answer.Match = &wire.Position{Index: f.match, Term: term}
+	}
+	r.host.SendAfterLog(store, r.env.Control(r.rangeID, &wire.Control{RecoveryAnswer: answer}))
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// tendInterval is how often a leader looks its range over when nothing prompts it.
+const tendInterval = time.Second
+
+// chores is what a leader is doing to its range. There is no master: each leader
+// decides its own splits, merges and moves.
+type chores struct {
+	tendAt time.Duration
+	// changeIndex is the latest change proposed. One is in flight at a time.
+	changeIndex uint64
+	// settledAt is when the range may next be moved for balance.
+	settledAt time.Duration
+	// handingOver is the replica that is being made leader, until handOverBy.
+	handingOver uint64
+	handOverBy  time.Duration
+
+	splits map[uint64]splitChore
+	search splitSearch
+	talks  talks
+	drive  mergeDrive
+}
+
+func (r *Replica) tendIn(d time.Duration) {
+	l := r.raft.leader
+	l.tendAt = min(l.tendAt, r.host.Now()+d)
+	r.wakeAt(l.tendAt)
+}
+
+func (r *Replica) tendNow() {
+	r.raft.leader.tendAt = 0
+	r.tend()
+}
+
+// tend does the most urgent thing that the range needs: finish a merge, restore
+// its replicas, split, move, and last of all merge.
+func (r *Replica) tend() {
+	l := r.raft.leader
+	if !r.due(l.tendAt) {
+		return
+	}
+	l.tendAt = r.host.Now() + tendInterval
+	r.wakeAt(l.tendAt)
+	r.countQuorum()
+	r.collectIfObsolete()
+	r.checkHandOver()
+	if !r.serving() || !l.quorum {
+		return
+	}
+	r.closeSplits()
+	if r.changing() || r.state == Frozen {
+		return
+	}
+	if r.layout.Merge != nil {
+		r.driveMerge()
+		return
+	}
+	step := r.nextPlacement()
+	hasLearner := len(Voters(r.desc())) < len(r.desc().Members)
+	switch {
+	case step.Repair && r.takeStep(step):
+	case !hasLearner && r.tendSplit():
+	case r.takeStep(step):
+	case r.raiseHorizons():
+	case r.steady():
+		r.seekMerge()
+	}
+}
+
+// changing reports whether the leader must wait before it proposes a change.
+func (r *Replica) changing() bool {
+	l := r.raft.leader
+	return r.applied.index < l.changeIndex || l.handingOver != 0
+}
+
+func (r *Replica) proposeChange(c *wire.Change) {
+	if index, ok := r.propose(encodeEntry(changeTag, c)); ok {
+		r.changeProposed(index)
+	} else {
+		r.tendIn(followerCheck)
+	}
+}
+
+func (r *Replica) changeProposed(index uint64) {
+	r.raft.leader.changeIndex = index
+	r.hurryNotices(index)
+}
+
+// handleRangeOp answers an operation that is done, and otherwise sets it going
+// and holds it. A caller that is kept too long asks again.
+func (r *Replica) handleRangeOp(c Call) {
+	switch op := c.Request.RangeOp; op.Kind {
+	case seampb.RangeOp_SPLIT:
+		if bytes.Equal(op.Key, r.desc().Start) {
+			r.describe(c)
+			return
+		}
+		if c.since == r.host.Now() {
+			r.tendIn(0)
+		}
+		r.park(c, "the split is not done yet")
+	case seampb.RangeOp_MERGE:
+		r.requestMerge(c, op)
+	case seampb.RangeOp_TRANSFER:
+		switch m := r.desc().OnStore(op.Store); {
+		case m == nil || m.Learner:
+			r.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
+		case m.Replica == r.id:
+			r.describe(c)
+		default:
+			r.takeStep(placement.Step{Action: placement.Transfer, Store: op.Store})
+			r.park(c, "leadership has not moved yet")
+		}
+	}
+}
+
+func (r *Replica) describe(c Call) {
+	info := r.Info()
+	info.MergeStatus = r.mergeStatus()
+	c.Respond(&seampb.Response{Timestamp: info.Last, Replica: info})
+}

@@ -1,0 +1,93 @@
+// Package store is one node's disk and all the replicas on it. It knows which
+// replica owns which keys, runs the replicas on a fixed pool of workers, and does
+// whatever involves more than one of them.
+//
+// A store decides, and is handed the means to act: clocks and goroutines
+// (Runtime), the network and the file system. The simulator hands it fake ones,
+// and so runs this same code from a seed.
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+var (
+	// ErrCorrupt means that the store's files cannot be trusted, and its replicas
+	// must be rebuilt from their peers.
+	ErrCorrupt = errors.New("the store is corrupt")
+	// ErrNewerFormat means that a later version of Seam wrote the store.
+	ErrNewerFormat = errors.New("the store is in a newer format")
+)
+
+// Config is everything that a store depends on.
+type Config struct {
+	FS       vfs.FS
+	Dir      string
+	Settings settings.Settings
+	Workers  int
+	// Seed must be fresh randomness at each start.
+	Seed      uint64
+	Runtime   Runtime
+	Network   Network
+	Cluster   func() *placement.Cluster
+	Directory *directory.Table
+	// Witness may be nil, or return nil. Every restart then begins a new life.
+	Witness func(store uint64) Witness
+	Logger  *slog.Logger
+}
+
+// Runtime gives a store time and threads.
+type Runtime interface {
+	// Wall is in Unix nanoseconds. Mono is positive and never goes back.
+	Wall() int64
+	Mono() time.Duration
+	// Wake asks for Run(loop) soon. It is called from anywhere, and often.
+	Wake(loop int)
+	// Go runs blocking work soon, away from the loops.
+	Go(task Task, fn func())
+	// Fail reports that the disk has failed or is corrupt. The store has stopped
+	// answering, and must be closed.
+	Fail(err error)
+}
+
+// Task is a kind of blocking work.
+type Task int
+
+// The kinds of work.
+const (
+	TaskLog Task = iota
+	TaskSync
+	TaskRead
+	TaskSnapshot
+	TaskSweep
+)
+
+func (t Task) String() string { return [...]string{"log", "sync", "read", "snapshot", "sweep"}[t] }
+
+// Network carries batches to other stores, whose Receive is then called.
+type Network interface {
+	// Send encodes b before it returns. It never blocks, and may drop.
+	Send(b *wire.Batch)
+}
+
+// Witness remembers, outside the data folder and until the machine reboots, how
+// many times the log has been synced. A disk that has got that far has forgotten
+// nothing, and its replicas need not wait for their peers to say so (R19).
+type Witness interface {
+	Load() (life, sequence uint64)
+	Store(life, sequence uint64)
+}
+
+// Responder receives the response to a request exactly once, on any goroutine,
+// perhaps before Submit returns. It must not block.
+type Responder = replica.Responder

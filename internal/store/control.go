@@ -1,0 +1,159 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/transfer"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+const (
+	// Chores are done once in this many heartbeats.
+	checkpointTicks = 5
+	maintainTicks   = 10
+	// A store is sick, and loses its leaders, once something has taken this long.
+	logStall    = 1500 * time.Millisecond
+	engineStall = 4 * time.Second
+	// backedUp is the count of queued snapshots at which balancing pauses.
+	backedUp = 32
+)
+
+// control is the loop for what belongs to no range: heartbeats, snapshot
+// transfers and housekeeping. It never touches the disk or waits for a worker.
+type control struct {
+	store *Store
+
+	mu    sync.Mutex
+	posts []func()
+
+	now, tickAt time.Duration
+	ticks       int
+	maintaining atomic.Bool
+	sender      *transfer.Sender
+	receiver    *transfer.Receiver
+}
+
+func newControl(s *Store, firstTransfer uint64) *control {
+	c := &control{store: s}
+	c.sender = transfer.NewSender(c, transfer.SenderOptions{
+		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, 512<<10)),
+		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.fail, Logger: s.env.Logger,
+	})
+	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
+	return c
+}
+
+func (c *control) post(fn func()) {
+	c.mu.Lock()
+	c.posts = append(c.posts, fn)
+	c.mu.Unlock()
+	c.store.runtime.Wake(len(c.store.workers))
+}
+
+func (c *control) run() (next time.Duration) {
+	c.now = c.store.runtime.Mono()
+	c.mu.Lock()
+	posts := c.posts
+	c.posts = nil
+	c.mu.Unlock()
+	for _, post := range posts {
+		post()
+	}
+	if c.now >= c.tickAt {
+		c.tickAt = c.now + peers.Interval
+		c.tick()
+	}
+	return c.sender.Tick(c.tickAt)
+}
+
+func (c *control) tick() {
+	s := c.store
+	heartbeats, changes := s.env.Peers.Tick(c.sick())
+	for _, b := range heartbeats {
+		s.network.Send(b)
+	}
+	for _, change := range changes {
+		s.announce(change)
+	}
+	s.expireRounds(c.now)
+	c.receiver.Tick()
+	if c.ticks++; c.ticks%checkpointTicks == 0 {
+		s.syncEngine()
+	}
+	if c.ticks%maintainTicks == 0 && !c.maintaining.Swap(true) {
+		s.runtime.Go(TaskSweep, func() {
+			defer c.maintaining.Store(false)
+			if err := s.env.Log.Maintain(); err != nil {
+				s.fail(err)
+			}
+		})
+	}
+}
+
+func (c *control) sick() bool {
+	stalled := func(since *atomic.Int64, limit time.Duration) bool {
+		at := time.Duration(since.Load())
+		return at != 0 && c.now-at > limit
+	}
+	s := c.store
+	sick := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall)
+	for _, w := range s.workers {
+		sick = sick || stalled(&w.busySince, engineStall)
+	}
+	return sick
+}
+
+func (c *control) lost(store uint64) {
+	c.sender.Lost(store)
+	c.receiver.Lost(store)
+}
+
+func (c *control) close() {
+	c.sender.Close()
+	c.receiver.Close()
+}
+
+func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
+	switch t.Kind {
+	case wire.Transfer_OFFER, wire.Transfer_CHUNK, wire.Transfer_CANCEL:
+		c.receiver.Step(from, t)
+	default:
+		c.sender.Step(from, t)
+	}
+}
+
+// Now, Go and Send make the loop a transfer.Host.
+func (c *control) Now() time.Duration { return c.now }
+
+func (c *control) Go(work, then func()) {
+	c.store.runtime.Go(TaskSnapshot, func() {
+		work()
+		c.post(then)
+	})
+}
+
+func (c *control) Send(store uint64, t *wire.Transfer) {
+	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk) > 16<<10})
+}
+
+func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
+	c := w.store.control
+	offer := transfer.Offer{
+		To: store, Bytes: r.View().LiveBytes,
+		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
+			w.Post(func() {
+				header, data := r.PinSnapshot(store)
+				c.post(func() { pinned(header, data) })
+			})
+		},
+		Ended: func(installed bool) { w.Post(func() { r.SnapshotEnded(store, installed) }) },
+	}
+	c.post(func() { c.sender.Offer(offer) })
+}
+
+func (w *worker) SnapshotsBackedUp() bool { return w.store.control.sender.Backlog.Load() >= backedUp }

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/replica"
+)
+
+// ID names the store for as long as its disk lasts.
+func (s *Store) ID() uint64 { return s.env.Store }
+
+// Life changes whenever the store restarts without proof that its disk is current.
+func (s *Store) Life() uint64 { return s.env.Life }
+
+// Now is the cluster's clock, in Unix nanoseconds.
+func (s *Store) Now() int64 { return s.env.Peers.Now() }
+
+// Engine is for metrics and for reclaiming space. Its data is the replicas'.
+func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
+
+// SetFull has the store's leaders refuse writes that add data.
+func (s *Store) SetFull(full bool) { s.env.Full.Store(full) }
+
+// Replicas describes every replica that is not destroyed.
+func (s *Store) Replicas() []*seampb.ReplicaInfo {
+	var infos []*seampb.ReplicaInfo
+	for _, r := range s.index.all() {
+		if r.View().State < replica.Destroyed {
+			infos = append(infos, r.Info())
+		}
+	}
+	return infos
+}
+
+// Stats are counts since the store was opened, and its present size.
+type Stats struct {
+	// These are counted once, by the range's leader.
+	Splits, Merges, MergeAborts, StuckFollowers, Elections, Writes uint64
+
+	SnapshotsSent, SnapshotsApplied, SnapshotsRefused uint64
+	ReplicasSubsumed, ReplicasCollected               uint64
+	Reads, FollowerReads, Refused                     uint64
+
+	StagedBytes, LogBytes int64
+	// Waiting replicas have restarted, and not yet heard from all their peers.
+	Replicas, Leaders, Waiting int
+	// Load is the requests a second at the ranges that the store leads.
+	Load float64
+}
+
+// Stats takes time in proportion to the number of replicas.
+func (s *Store) Stats() Stats {
+	c := &s.env.Counters
+	stats := Stats{
+		Splits: c.Splits.Load(), Merges: c.Merges.Load(), MergeAborts: c.MergeAborts.Load(),
+		StuckFollowers: c.StuckFollowers.Load(), Elections: c.Elections.Load(), Writes: c.Writes.Load(),
+		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
+		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
+		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),
+		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(),
+	}
+	for _, r := range s.index.all() {
+		v := r.View()
+		if v.State >= replica.Destroyed {
+			continue
+		}
+		stats.Replicas++
+		if len(v.WaitingFor) > 0 {
+			stats.Waiting++
+		}
+		if v.Leader == s.env.Store {
+			stats.Leaders++
+			stats.Load += r.Load()
+		}
+	}
+	return stats
+}
+
+// Audit looks for data and staged files that have no owner.
+func (s *Store) Audit() (problems []string, err error) {
+	s.visitors.Add(1)
+	defer s.visitors.Add(-1)
+	if s.stopped.Load() {
+		return nil, errors.New("the store has stopped")
+	}
+	files, err := s.staging.Files()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range files {
+		problems = append(problems, fmt.Sprintf("staged file %s has no owner", name))
+	}
+	for _, gap := range s.gaps(keys.Span{}) {
+		orphaned, err := s.orphaned(gap)
+		if err != nil {
+			return nil, err
+		}
+		if orphaned {
+			problems = append(problems, fmt.Sprintf("data in %s has no owner", gap))
+		}
+	}
+	return problems, nil
+}
+
+// orphaned reports whether some part of a span has data and no holder.
+func (s *Store) orphaned(span keys.Span) (bool, error) {
+	s.world.RLock() // keys gain a holder only exclusively
+	defer s.world.RUnlock()
+	for _, gap := range s.gaps(span) {
+		if found, err := s.env.Engine.HasData(gap); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// gaps returns the parts of a span that have no holder.
+func (s *Store) gaps(rest keys.Span) (gaps []keys.Span) {
+	for _, h := range s.index.overlapping(rest) {
+		if bytes.Compare(rest.Start, h.span.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.span.Start})
+		}
+		if keys.CompareEnds(h.span.End, rest.End) >= 0 {
+			return gaps
+		}
+		rest.Start = h.span.End
+	}
+	return append(gaps, rest)
+}

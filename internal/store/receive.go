@@ -1,0 +1,142 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// maxInboxBytes bounds the messages waiting for a worker. Raft sends again what is dropped.
+const maxInboxBytes = 64 << 20
+
+// delivery is a message, and the boot of the store that it came from.
+type delivery struct {
+	*wire.Message
+	store, boot uint64
+}
+
+// Receive takes a batch from another store, and keeps it.
+func (s *Store) Receive(b *wire.Batch) {
+	if s.stopped.Load() {
+		return
+	}
+	ok, reply, change := s.env.Peers.Admit(b)
+	if reply != nil {
+		s.network.Send(reply)
+	}
+	if change != nil {
+		s.announce(*change)
+	}
+	if ok {
+		s.dispatch(b)
+	}
+}
+
+func (s *Store) dispatch(b *wire.Batch) {
+	if len(b.Messages) > 0 {
+		for _, w := range s.workers {
+			w.accept(b)
+		}
+	}
+	if b.Confirm != nil {
+		s.vouch(b.From, b.Confirm)
+	}
+	if b.Confirmed != nil {
+		s.takeConfirmed(b.From, b.Confirmed)
+	}
+	if b.Transfer != nil {
+		s.control.post(func() { s.control.stepTransfer(b.From, b.Transfer) })
+	}
+	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
+		s.ids.add(grant)
+	}
+}
+
+// accept puts the batch's messages for this worker in its inbox.
+func (w *worker) accept(b *wire.Batch) {
+	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
+	first := slices.IndexFunc(b.Messages, mine)
+	if first < 0 {
+		return
+	}
+	w.deposit(func(in *inbox) {
+		for _, m := range b.Messages[first:] {
+			if mine(m) && in.bytes < maxInboxBytes {
+				in.messages, in.bytes = append(in.messages, delivery{m, b.From, b.FromBoot}), in.bytes+weight(m)
+			}
+		}
+	})
+}
+
+// announce tells everything that depends on a peer of a change in it.
+func (s *Store) announce(c peers.Change) {
+	s.env.Logger.Debug("peer changed", "store", c.Store, "health", c.Health, "restarted", c.Restarted)
+	if c.Health == peers.Silent || c.Restarted {
+		s.control.post(func() { s.control.lost(c.Store) })
+	}
+	all := s.index.all()
+	for _, w := range s.workers {
+		w.Post(func() {
+			for _, r := range all {
+				if s.workerOf(r.RangeID()) == w {
+					r.PeerChanged(c)
+				}
+			}
+		})
+	}
+}
+
+// deliver drops messages from a boot that has ended while they waited. Its
+// successor may have been told that nobody counts on them (R19).
+func (w *worker) deliver(deliveries []delivery) {
+	var store, boot uint64
+	for _, d := range deliveries {
+		if d.store != store || d.boot != boot {
+			store, boot = d.store, w.store.env.Peers.Boot(d.store)
+		}
+		if d.boot == boot && d.Range != 0 && (d.Kind == wire.Message_CONTROL) == (d.Control != nil) {
+			w.step(d.store, d.Message)
+		}
+	}
+}
+
+func (w *worker) step(from uint64, m *wire.Message) {
+	if news := m.Control.GetNews(); news.GetRange() != nil {
+		w.store.env.Directory.Learn(news)
+	}
+	r := w.Local(m.Range)
+	switch {
+	case r == nil:
+		w.stepAbsent(from, m)
+	case m.Control != nil || m.To == r.ID():
+		r.Step(from, m)
+	case m.To > r.ID() && m.Introduction != nil:
+		// The range removed this replica, and has since added the store again.
+		w.exclusively(func() error { return w.remove(r, nil) })
+	}
+}
+
+// stepAbsent takes a message for a range that has no replica here.
+func (w *worker) stepAbsent(from uint64, m *wire.Message) {
+	s, question := w.store, m.Control.GetRecoveryQuestion()
+	if m.Control != nil && question == nil {
+		return
+	}
+	grave, err := s.env.Grave(m.Range)
+	switch {
+	case err != nil:
+		s.fail(err)
+	case question != nil:
+		w.Send(from, s.env.Control(m.Range, &wire.Control{RecoveryAnswer: &wire.RecoveryAnswer{Nonce: question.Nonce, Range: grave.Proof}}))
+	case m.To > grave.Replica && m.Introduction != nil:
+		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
+		s.index.add(r)
+		r.Start()
+		r.Step(from, m)
+	case m.To <= grave.Replica && grave.Proof != nil:
+		w.Send(from, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
+	}
+}

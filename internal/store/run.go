@@ -1,0 +1,85 @@
+package store
+
+import (
+	"sync"
+	"time"
+)
+
+// Running is a store on real goroutines and clocks.
+type Running struct {
+	*Store
+	runtime *machine
+}
+
+// Start opens a store and runs its loops. It supplies cfg.Runtime itself.
+func Start(cfg Config) (*Running, error) {
+	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{})}
+	for range max(cfg.Workers, 1) + 1 {
+		m.wake = append(m.wake, make(chan struct{}, 1))
+	}
+	cfg.Runtime = m
+	s, err := Open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	for loop := range s.Loops() {
+		m.work.Go(func() { m.runLoop(s, loop) })
+	}
+	return &Running{s, m}, nil
+}
+
+// Failed delivers the error that stopped the store. Stop must still be called.
+func (r *Running) Failed() <-chan error { return r.runtime.failed }
+
+// Stop ends the loops, waits for the work in progress, and closes the store.
+func (r *Running) Stop() error {
+	r.stopped.Store(true)
+	for r.visitors.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	close(r.runtime.stop)
+	r.runtime.work.Wait()
+	return r.Close()
+}
+
+// machine is the real Runtime.
+type machine struct {
+	started time.Time
+	wake    []chan struct{}
+	failed  chan error
+	stop    chan struct{}
+	work    sync.WaitGroup
+}
+
+func (m *machine) Wall() int64          { return time.Now().UnixNano() }
+func (m *machine) Mono() time.Duration  { return time.Since(m.started) + time.Second }
+func (m *machine) Go(_ Task, fn func()) { m.work.Go(fn) }
+func (m *machine) Fail(err error)       { m.failed <- err }
+
+func (m *machine) Wake(loop int) {
+	select {
+	case m.wake[loop] <- struct{}{}:
+	default:
+	}
+}
+
+func (m *machine) runLoop(s *Store, loop int) {
+	timer, setFor := time.NewTimer(0), time.Duration(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-m.stop:
+			return
+		case <-m.wake[loop]:
+		case <-timer.C:
+			setFor = 0
+		}
+		switch next := s.Run(loop); {
+		case next <= m.Mono():
+			m.Wake(loop)
+		case next != setFor:
+			setFor = next
+			timer.Reset(next - m.Mono())
+		}
+	}
+}

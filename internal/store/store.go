@@ -1,0 +1,208 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/raftlog"
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/staging"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// mergesPerSecond bounds the automatic merges that one store's leaders begin.
+const mergesPerSecond = 100
+
+// Store is safe for concurrent use.
+type Store struct {
+	env     replica.Env
+	runtime Runtime
+	network Network
+	witness Witness
+	staging *staging.Area
+
+	// world is held shared by a worker in a round, and exclusively by one that
+	// runs steps involving several replicas. Those steps do no blocking I/O.
+	world   sync.RWMutex
+	workers []*worker
+	control *control
+	index   index
+
+	confirmer confirmer
+	syncer    syncer
+	ids       idPool
+	// Scans of whole ranges are queued, the ones that a decision awaits apart.
+	urgentJobs, idleJobs jobQueue
+
+	// logBusySince is when the log's current sync began, or 0.
+	logBusySince atomic.Int64
+	// stopped is set once the store has failed or is closing.
+	stopped atomic.Bool
+	// visitors counts the calls of Submit that are under way.
+	visitors atomic.Int64
+
+	installed, subsumed, collected atomic.Uint64
+}
+
+// Open opens the store in a folder. An empty folder becomes a new store with a
+// new ID, so that nobody counts on what an earlier one held.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
+	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
+	if s.env.Logger == nil {
+		s.env.Logger = slog.New(slog.DiscardHandler)
+	}
+	s.env.MergePace = rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)
+	s.urgentJobs.slots, s.idleJobs.slots = 2, 1
+	random := rand.New(rand.NewPCG(cfg.Seed, 0))
+	s.env.Boot = random.Uint64() | 1
+	s.confirmer.lastRound = random.Uint64() >> 32
+
+	err := s.openFiles(cfg, random)
+	if err == nil {
+		err = s.openReplicas(cfg, random)
+	}
+	if err != nil {
+		return nil, errors.Join(classify(err), s.closeFiles())
+	}
+	return s, nil
+}
+
+func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
+	memory := cfg.Settings.NodeMemory
+	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
+		CacheBytes: memory * 3 / 8, MemTableBytes: min(memory/64, 64<<20), Logger: s.env.Logger, Fatal: s.fail,
+	})
+	if err != nil {
+		return err
+	}
+	identity, err := s.readIdentity()
+	if err != nil {
+		return err
+	}
+	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
+		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.establishIdentity(identity, cfg.Witness, random); err != nil {
+		return err
+	}
+	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "staging"), s.env.Engine, cfg.Settings.SnapshotBudget)
+	return err
+}
+
+func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
+	s.env.Peers = peers.NewTable(s.env.Store, s.env.Boot, s.runtime)
+	s.index.init()
+	for i := range max(cfg.Workers, 1) {
+		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))
+	}
+	s.control = newControl(s, random.Uint64()>>32)
+	replicas, err := replica.LoadAll(&s.env, func(rangeID uint64) replica.Host { return s.workerOf(rangeID) })
+	if err != nil {
+		return err
+	}
+	for _, r := range replicas {
+		s.index.add(r)
+		if v := r.View(); v.State.HasData() {
+			if len(s.index.overlapping(v.Span())) > 0 {
+				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
+			}
+			s.index.assign(nil, holding{v.Span(), r})
+		}
+		w := s.workerOf(r.RangeID())
+		w.inbox.posts = append(w.inbox.posts, r.Start)
+	}
+	return nil
+}
+
+// classify marks the errors of the parts that mean the same for the whole.
+func classify(err error) error {
+	switch {
+	case errors.Is(err, raftlog.ErrNewerFormat):
+		return fmt.Errorf("%w: %w", ErrNewerFormat, err)
+	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// fail stops the store for good. Nothing is retried: after a failed sync the
+// kernel may have dropped the data, and a second sync would lie.
+func (s *Store) fail(err error) {
+	if !s.stopped.Swap(true) {
+		s.runtime.Fail(classify(err))
+	}
+}
+
+// Bootstrap creates the first range, with this store as its only replica.
+func (s *Store) Bootstrap() error {
+	s.world.Lock()
+	defer s.world.Unlock()
+	if len(s.index.all()) > 0 {
+		return errors.New("the store already has replicas")
+	}
+	w := s.workerOf(replica.FirstRange)
+	w.now = s.runtime.Mono()
+	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{Life: s.env.Life})
+	r.Bootstrap(w.batch)
+	s.index.add(r)
+	s.index.assign(nil, holding{replica: r})
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	return s.env.Engine.Sync()
+}
+
+// Loops is how many loops the Runtime must run.
+func (s *Store) Loops() int { return len(s.workers) + 1 }
+
+// Run runs one round of a loop. It must be called once after Open, and again when
+// Mono reaches next or after a Wake; never twice at once for one loop.
+func (s *Store) Run(loop int) (next time.Duration) {
+	switch {
+	case s.stopped.Load():
+		return s.runtime.Mono() + time.Hour
+	case loop < len(s.workers):
+		return s.workers[loop].run()
+	}
+	return s.control.run()
+}
+
+// Close answers the calls in flight and closes the files. No loop or task may be running.
+func (s *Store) Close() error {
+	s.stopped.Store(true)
+	for _, w := range s.workers {
+		w.abandon()
+	}
+	for _, r := range s.index.all() {
+		r.Abandon()
+	}
+	s.expireRounds(s.runtime.Mono() + time.Hour)
+	s.control.close()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() (err error) {
+	if s.env.Log != nil {
+		err = s.env.Log.Close()
+	}
+	if s.env.Engine != nil {
+		err = errors.Join(err, s.env.Engine.Close())
+	}
+	return err
+}
+
+func (s *Store) workerOf(rangeID uint64) *worker { return s.workers[rangeID%uint64(len(s.workers))] }

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/raftlog"
+	"github.com/seamkv/seam/internal/replica"
+)
+
+// worker runs a fixed share of the store's replicas, in rounds. A round takes all
+// that has arrived, and ends with one write to the log, one to the engine, and one
+// batch for each peer. So batches grow with the load, and need no timer.
+type worker struct {
+	store *Store
+	loop  int
+
+	mu    sync.Mutex
+	inbox inbox
+	// busySince is when the current round began, or 0.
+	busySince atomic.Int64
+
+	// The rest belongs to the round, or to whoever holds the world exclusively.
+	spare     inbox
+	now       time.Duration
+	random    *rand.Rand
+	timers    timerHeap
+	sleepsTil time.Duration
+	scheduled []*replica.Replica
+	active    []*replica.Replica
+
+	batch    *mvcc.Batch
+	logBatch *raftlog.Batch
+	outbox   outbox
+	// acks and afterLog wait for logBatch to be durable.
+	acks      outbox
+	afterLog  []func()
+	resubmits []replica.Call
+	exclusive []func() error
+}
+
+type inbox struct {
+	posts    []func()
+	messages []delivery
+	calls    []assignedCall
+	// bytes is the size of the log entries in messages.
+	bytes int
+}
+
+type assignedCall struct {
+	replica.Call
+	replica *replica.Replica
+}
+
+func (in *inbox) empty() bool { return len(in.posts)+len(in.messages)+len(in.calls) == 0 }
+
+func newWorker(s *Store, loop int, seed uint64) *worker {
+	return &worker{
+		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
+		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(),
+	}
+}
+
+// deposit runs fill on the inbox, and wakes the worker if that was empty.
+func (w *worker) deposit(fill func(*inbox)) {
+	w.mu.Lock()
+	idle := w.inbox.empty()
+	fill(&w.inbox)
+	wake := idle && !w.inbox.empty()
+	w.mu.Unlock()
+	if wake {
+		w.store.runtime.Wake(w.loop)
+	}
+}
+
+func (w *worker) run() (next time.Duration) {
+	s := w.store
+	defer func() {
+		w.busySince.Store(0)
+		switch p := recover().(type) {
+		case nil:
+		case replica.LogFailure:
+			s.fail(p.Err)
+		default:
+			panic(p)
+		}
+	}()
+	steps, next, err := w.round()
+	if err == nil && len(steps) > 0 {
+		err = s.runExclusively(steps)
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	return next
+}
+
+// round returns the steps that must be run exclusively.
+func (w *worker) round() (steps []func() error, next time.Duration, err error) {
+	w.store.world.RLock()
+	defer w.store.world.RUnlock()
+	w.now = w.store.runtime.Mono()
+	w.busySince.Store(int64(w.now))
+	w.takeInputs()
+
+	w.active, w.scheduled = w.scheduled, w.active[:0]
+	for _, r := range w.active {
+		r.Queued = false
+		r.Advance()
+	}
+	w.flush() // the followers and the disk get to work while this store applies
+	for _, r := range w.active {
+		if err := r.Apply(w.batch); err != nil {
+			return nil, 0, err
+		}
+	}
+	if !w.batch.Empty() {
+		if err := w.batch.Commit(); err != nil {
+			return nil, 0, err
+		}
+	}
+	for _, r := range w.active {
+		r.Publish()
+	}
+	w.flush()
+
+	steps, w.exclusive = w.exclusive, nil
+	w.sleepsTil = w.nextRound()
+	return steps, w.sleepsTil, nil
+}
+
+func (w *worker) takeInputs() {
+	w.mu.Lock()
+	in := w.inbox
+	w.inbox = w.spare
+	w.mu.Unlock()
+
+	for _, post := range in.posts {
+		post()
+	}
+	w.deliver(in.messages)
+	for _, c := range in.calls {
+		c.replica.Handle(c.Call)
+	}
+	for _, t := range w.timers.expired(w.now) {
+		t.replica.Ring(t.at)
+	}
+
+	clear(in.posts)
+	clear(in.messages)
+	clear(in.calls)
+	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0]}
+}
+
+// flush hands on what the replicas have produced.
+func (w *worker) flush() {
+	s := w.store
+	w.outbox.send(s)
+	if w.hasLogWork() {
+		acks, callbacks := w.acks, w.afterLog
+		w.acks, w.afterLog = nil, nil
+		s.writeLog(w.logBatch, func() {
+			acks.send(s) // straight from the log's goroutine: a commit is waiting for these
+			if len(callbacks) > 0 {
+				w.deposit(func(in *inbox) { in.posts = append(in.posts, callbacks...) })
+			}
+		})
+	}
+	if calls := w.resubmits; len(calls) > 0 {
+		w.resubmits = nil
+		s.runtime.Go(TaskRead, func() { s.route(calls) })
+	}
+}
+
+func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
+
+func (w *worker) nextRound() time.Duration {
+	switch {
+	case len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0, w.hasLogWork():
+		return w.now
+	case len(w.timers) > 0:
+		return w.timers[0].at
+	}
+	return w.now + time.Hour
+}
+
+// runExclusively runs steps while no worker is in a round, so that they may use
+// any replica. The workers flush what they leave behind.
+func (s *Store) runExclusively(steps []func() error) error {
+	s.world.Lock()
+	defer s.world.Unlock()
+	now := s.runtime.Mono()
+	for _, w := range s.workers {
+		w.now = now
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	for _, w := range s.workers {
+		if w.nextRound() < w.sleepsTil {
+			s.runtime.Wake(w.loop)
+		}
+	}
+	return nil
+}
+
+// abandon answers the calls that no replica has taken.
+func (w *worker) abandon() {
+	for _, c := range w.inbox.calls {
+		w.resubmits = append(w.resubmits, c.Call)
+	}
+	for _, c := range w.resubmits {
+		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store is closing")
+	}
+}
+
+type timer struct {
+	at      time.Duration
+	replica *replica.Replica
+}
+
+// timerHeap also holds timers that were replaced, which Ring ignores.
+type timerHeap []timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(t any)        { *h = append(*h, t.(timer)) }
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = timer{}, (*h)[:last]
+	return t
+}
+
+// maxTimers bounds the timers of one round, so that requests are not kept
+// waiting while thousands of ranges are looked over.
+const maxTimers = 128
+
+func (h *timerHeap) expired(now time.Duration) (due []timer) {
+	for len(*h) > 0 && (*h)[0].at <= now && len(due) < maxTimers {
+		due = append(due, heap.Pop(h).(timer))
+	}
+	return due
+}

@@ -1,0 +1,214 @@
+package transfer
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// Offer is a leader's wish to send a snapshot.
+type Offer struct {
+	To uint64
+	// Bytes is about how large the snapshot will be.
+	Bytes int64
+	// Pin gets the snapshot when its turn comes, and passes it to pinned on the
+	// loop; or passes nils, if it is no longer wanted.
+	Pin func(pinned func(*wire.SnapshotHeader, *mvcc.View))
+	// Ended is called once, on the loop.
+	Ended func(installed bool)
+}
+
+// SenderOptions size a Sender.
+type SenderOptions struct {
+	// FirstID should be random, so that boots do not share IDs.
+	FirstID        uint64
+	ChunkBytes     int
+	BytesPerSecond int64
+	// Fail is told if the store's own data cannot be read.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Sender sends a store's snapshots.
+type Sender struct {
+	host    Host
+	options SenderOptions
+	nextID  uint64
+	waiting []Offer
+	active  []*outgoing
+	slots   slots
+	// paidUntil is when the bytes sent so far will have been within the rate.
+	paidUntil time.Duration
+
+	// Sent counts snapshots that were installed, and Backlog those not yet ended.
+	Sent    atomic.Uint64
+	Backlog atomic.Int64
+}
+
+type outgoing struct {
+	Offer
+	id       uint64
+	data     *mvcc.View
+	sequence uint64
+	deadline time.Duration
+	state    sendState
+}
+
+type sendState int
+
+const (
+	// preparing transfers are being pinned or read from, and cannot be closed yet.
+	preparing sendState = iota
+	// abandoned ones end as soon as that is done.
+	abandoned
+	awaitingRequest
+	awaitingRate
+	awaitingVerdict
+)
+
+// NewSender returns an idle Sender.
+func NewSender(host Host, options SenderOptions) *Sender {
+	return &Sender{host: host, options: options, nextID: options.FirstID}
+}
+
+// Offer queues a snapshot.
+func (s *Sender) Offer(o Offer) {
+	s.Backlog.Add(1)
+	if s.slots.take(o.Bytes, 1) {
+		s.begin(o)
+	} else {
+		s.waiting = append(s.waiting, o)
+	}
+}
+
+func (s *Sender) begin(o Offer) {
+	s.nextID++
+	t := &outgoing{Offer: o, id: s.nextID}
+	s.active = append(s.active, t)
+	o.Pin(func(header *wire.SnapshotHeader, data *mvcc.View) {
+		if t.data = data; data == nil || t.state == abandoned {
+			s.end(t, false)
+			return
+		}
+		s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header})
+	})
+}
+
+func (s *Sender) send(t *outgoing, next sendState, m *wire.Transfer) {
+	t.state, t.deadline, m.Id = next, s.host.Now()+stallTimeout, t.id
+	s.host.Send(t.To, m)
+}
+
+// Step takes a receiver's message.
+func (s *Sender) Step(from uint64, m *wire.Transfer) {
+	i := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.id == m.Id && t.To == from })
+	if i < 0 {
+		return
+	}
+	switch t := s.active[i]; {
+	case m.Kind == wire.Transfer_REFUSED:
+		s.options.Logger.Debug("snapshot refused", "store", from, "reason", m.Reason)
+		s.abandon(t)
+	case m.Kind == wire.Transfer_INSTALLED && t.state == awaitingVerdict:
+		s.Sent.Add(1)
+		s.end(t, true)
+	case m.Kind == wire.Transfer_NEXT && t.state == awaitingRequest && m.Sequence == t.sequence:
+		t.state, t.deadline = awaitingRate, s.paidUntil
+		if t.Bytes <= largeBytes {
+			t.deadline = 0
+		}
+	}
+}
+
+func (s *Sender) sendChunk(t *outgoing) {
+	t.state = preparing
+	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
+	var err error
+	s.host.Go(func() { m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes) }, func() {
+		if err != nil {
+			s.options.Fail(err)
+		}
+		if err != nil || t.state == abandoned {
+			s.end(t, false)
+			return
+		}
+		t.sequence++
+		s.paidUntil = max(s.paidUntil, s.host.Now()) + time.Duration(len(m.Chunk))*time.Second/time.Duration(s.options.BytesPerSecond)
+		if m.Last {
+			t.data.Close()
+			s.send(t, awaitingVerdict, m)
+		} else {
+			s.send(t, awaitingRequest, m)
+		}
+	})
+}
+
+// Tick sends what the rate allows and drops what has stalled. It returns the
+// earlier of next and the time of its next task.
+func (s *Sender) Tick(next time.Duration) time.Duration {
+	for _, t := range slices.Clone(s.active) {
+		switch {
+		case t.state == preparing || t.state == abandoned:
+		case s.host.Now() < t.deadline:
+			next = min(next, t.deadline)
+		case t.state == awaitingRate:
+			s.sendChunk(t)
+		default:
+			s.host.Send(t.To, &wire.Transfer{Kind: wire.Transfer_CANCEL, Id: t.id})
+			s.end(t, false)
+		}
+	}
+	return next
+}
+
+// Lost ends the transfers to a store that has fallen silent or restarted.
+func (s *Sender) Lost(store uint64) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(o Offer) bool {
+		if o.To == store {
+			s.Backlog.Add(-1)
+			o.Ended(false)
+		}
+		return o.To == store
+	})
+	for _, t := range slices.Clone(s.active) {
+		if t.To == store {
+			s.abandon(t)
+		}
+	}
+}
+
+func (s *Sender) abandon(t *outgoing) {
+	if t.state == preparing || t.state == abandoned {
+		t.state = abandoned
+	} else {
+		s.end(t, false)
+	}
+}
+
+func (s *Sender) end(t *outgoing, installed bool) {
+	if t.data != nil {
+		t.data.Close()
+	}
+	s.active = slices.DeleteFunc(s.active, func(other *outgoing) bool { return other == t })
+	s.slots.release(t.Bytes)
+	s.Backlog.Add(-1)
+	t.Ended(installed)
+	if i := slices.IndexFunc(s.waiting, func(o Offer) bool { return s.slots.take(o.Bytes, 1) }); i >= 0 {
+		next := s.waiting[i]
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+		s.begin(next)
+	}
+}
+
+// Close releases the pinned data. No work may be running.
+func (s *Sender) Close() {
+	for _, t := range s.active {
+		if t.data != nil {
+			t.data.Close()
+		}
+	}
+}
