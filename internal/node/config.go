@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,8 +25,8 @@ type Config struct {
 	Dir string
 	// Listen is where peers and clients connect. Port 0 picks a free one.
 	Listen string
-	// Advertise is the address that others dial. It defaults to Listen, with the
-	// host's name in place of a wildcard.
+	// Advertise is the address that others dial. It defaults to Listen, with this
+	// machine's name or IP address in place of a wildcard.
 	Advertise string
 	// HTTP is where metrics, health and the console are served, if anywhere.
 	HTTP string
@@ -42,7 +46,7 @@ type Config struct {
 	Settings settings.Settings
 	// Workers is the number of the store's loops; 0 suits the machine.
 	Workers int
-	// Version is reported by the metrics and the etcd API.
+	// Version is reported in the log and the metrics.
 	Version string
 	// FS holds Dir. It defaults to the real disk.
 	FS vfs.FS
@@ -82,6 +86,10 @@ func (c *Config) complete() error {
 	if c.Settings == (settings.Settings{}) {
 		c.Settings = settings.Default()
 	}
+	if c.Workers == 0 {
+		// The other cores go to reads, the network and the engine.
+		c.Workers = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
@@ -106,11 +114,40 @@ func hostname() string {
 	return "localhost"
 }
 
-// reachableAt returns the address at which others reach a listener that was
-// asked for as listen, if this machine goes by the name host.
-func reachableAt(listen string, bound net.Addr, host string) string {
-	if h, _, _ := net.SplitHostPort(listen); !wildcard(h) {
-		host = h
+// ownHost guesses what others call this machine. Certificates name hosts. Without
+// them the surest is the address from which it reaches the other nodes.
+func (c *Config) ownHost() string {
+	if c.Insecure {
+		for _, addr := range c.Join {
+			conn, err := net.DialTimeout("udp", addr, time.Second) // it sends nothing
+			if err != nil {
+				continue
+			}
+			conn.Close()
+			if ip := conn.LocalAddr().(*net.UDPAddr).IP; !ip.IsLoopback() {
+				return ip.String()
+			}
+		}
+	}
+	if name := hostname(); resolves(name) {
+		return name
+	}
+	return "localhost"
+}
+
+func resolves(host string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, err := net.DefaultResolver.LookupHost(ctx, host)
+	return err == nil
+}
+
+// reachableAt returns the address of a listener that was asked for as listen,
+// with the port that it got, and a host in place of any wildcard.
+func reachableAt(listen string, bound net.Addr, ownHost func() string) string {
+	host, _, _ := net.SplitHostPort(listen)
+	if wildcard(host) {
+		host = ownHost()
 	}
 	_, port, _ := net.SplitHostPort(bound.String())
 	return net.JoinHostPort(host, port)
@@ -121,7 +158,12 @@ func reachableAt(listen string, bound net.Addr, host string) string {
 // GOGC in the environment take precedence.
 func TuneRuntime(s settings.Settings) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(s.NodeMemory / 2)
+		// With cgo the engine's cache and memtables, nearly half, are outside Go's heap.
+		limit := s.NodeMemory
+		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
+			limit /= 2
+		}
+		debug.SetMemoryLimit(limit)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)

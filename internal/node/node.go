@@ -1,37 +1,188 @@
 // Package node wires a store to its peers, its clients and its operator.
+//
+// The port, the services and the directory last as long as the node. The store
+// and its part in the cluster are an instance, which the node replaces when the
+// disk fails under it.
 package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/transport"
+)
+
+const (
+	// seedCheckTime is how long seeds have to show that the folder is the wrong one.
+	seedCheckTime = 500 * time.Millisecond
+	// finishTime is how long requests in flight have, once the leaders have left.
+	finishTime = 2 * time.Second
 )
 
 // Node is one running server.
-type Node struct{ addr, httpAddr string }
+type Node struct {
+	cfg            Config
+	addr, httpAddr string
+	certs          *certs.Source // nil if insecure
+
+	lock      io.Closer
+	port      *transport.Port
+	directory *directory.Table
+	server    *server.Server
+	client    *client.Client // behind the etcd API
+	surveyor  *admin.Client  // behind the console
+	web       net.Listener
+	http      *http.Server
+
+	// instance is the latest, even while it is stopped.
+	instance           atomic.Pointer[instance]
+	reopened, rebuilds atomic.Uint64
+
+	failed chan error
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+	close  func() error
+}
 
 // Start opens the data folder and serves. It does not wait for a cluster.
 func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	return nil, errors.New("node: the store is not wired in yet")
+	n := &Node{cfg: cfg, directory: directory.New(), failed: make(chan error, 1)}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	for _, step := range []func() error{n.lockFolder, n.listen, n.openFirst, n.serveClients, n.serveHTTP} {
+		if err := step(); err != nil {
+			n.Close()
+			return nil, err
+		}
+	}
+	n.wg.Go(n.supervise)
+	cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
+	if n.instance.Load().members().ClusterID() == "" {
+		cfg.Logger.Info(`waiting for a cluster: run "seam init" once, unless a --join node is in one`)
+	}
+	return n, nil
+}
+
+func (n *Node) listen() (err error) {
+	if n.cfg.CertsDir != "" {
+		if n.certs, err = certs.Load(n.cfg.CertsDir, certs.Node); err != nil {
+			return err
+		}
+	}
+	if n.port, err = transport.Listen(n.cfg.Listen, n.certs, n.cfg.Logger); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if n.addr = n.cfg.Advertise; n.addr == "" {
+		n.addr = reachableAt(n.cfg.Listen, n.port.Addr(), n.cfg.ownHost)
+	}
+	if n.cfg.HTTP != "" {
+		if n.web, err = net.Listen("tcp", n.cfg.HTTP); err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
+		n.httpAddr = reachableAt(n.cfg.HTTP, n.web.Addr(), func() string {
+			host, _, _ := net.SplitHostPort(n.addr)
+			return host
+		})
+	}
+	n.server = server.New(server.Config{
+		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
+		Credentials: transport.Credentials(), Insecure: n.cfg.Insecure,
+	})
+	return nil
+}
+
+func (n *Node) openFirst() error {
+	if err := n.open(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, seedCheckTime)
+	defer cancel()
+	return n.instance.Load().members().CheckSeeds(ctx)
+}
+
+// clientTLS is how the node's own clients reach other nodes.
+func (n *Node) clientTLS() *tls.Config {
+	if n.certs == nil {
+		return nil
+	}
+	return n.certs.Peer()
 }
 
 // Addr returns the advertised address.
 func (n *Node) Addr() string { return n.addr }
 
+// ListenAddr returns the address that was bound.
+func (n *Node) ListenAddr() string { return n.port.Addr().String() }
+
 // HTTPAddr returns the address of the HTTP server, or "" if there is none.
 func (n *Node) HTTPAddr() string { return n.httpAddr }
 
 // StoreID returns the ID of the node's store, which changes if it is rebuilt.
-func (n *Node) StoreID() uint64 { return 0 }
+func (n *Node) StoreID() uint64 { return n.instance.Load().id }
 
 // Failed delivers the error that made the node give up. It must still be closed.
-func (n *Node) Failed() <-chan error { return nil }
+func (n *Node) Failed() <-chan error { return n.failed }
 
 // Stop hands off leaders, finishes the requests in flight, and closes the node.
 // It takes a few seconds at most, and less if ctx ends.
-func (n *Node) Stop(ctx context.Context) error { return nil }
+func (n *Node) Stop(ctx context.Context) error {
+	n.cfg.Logger.Info("handing off leaders before stopping")
+	if left := n.server.ShedLeaders(ctx); left > 0 {
+		n.cfg.Logger.Warn("stopping with leaders that found no successor", "leaders", left)
+	}
+	ctx, cancel := context.WithTimeout(ctx, finishTime)
+	defer cancel()
+	n.server.Stop(ctx)
+	if inst := n.instance.Load(); inst.ctx.Err() == nil {
+		inst.members().Leave()
+	}
+	return n.Close()
+}
 
 // Close stops the node at once, with no word to its peers or clients.
-func (n *Node) Close() error { return nil }
+func (n *Node) Close() error { return n.close() }
+
+// shutDown undoes as much of Start as was done.
+func (n *Node) shutDown() (err error) {
+	n.cancel()
+	if n.port != nil {
+		n.port.Close()
+	}
+	if n.http != nil {
+		n.http.Close()
+		n.surveyor.Close()
+	} else if n.web != nil {
+		n.web.Close()
+	}
+	if n.server != nil {
+		n.server.Stop(n.ctx)
+	}
+	if n.client != nil {
+		n.client.Close()
+	}
+	n.wg.Wait()
+	if inst := n.instance.Load(); inst != nil {
+		err = inst.stop()
+	}
+	if n.lock != nil {
+		err = errors.Join(err, n.lock.Close())
+	}
+	return err
+}

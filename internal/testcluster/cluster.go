@@ -140,7 +140,7 @@ func (c *Cluster) Restart(i int) {
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", i, err)
 	}
-	s.node, s.listen = n, n.Addr()
+	s.node, s.listen = n, n.ListenAddr()
 	if s.conn != nil {
 		s.conn.Close()
 	}
@@ -195,7 +195,7 @@ func (c *Cluster) Node(i int) *node.Node { return c.slots[i].node }
 // Dir returns a node's data folder.
 func (c *Cluster) Dir(i int) string { return c.slots[i].dir }
 
-// Endpoints returns every node's address, in order.
+// Endpoints returns the address that each node listens on, in order.
 func (c *Cluster) Endpoints() []string {
 	addrs := make([]string, len(c.slots))
 	for i, s := range c.slots {

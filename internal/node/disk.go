@@ -1,0 +1,61 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+)
+
+// The data folder holds these, and membership's two small files.
+const (
+	lockFile    = "LOCK"
+	storeFolder = "store"
+	asideFolder = "store.aside"
+)
+
+const spaceEvery = 250 * time.Millisecond
+
+func (n *Node) path(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, name) }
+
+func (n *Node) lockFolder() error {
+	if err := n.cfg.FS.MkdirAll(n.cfg.Dir, 0o700); err != nil {
+		return fmt.Errorf("data folder: %w", err)
+	}
+	lock, err := n.cfg.FS.Lock(n.path(lockFile))
+	if errors.As(err, new(*fs.PathError)) {
+		return fmt.Errorf("data folder: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
+	}
+	n.lock = lock
+	return nil
+}
+
+// reserve is the free space below which a disk counts as full. Deletes, and the
+// compactions that turn them into free space, need room to work in.
+func reserve(total uint64) uint64 { return min(total/8, 1<<30) }
+
+// checkSpace tells the store when its disk is nearly full, and when it has a
+// quarter more than the reserve again.
+func (in *instance) checkSpace() {
+	usage, err := in.n.cfg.FS.GetDiskUsage(in.n.cfg.Dir)
+	if err != nil {
+		return
+	}
+	was, needed := in.full.Load(), reserve(usage.TotalBytes)
+	if was {
+		needed += needed / 4
+	}
+	full := usage.AvailBytes < needed
+	if full == was {
+		return
+	}
+	in.store.SetFull(full)
+	in.full.Store(full)
+	if full {
+		in.n.cfg.Logger.Warn("the disk is nearly full: refusing writes that add data", "free", usage.AvailBytes)
+	} else {
+		in.n.cfg.Logger.Info("the disk has room again", "free", usage.AvailBytes)
+	}
+}

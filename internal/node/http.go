@@ -1,0 +1,72 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/console"
+)
+
+// serveHTTP opens --http. With certificates, probes need none, profiles need an
+// admin's, and the rest need any.
+func (n *Node) serveHTTP() error {
+	if n.web == nil {
+		return nil
+	}
+	n.surveyor = admin.New([]string{n.addr}, n.clientTLS())
+	anyRole := func(role certs.Role) bool { return role != "" }
+	adminRole := func(role certs.Role) bool { return role == certs.Admin }
+
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", n.readyz)
+	mux.Handle("/metrics", n.require("a", anyRole, n.metricsHandler()))
+	mux.Handle("/debug/pprof/", n.require("an admin", adminRole, profiles))
+	mux.Handle("/", n.require("a", anyRole, console.New(n.surveyor)))
+
+	n.http = &http.Server{
+		Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
+		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+	}
+	listener := n.web
+	if n.certs != nil {
+		listener = tls.NewListener(listener, n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"))
+	}
+	n.wg.Go(func() { n.http.Serve(listener) })
+	return nil
+}
+
+func (n *Node) require(which string, allowed func(certs.Role) bool, next http.Handler) http.Handler {
+	if n.certs == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if allowed(certs.RoleOf(r.TLS)) {
+			next.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "this needs "+which+" certificate", http.StatusForbidden)
+		}
+	})
+}
+
+func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
+	if err := n.server.Ready(); err != nil {
+		http.Error(w, status.Convert(err).Message(), http.StatusServiceUnavailable)
+	} else {
+		fmt.Fprintln(w, "ok")
+	}
+}

@@ -1,0 +1,221 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/transport"
+	"github.com/seamkv/seam/internal/wire"
+	"github.com/seamkv/seam/internal/witness"
+)
+
+const (
+	reclaimEvery = 2 * time.Second
+	// maxWaitingFor bounds the stores that a node gossips about waiting for.
+	maxWaitingFor = 16
+)
+
+// instance is one opening of a store, with all that depends on its ID.
+type instance struct {
+	n       *Node
+	id      uint64
+	store   *store.Running
+	witness *witness.File
+	full    atomic.Bool
+	// links is nil for the store's first moments, as it needs the store's ID.
+	links atomic.Pointer[links]
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+	// inUse is held for reading by whoever may use the store as it stops.
+	inUse sync.RWMutex
+	stop  func() error
+}
+
+type links struct {
+	network *transport.Network
+	members *membership.Membership
+}
+
+// errNoIdentity keeps a store's ranges out of whichever cluster it might find.
+var errNoIdentity = errors.New("the store has replicas, but the file that names its cluster is damaged or missing")
+
+func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
+	in := &instance{n: n}
+	in.ctx, in.cancel = context.WithCancel(context.Background())
+	in.stop = sync.OnceValue(in.shutDown)
+	defer func() {
+		if err != nil {
+			in.stop()
+		}
+	}()
+	cfg := &n.cfg
+	in.store, err = store.Start(store.Config{
+		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
+		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if in.id = in.store.ID(); !saved.InCluster() && len(in.store.Replicas()) > 0 {
+		return nil, errNoIdentity
+	}
+	in.checkSpace()
+
+	endpoint := n.port.Attach(in.id, n.addr)
+	l := &links{network: transport.NewNetwork(endpoint, in.store.Receive)}
+	l.members, err = membership.Start(membership.Config{
+		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
+		Seeds: cfg.Join, DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Bootstrap: in.bootstrap, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	in.links.Store(l)
+	in.every(spaceEvery, in.checkSpace)
+	in.every(reclaimEvery, in.reclaim)
+	n.server.Attach(served{in.store}, l.members)
+	return in, nil
+}
+
+// shutDown stops all that calls the store, and then the store.
+func (in *instance) shutDown() (err error) {
+	in.inUse.Lock()
+	in.cancel()
+	in.inUse.Unlock()
+	in.n.server.Detach()
+	if l := in.links.Load(); l != nil {
+		l.members.Close()
+	}
+	in.wg.Wait()
+	if in.store != nil {
+		err = in.store.Stop()
+	}
+	if in.witness != nil {
+		err = errors.Join(err, in.witness.Close())
+	}
+	return err
+}
+
+// whileRunning calls fn unless the store has stopped, and keeps it from stopping.
+func (in *instance) whileRunning(fn func()) {
+	in.inUse.RLock()
+	defer in.inUse.RUnlock()
+	if in.ctx.Err() == nil {
+		fn()
+	}
+}
+
+func (in *instance) every(period time.Duration, fn func()) {
+	in.wg.Go(func() {
+		for sleep(in.ctx, period) {
+			fn()
+		}
+	})
+}
+
+func (in *instance) members() *membership.Membership { return in.links.Load().members }
+
+// Send makes the instance its store's network.
+func (in *instance) Send(b *wire.Batch) {
+	if l := in.links.Load(); l != nil {
+		l.network.Send(b)
+	}
+}
+
+func (in *instance) cluster() *placement.Cluster {
+	if l := in.links.Load(); l != nil {
+		return l.members.View().Cluster
+	}
+	return placement.NewCluster(nil)
+}
+
+func (in *instance) openWitness(id uint64) store.Witness {
+	if in.n.cfg.WitnessDir == "" {
+		return nil
+	}
+	var err error
+	if in.witness, err = witness.Open(in.n.cfg.WitnessDir, id); err != nil {
+		in.n.cfg.Logger.Warn("no witness: after each restart, replicas will wait for all their peers", "err", err)
+		return nil
+	}
+	return in.witness
+}
+
+func (in *instance) bootstrap() error {
+	if len(in.store.Replicas()) > 0 {
+		return nil
+	}
+	return in.store.Bootstrap()
+}
+
+func (in *instance) reclaim() {
+	if err := in.store.Engine().Reclaim(in.ctx); err != nil && in.ctx.Err() == nil {
+		in.n.cfg.Logger.Warn("cannot reclaim disk space", "err", err)
+	}
+}
+
+func (in *instance) facts() *membership.Facts {
+	stats := in.store.Stats()
+	usage := &membership.Usage{
+		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
+		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
+	}
+	if stats.Waiting > 0 {
+		for _, replica := range in.store.Replicas() {
+			usage.WaitingFor = append(usage.WaitingFor, replica.WaitingFor...)
+		}
+		slices.Sort(usage.WaitingFor)
+		distinct := slices.Compact(usage.WaitingFor)
+		usage.WaitingFor = slices.Clone(distinct[:min(len(distinct), maxWaitingFor)])
+	}
+	return &membership.Facts{
+		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Life: in.store.Life(),
+		Draining: in.n.server.Draining(), Full: in.full.Load(), Usage: usage,
+	}
+}
+
+// served is a store as the gRPC services see it.
+type served struct{ *store.Running }
+
+func (s served) Submit(reqs []*seampb.Request, to server.Responder) { s.Running.Submit(reqs, to) }
+
+func (s served) Leaders() int { return s.Stats().Leaders }
+
+func (s served) Inspect(audit bool) (resp *seampb.InspectResponse, err error) {
+	stats := s.Stats()
+	resp = &seampb.InspectResponse{
+		Store: s.ID(), Replicas: s.Replicas(), StagedBytes: stats.StagedBytes,
+		Activity: &seampb.Activity{
+			Reads: stats.Reads, FollowerReads: stats.FollowerReads, Writes: stats.Writes,
+			Splits: stats.Splits, Merges: stats.Merges,
+			SnapshotsApplied: stats.SnapshotsApplied, ReplicasSubsumed: stats.ReplicasSubsumed,
+		},
+	}
+	if audit {
+		resp.Problems, err = s.Audit()
+	}
+	return resp, err
+}
+
+// sleep reports whether it slept for the whole time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

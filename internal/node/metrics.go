@@ -1,0 +1,154 @@
+package node
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/transport"
+)
+
+func (n *Node) metricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collector reads the node's own counters at each scrape, so that no request
+// passes through Prometheus's types. Every metric is there even when it is 0.
+type collector struct{ n *Node }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	var (
+		in      = c.n.instance.Load()
+		stats   store.Stats
+		engine  mvcc.Metrics
+		running bool
+	)
+	in.whileRunning(func() { stats, engine, running = in.store.Stats(), in.store.Engine().Metrics(), true })
+	s := scrape(out)
+	s.gauge("build_info", "The version of Seam.", 1, "version", c.n.cfg.Version)
+	s.flag("store_up", "Whether the store is running.", running)
+	s.flag("ready", "Whether /readyz succeeds.", c.n.server.Ready() == nil)
+	s.flag("draining", "Whether the node is shedding its leaders.", c.n.server.Draining())
+	s.flag("disk_full", "Whether writes are refused for lack of disk space.", in.full.Load())
+	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
+	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
+	if usage, err := c.n.cfg.FS.GetDiskUsage(c.n.cfg.Dir); err == nil {
+		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
+	}
+	s.store(stats)
+	s.engine(engine)
+	s.server(c.n.server)
+	s.network(in.links.Load().network)
+	status, _ := c.n.server.Status(c.n.ctx, nil)
+	s.cluster(status)
+}
+
+type scrape chan<- prometheus.Metric
+
+func (s scrape) store(st store.Stats) {
+	s.counter("splits_total", "Splits, counted by the leader.", st.Splits)
+	s.counter("merges_total", "Merges, counted by the leader.", st.Merges)
+	s.counter("merge_aborts_total", "Merges that were called off.", st.MergeAborts)
+	s.counter("snapshots_sent_total", "Snapshots sent.", st.SnapshotsSent)
+	s.counter("snapshots_applied_total", "Snapshots installed.", st.SnapshotsApplied)
+	s.counter("snapshots_refused_total", "Snapshots refused.", st.SnapshotsRefused)
+	s.counter("replicas_subsumed_total", "Replicas retired because a snapshot covered them.", st.ReplicasSubsumed)
+	s.counter("replicas_collected_total", "Replicas deleted because their range had moved on.", st.ReplicasCollected)
+	s.counter("stuck_followers_total", "Followers that could not take a merge from the log.", st.StuckFollowers)
+	s.counter("elections_total", "Elections begun here.", st.Elections)
+	s.counter("reads_total", "Reads answered.", st.Reads)
+	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
+	s.counter("writes_total", "Writes answered.", st.Writes)
+	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
+	s.gauge("snapshot_staged_bytes", "Snapshot data received and not yet installed.", float64(st.StagedBytes))
+	s.gauge("log_bytes", "The size of the Raft logs.", float64(st.LogBytes))
+	s.gauge("replicas", "Replicas on this store.", float64(st.Replicas))
+	s.gauge("leaders", "Ranges that this store leads.", float64(st.Leaders))
+	s.gauge("replicas_waiting", "Restarted replicas that take no part until their peers answer.", float64(st.Waiting))
+}
+
+func (s scrape) engine(m mvcc.Metrics) {
+	s.gauge("engine_disk_bytes", "The size of the state engine's files.", float64(m.DiskBytes))
+	s.gauge("engine_l0_sublevels", "Overlapping tables in the engine's top level.", float64(m.L0Sublevels))
+	s.gauge("engine_compaction_debt_bytes", "Data waiting to be compacted.", float64(m.CompactionDebt))
+	s.counter("engine_flushes_total", "Memtables flushed.", uint64(m.Flushes))
+	s.counter("engine_compactions_total", "Compactions.", uint64(m.Compactions))
+	s.counter("engine_cache_hits_total", "Table blocks found in the cache.", uint64(m.BlockHits))
+	s.counter("engine_cache_misses_total", "Table blocks read from files.", uint64(m.BlockMisses))
+}
+
+func (s scrape) server(srv *server.Server) {
+	m := srv.Metrics()
+	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
+	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load())
+	for kind, latencies := range map[string]*server.Latencies{"read": &m.Reads, "write": &m.Writes} {
+		h, buckets, total := latencies.Histogram(), map[float64]uint64{}, uint64(0)
+		for i, count := range h.Counts {
+			if total += count; i < len(h.Bounds) {
+				buckets[h.Bounds[i]] = total
+			}
+		}
+		desc := describe("request_duration_seconds", "Time from a request's arrival to the store's answer.", "kind", kind)
+		s <- prometheus.MustNewConstHistogram(desc, total, latencies.Sum().Seconds(), buckets)
+	}
+}
+
+// cluster takes a nil status from a node that has no view of its cluster.
+func (s scrape) cluster(status *seampb.StatusResponse) {
+	const help = ", as this node knows the whole cluster."
+	s.gauge("cluster_ranges", "Ranges"+help, float64(status.GetRanges()))
+	s.gauge("cluster_ranges_under_replicated", "Ranges with too few live voters"+help, float64(status.GetUnderReplicated()))
+	s.gauge("cluster_ranges_unavailable", "Ranges without a majority"+help, float64(status.GetUnavailable()))
+	counts := map[seampb.NodeStatus_State]float64{}
+	for _, node := range status.GetNodes() {
+		counts[node.State]++
+	}
+	for state, name := range seampb.NodeStatus_State_name {
+		s.gauge("cluster_nodes", "Nodes in each state"+help, counts[seampb.NodeStatus_State(state)], "state", strings.ToLower(name))
+	}
+}
+
+func (s scrape) network(n *transport.Network) {
+	for lane, st := range map[string]transport.Stats{"store": n.Store.Stats(), "bulk": n.Bulk.Stats()} {
+		s.counter("peer_sent_bytes_total", "Bytes sent to other stores.", uint64(st.SentBytes), "lane", lane)
+		s.counter("peer_dropped_bytes_total", "Bytes dropped because a store was slow or out of reach.", uint64(st.DroppedBytes), "lane", lane)
+		s.counter("peer_dials_total", "Attempts to connect to other stores.", uint64(st.Dials), "lane", lane)
+		s.gauge("peer_connections", "Open connections to other stores.", float64(st.Connections), "lane", lane)
+	}
+}
+
+// describe takes no label, or one label's name and value.
+func describe(name, help string, label ...string) *prometheus.Desc {
+	labels := prometheus.Labels{}
+	if len(label) > 0 {
+		labels[label[0]] = label[1]
+	}
+	return prometheus.NewDesc("seam_"+name, help, nil, labels)
+}
+
+func (s scrape) counter(name, help string, value uint64, label ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, label...), prometheus.CounterValue, float64(value))
+}
+
+func (s scrape) gauge(name, help string, value float64, label ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, label...), prometheus.GaugeValue, value)
+}
+
+func (s scrape) flag(name, help string, set bool) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	s.gauge(name, help, value)
+}

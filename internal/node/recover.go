@@ -1,0 +1,129 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/witness"
+)
+
+// A store that has failed never answers again. What comes next depends on why:
+//
+//   - If its data cannot be trusted, the folder is set aside and the node joins as
+//     a new, empty store, which its peers fill.
+//   - If the disk merely refused (it is full, or an fsync failed), the store is
+//     opened again from what is really on disk, as after a crash.
+const (
+	firstReopenPause = 500 * time.Millisecond
+	maxReopenPause   = 5 * time.Second
+)
+
+var (
+	errBanished = errors.New("an operator declared this store gone")
+	errNoPeers  = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
+)
+
+func untrustworthy(err error) bool {
+	return errors.Is(err, store.ErrCorrupt) || pebble.IsCorruptionError(err) ||
+		errors.Is(err, errNoIdentity) || errors.Is(err, errBanished)
+}
+
+// open starts an instance, on a new store if the old one cannot be trusted.
+func (n *Node) open() error {
+	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	in, err := n.startInstance(saved)
+	if untrustworthy(err) {
+		if err = n.setAside(err); err == nil {
+			in, err = n.startInstance(saved)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, err)
+	}
+	n.instance.Store(in)
+	return nil
+}
+
+// setAside moves the store out of the way, in place of the last one to be.
+func (n *Node) setAside(cause error) error {
+	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(saved.Peers(), func(addr string) bool { return addr != n.addr }) {
+		return fmt.Errorf("%w; %w", cause, errNoPeers)
+	}
+	n.cfg.Logger.Error("setting the store aside, and joining as a new one", "cause", cause, "kept", n.path(asideFolder))
+	if err := n.cfg.FS.RemoveAll(n.path(asideFolder)); err != nil {
+		return err
+	}
+	if err := n.cfg.FS.Rename(n.path(storeFolder), n.path(asideFolder)); err != nil {
+		return err
+	}
+	n.rebuilds.Add(1)
+	if old := n.instance.Load(); old != nil && n.cfg.WitnessDir != "" {
+		witness.Remove(n.cfg.WitnessDir, old.id) // if it stays, it is only litter
+	}
+	folder, err := n.cfg.FS.OpenDir(n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// supervise replaces each instance that fails, until the node closes or gives up.
+func (n *Node) supervise() {
+	for {
+		in := n.instance.Load()
+		var cause error
+		select {
+		case cause = <-in.store.Failed():
+		case <-in.members().Banished():
+			cause = errBanished
+		case <-n.ctx.Done():
+			return
+		}
+		n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
+		if err := n.replace(in, cause); err != nil {
+			n.failed <- err
+			return
+		}
+	}
+}
+
+func (n *Node) replace(old *instance, cause error) error {
+	if err := old.stop(); err != nil {
+		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
+	}
+	for pause := firstReopenPause; sleep(n.ctx, pause); pause = min(2*pause, maxReopenPause) {
+		var err error
+		if untrustworthy(cause) {
+			err = n.setAside(cause)
+		} else {
+			forgetCachedPages(n.path(storeFolder))
+		}
+		if err == nil {
+			cause = nil
+			err = n.open()
+		}
+		switch {
+		case err == nil:
+			n.reopened.Add(1)
+			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
+			return nil
+		case errors.Is(err, errNoPeers):
+			return err
+		}
+		n.cfg.Logger.Warn("cannot open the store yet", "err", err)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+// scribble overwrites the start of each file under path.
+func scribble(t *testing.T, path string) {
+	t.Helper()
+	must(t, filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write(bytes.Repeat([]byte("scribble"), 8))
+		return errors.Join(err, f.Close())
+	}))
+}
+
+func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []string{"everything is lost", "store", "CLUSTER"} {
+		t.Run(damaged, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Config{})
+			check := write(t, c)
+			old := c.Node(0).StoreID()
+			c.Stop(0)
+			_, err := os.Stat(filepath.Join(c.Dir(0), damaged))
+			wiped := err != nil
+			if wiped {
+				c.Wipe(0)
+			} else {
+				scribble(t, filepath.Join(c.Dir(0), damaged))
+			}
+			c.Restart(0)
+			if _, err := c.Admin(0).Init(t.Context(), &seampb.InitRequest{}); status.Code(err) != codes.AlreadyExists {
+				t.Errorf("init: %v", err)
+			}
+			if _, err := os.Stat(filepath.Join(c.Dir(0), "store.aside")); (err != nil) != wiped || c.Node(0).StoreID() == old {
+				t.Errorf("the store is %d, and was %d; the copy aside: %v", c.Node(0).StoreID(), old, err)
+			}
+			c.WaitHealthy()
+			c.WaitStatus("the old store to be forgotten", func(s *seampb.StatusResponse) bool { return len(s.Nodes) == 3 })
+			c.Kill(1)
+			check()
+		})
+	}
+}
+
+func TestOnlyCopyIsNeverSetAside(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	c.Stop(0)
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	_, err := node.Start(node.Config{Dir: c.Dir(0), Listen: c.Endpoints()[0], Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	if err == nil || !strings.Contains(err.Error(), "no other nodes") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// faultyDisk is the real one, with switches.
+type faultyDisk struct {
+	vfs.FS
+	full, syncsFail atomic.Bool
+}
+
+func newFaultyDisk() *faultyDisk {
+	d := new(faultyDisk)
+	d.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && d.syncsFail.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 100 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
+}
+
+func TestDiskThatFillsOrFailsAndRecovers(t *testing.T) {
+	t.Parallel()
+	disk := newFaultyDisk()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	check, kv, id := write(t, c), connect(t, c.Endpoints(), nil), c.Node(0).StoreID()
+	put := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := kv.Put(ctx, []byte("new"), []byte("data"))
+		return err
+	}
+
+	disk.full.Store(true)
+	c.WaitStatus("a full disk", func(s *seampb.StatusResponse) bool { return slices.ContainsFunc(s.Nodes, (*seampb.NodeStatus).GetFull) })
+	if put(300*time.Millisecond) == nil {
+		t.Error("a full disk took a write")
+	}
+	check()
+	disk.full.Store(false)
+	must(t, put(30*time.Second))
+
+	disk.syncsFail.Store(true)
+	if put(time.Second) == nil {
+		t.Error("a write was acknowledged although fsync failed")
+	}
+	eventually(t, "the node to turn unready", func() bool {
+		code, _ := fetch(t, c.Node(0), nil, "/readyz")
+		return code != 200
+	})
+	disk.syncsFail.Store(false)
+	must(t, put(30*time.Second))
+	check()
+	if c.Node(0).StoreID() != id {
+		t.Error("the store was replaced")
+	}
+}
