@@ -1,0 +1,29 @@
+package workload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+func TestAgainstSeam(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 3})
+	for api, etcd := range map[string]bool{"native": false, "etcd": true} {
+		t.Run(api, func(t *testing.T) {
+			c := small()
+			c.Rate, c.Duration, c.Ranges, c.MergeAfter = 500, 3*time.Second, 3, time.Millisecond
+			c.ArchiveRate, c.Timeout = 2, time.Minute
+			r, err := Target{Endpoints: cluster.Endpoints(), Etcd: etcd}.Run(t.Context(), c)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.WrongAnswers != 0 || r.Errors != 0 || r.FollowerReadsAnswered != 1 {
+				t.Errorf("wrong: %q, failed: %q", r.Wrong, r.Failures)
+			}
+			if r.Merges == 0 || r.Merges >= int(r.ArchivedSpans) {
+				t.Errorf("%d merges, of %d archived spans", r.Merges, r.ArchivedSpans)
+			}
+		})
+	}
+}
