@@ -1,7 +1,7 @@
 TOOLS := bin/tools
 GOTEST := go test -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench lint generate
+.PHONY: build demo test test-race test-system test-bench sim lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -35,6 +35,12 @@ chaos: build
 # The harness in bench/, which is a module of its own, for Linux.
 test-bench: $(TOOLS)/buf
 	cd bench && go vet . && ../$(TOOLS)/staticcheck . && $(GOTEST) .
+
+# Random storms in the simulator. For more: make sim SIM='-seeds 100000'. To see
+# why one failed: make sim SIM='-seed 17 -range 4'.
+SIM ?= -seeds 1000
+sim:
+	go run ./cmd/seam-sim $(SIM)
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }

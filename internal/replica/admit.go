@@ -23,7 +23,7 @@ type stuckCommit struct {
 func (r *Replica) admit(m *wire.Message) *stuckCommit {
 	for i, e := range m.Entries {
 		at := wire.Position{Index: m.Index + 1 + uint64(i), Term: e.Term}
-		change, err := decodeChange(raftpb.EntryType(e.Type), e.Data)
+		change, err := DecodeChange(raftpb.EntryType(e.Type), e.Data)
 		if err != nil {
 			m.Entries = m.Entries[:i]
 			return nil

@@ -39,9 +39,9 @@ func encodeEntry(tag byte, m encodable) []byte {
 	return data
 }
 
-// decodeChange returns the change in an entry, or nil if it holds none. A change
+// DecodeChange returns the change in an entry, or nil if it holds none. A change
 // of members is wrapped in Raft's own kind of entry, which Raft needs to see.
-func decodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
+func DecodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
 	if kind == raftpb.EntryConfChangeV2 {
 		var wrapper raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &wrapper); err != nil {
@@ -70,7 +70,7 @@ func (r *Replica) noteAppended(entries []*raftpb.Entry) error {
 	first := entries[0].GetIndex()
 	r.changes = slices.DeleteFunc(r.changes, func(c loggedChange) bool { return c.index >= first })
 	for _, e := range entries {
-		change, err := decodeChange(e.GetType(), e.Data)
+		change, err := DecodeChange(e.GetType(), e.Data)
 		if err != nil {
 			return err
 		}

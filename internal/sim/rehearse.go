@@ -1,0 +1,44 @@
+package sim
+
+// Rehearse shows that the cluster could lose a node now. It copies what is
+// durable on the other disks into a cluster of its own, in which that node is
+// gone, and requires every range to serve every acknowledged write. The cluster
+// itself goes on as if nothing had happened.
+//
+// It must not be used while another node's disk is forgetful or lost.
+func (c *Cluster) Rehearse(without *Node) {
+	c.Logf("rehearsing a power loss that %s does not return from", without.Name)
+	config := c.config
+	config.Seed, config.Pace = c.rnd.Uint64(), Calm
+	// Time is not copied, as a process has its own. The wall clocks are.
+	r := newCluster(config)
+	r.history = c.history.Fork()
+	r.trace.Since -= c.now
+	kind := pick(c, LoseWrites, PowerLoss)
+	twins := make(map[*Node]*Node)
+	for _, n := range c.Nodes {
+		twin := r.addNode(n.disk.Crash(n.loss(kind)))
+		twin.Skew, twin.retired = c.now, n.retired || n == without
+		if kind != PowerLoss {
+			twin.witness = n.witness
+		}
+		twins[n] = twin
+	}
+	for _, s := range c.stores {
+		twin := twins[s.node]
+		r.adopt(&identity{id: s.id, node: twin, gone: s.gone || twin.retired, facts: s.facts})
+	}
+	for _, n := range r.Nodes {
+		n.Start()
+	}
+	r.Verify()
+	counts := r.Close()
+	c.counts.Rehearsals++
+	c.counts.Simulated += counts.Simulated
+	c.counts.Events += counts.Events
+	c.trace.record(c.now, r.trace.hash.Sum(nil))
+	c.Logf("the rehearsal is over")
+	if r.err != nil {
+		c.Failf("in a rehearsal without %s, %w", without.Name, r.err)
+	}
+}

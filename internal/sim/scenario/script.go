@@ -1,0 +1,206 @@
+// Package scenario runs scripts on a simulated cluster. A script forces one
+// schedule by holding messages and work, and its output reads as a transcript.
+// The simulator's checks are on throughout.
+//
+// A script has one command on a line. Nodes are A, B, C and so on. The keys are
+// a to z and a0 to z9, values are numbers, and "-" is either end of the keyspace.
+// A PATTERN is a regular expression, and takes the rest of the line.
+//
+// Requests are routed, retried and waited for. After "on NODE" one is tried once,
+// there. After "begin NAME" it is not waited for.
+//
+//	put KEY VALUE          add KEY DELTA          delete KEY
+//	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
+//	split KEY              merge KEY              transfer KEY NODE
+//	fill FROM TO BYTES     writes every key of the span
+//	mark NAME              names the last response's timestamp; WHEN is that, or "recent"
+//	wait NAME              waits for a request that was begun
+//
+// Each of these lasts until "release NAME". "step NAME" lets one held thing go,
+// "discard NAME" loses the held packets, and "show NAME" lists them.
+//
+//	hold NAME PATTERN      keeps back packets, as sim.Packet describes them
+//	drop NAME PATTERN      loses them
+//	stall NAME NODE TASK   keeps back one kind of store.Task, or "loop0", "loop1"...
+//	pause NAME NODE
+//	cut NAME A,B C         partitions both ways; "A,B > C" loses only that direction
+//
+// Nodes, where HOW is kill, lose-writes or power-loss:
+//
+//	crash NODE HOW         crash-at NODE N HOW    start NODE       join
+//	backup NODE            restore NODE           wipe NODE        retire NODE
+//	leave NODE             drain NODE             skew NODE DURATION
+//
+// Time passes only in a request and in these, which fail after a minute:
+//
+//	run DURATION
+//	until PATTERN          a line of the status matches
+//	until-no PATTERN       none does
+//	until-held NAME [N]    that many packets or tasks have been taken
+//	settle                 the cluster is whole
+//	heal                   ends every fault, settles, and verifies all data
+//
+// And to look:
+//
+//	status [PATTERN]       a line for each replica
+//	stats NODE FIELD...    of store.Stats
+//	rehearse NODE          shows that the others could recover everything
+package scenario
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/sim"
+	"github.com/seamkv/seam/internal/sim/disk"
+)
+
+// patience is how long a command waits.
+const patience = time.Minute
+
+// Script is a cluster and the names that commands have given to things.
+type Script struct {
+	*sim.Cluster
+	keys []string
+	out  strings.Builder
+
+	calls   map[string]*sim.Call
+	marks   map[string]int64
+	last    int64
+	holds   map[string]hold
+	backups map[*sim.Node]*disk.Disk
+}
+
+// Config returns a configuration in which no range splits or merges unless it is told to.
+func Config() sim.Config {
+	config := sim.Config{Seed: 1, Settings: settings.Default()}
+	config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
+	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
+	for letter := 'a'; letter <= 'z'; letter++ {
+		config.Keys = append(config.Keys, string(letter))
+		for digit := range 10 {
+			config.Keys = append(config.Keys, fmt.Sprintf("%c%d", letter, digit))
+		}
+	}
+	return config
+}
+
+// New starts a cluster. The caller must close it.
+func New(config sim.Config) *Script {
+	return &Script{
+		Cluster: sim.New(config), keys: config.Keys,
+		calls: make(map[string]*sim.Call), marks: make(map[string]int64),
+		holds: make(map[string]hold), backups: make(map[*sim.Node]*disk.Disk),
+	}
+}
+
+// Run runs commands and returns their output. It stops at a command that is wrong
+// or waits in vain, and when one of the simulator's checks fails.
+func (s *Script) Run(commands string) (string, error) {
+	s.out.Reset()
+	for line := range strings.Lines(commands) {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' || s.Err() != nil {
+			continue
+		}
+		s.Logf("> %s", line)
+		if err := s.runLine(line); err != nil {
+			s.Failf("%s: %w\n%s", line, err, s.Status())
+		}
+	}
+	return s.Named(s.out.String()), s.Err()
+}
+
+// A mistake ends a command from any depth.
+type mistake struct{ error }
+
+func require(ok bool, format string, args ...any) {
+	if !ok {
+		panic(mistake{fmt.Errorf(format, args...)})
+	}
+}
+
+func must[T any](v T, err error) T {
+	require(err == nil, "%w", err)
+	return v
+}
+
+func (s *Script) runLine(line string) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			m, ok := p.(mistake)
+			if !ok {
+				panic(p)
+			}
+			err = m.error
+		}
+	}()
+	a := &args{s, strings.Fields(line)}
+	verb := a.word()
+	if !s.holdCommand(verb, a) && !s.nodeCommand(verb, a) && !s.timeCommand(verb, a) && !s.lookCommand(verb, a) {
+		s.requestCommand(verb, a)
+	}
+	require(!a.more(), "too many arguments")
+	return nil
+}
+
+func (s *Script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+// args is what is left of a command's line.
+type args struct {
+	s     *Script
+	words []string
+}
+
+func (a *args) more() bool { return len(a.words) > 0 }
+
+func (a *args) word() string {
+	require(a.more(), "too few arguments")
+	w := a.words[0]
+	a.words = a.words[1:]
+	return w
+}
+
+// skip takes the next word if it is the given one.
+func (a *args) skip(word string) bool {
+	return a.more() && a.words[0] == word && a.word() == word
+}
+
+func (a *args) number() int { return must(strconv.Atoi(a.word())) }
+
+func (a *args) duration() time.Duration { return must(time.ParseDuration(a.word())) }
+
+func (a *args) key() []byte { return []byte(strings.TrimPrefix(a.word(), "-")) }
+
+func (a *args) pattern() *regexp.Regexp {
+	rest := strings.Join(a.words, " ")
+	a.words = nil
+	return must(regexp.Compile(rest))
+}
+
+func (a *args) nodes() (nodes []*sim.Node) {
+	for name := range strings.SplitSeq(a.word(), ",") {
+		i := slices.IndexFunc(a.s.Nodes, func(n *sim.Node) bool { return n.Name == name })
+		require(i >= 0, "there is no node %q", name)
+		nodes = append(nodes, a.s.Nodes[i])
+	}
+	return nodes
+}
+
+func (a *args) node() *sim.Node {
+	nodes := a.nodes()
+	require(len(nodes) == 1, "expected one node")
+	return nodes[0]
+}
+
+func named[T any](a *args, in map[string]T) T {
+	name := a.word()
+	v, ok := in[name]
+	require(ok, "nothing is named %q", name)
+	return v
+}
