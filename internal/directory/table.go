@@ -7,6 +7,7 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,42 +17,33 @@ import (
 	"github.com/seamkv/seam/internal/keys"
 )
 
-const degree = 16
-
 // Table maps each key to the newest route known to cover it. It is safe for
 // concurrent use, and lookups take no lock. Routes passed to it or returned by
 // it must not be changed.
 type Table struct {
-	// published is a copy-on-write clone of pieces, which nobody changes.
-	published atomic.Pointer[btree.BTreeG[piece]]
+	index atomic.Pointer[index] // replaced under mu
 
 	mu      sync.Mutex
-	pieces  *btree.BTreeG[piece]  // disjoint, by start key
-	entries *btree.BTreeG[*entry] // those that still own a piece, by seq
+	entries map[*seampb.Route]*entry // the routes in the index
+	bySeq   *btree.BTreeG[*entry]
 	seq     uint64
 	changed chan struct{} // nil until someone waits
 }
 
-// An entry is a route and the moment it was learned.
+// An entry is a route, when it was learned, and how many pieces it still has.
 type entry struct {
 	route  *seampb.Route
 	seq    uint64
-	pieces int // guarded by Table.mu
-}
-
-// A piece is a part of a route's span for which no newer route is known.
-type piece struct {
-	keys.Span
-	*entry
+	pieces int
 }
 
 // New returns an empty table.
 func New() *Table {
 	t := &Table{
-		pieces:  btree.NewG(degree, func(a, b piece) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
-		entries: btree.NewG(degree, func(a, b *entry) bool { return a.seq < b.seq }),
+		entries: make(map[*seampb.Route]*entry),
+		bySeq:   btree.NewG(16, func(a, b *entry) bool { return a.seq < b.seq }),
 	}
-	t.published.Store(t.pieces.Clone())
+	t.index.Store(newIndex(leavesOf([]piece{{}})))
 	return t
 }
 
@@ -74,23 +66,24 @@ func (t *Table) Learn(route *seampb.Route) bool {
 		return false
 	}
 	// Most news is old: find that out without the lock.
-	if len(winnings(t.published.Load(), route)) == 0 {
+	if !t.isNews(route) {
 		return false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	won := winnings(t.pieces, route)
-	if len(won) == 0 {
+	if !t.isNews(route) {
 		return false
 	}
 	t.seq++
-	e := &entry{route: route, seq: t.seq}
-	t.entries.ReplaceOrInsert(e)
-	for _, span := range won {
-		t.clear(span)
-		t.insert(piece{span, e})
-	}
-	t.published.Store(t.pieces.Clone())
+	t.entries[route] = &entry{route: route, seq: t.seq}
+	t.bySeq.ReplaceOrInsert(t.entries[route])
+
+	span, x := route.Range.Span(), t.index.Load()
+	old := slices.Collect(x.overlapping(span))
+	replacement := overlay(old, route)
+	t.count(replacement, +1)
+	t.count(old, -1)
+	t.index.Store(x.with(span, replacement))
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
@@ -98,92 +91,63 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	return true
 }
 
-// winnings returns the parts of route's span that hold nothing as new as it.
-func winnings(pieces *btree.BTreeG[piece], route *seampb.Route) (won []keys.Span) {
-	rest, exhausted := route.Range.Span(), false
-	overlapping(pieces, rest, func(p piece) bool {
-		if Newer(route, p.route) {
+func (p piece) yieldsTo(route *seampb.Route) bool { return p.route == nil || Newer(route, p.route) }
+
+func (t *Table) isNews(route *seampb.Route) bool {
+	for p := range t.index.Load().overlapping(route.Range.Span()) {
+		if p.yieldsTo(route) {
 			return true
 		}
-		if bytes.Compare(rest.Start, p.Start) < 0 {
-			won = append(won, keys.Span{Start: rest.Start, End: p.Start})
-		}
-		rest.Start, exhausted = p.End, keys.CompareEnds(p.End, rest.End) >= 0
-		return true
-	})
-	if !exhausted {
-		won = append(won, rest)
 	}
-	return won
+	return false
 }
 
-// clear cuts span out of the pieces that overlap it.
-func (t *Table) clear(span keys.Span) {
-	var hit []piece
-	overlapping(t.pieces, span, func(p piece) bool {
-		hit = append(hit, p)
-		return true
-	})
-	for _, p := range hit {
-		t.pieces.Delete(p)
+// overlay returns what becomes of the pieces that a route overlaps.
+func overlay(pieces []piece, route *seampb.Route) (result []piece) {
+	span := route.Range.Span()
+	for _, p := range pieces {
+		if !p.yieldsTo(route) {
+			result = append(result, p)
+			continue
+		}
 		if bytes.Compare(p.Start, span.Start) < 0 {
-			t.insert(piece{keys.Span{Start: p.Start, End: span.Start}, p.entry})
+			result = append(result, piece{keys.Span{Start: p.Start, End: span.Start}, p.route})
+		}
+		won := p.Intersect(span)
+		if last := len(result) - 1; last >= 0 && result[last].route == route {
+			result[last].End = won.End
+		} else {
+			result = append(result, piece{won, route})
 		}
 		if keys.CompareEnds(span.End, p.End) < 0 {
-			t.insert(piece{keys.Span{Start: span.End, End: p.End}, p.entry})
-		}
-		if p.pieces--; p.pieces == 0 {
-			t.entries.Delete(p.entry)
+			result = append(result, piece{keys.Span{Start: span.End, End: p.End}, p.route})
 		}
 	}
+	return result
 }
 
-func (t *Table) insert(p piece) {
-	p.pieces++
-	t.pieces.ReplaceOrInsert(p)
-}
-
-// floor returns the last piece that starts at or before key.
-func floor(pieces *btree.BTreeG[piece], key []byte) (found piece, ok bool) {
-	pieces.DescendLessOrEqual(piece{Span: keys.Span{Start: key}}, func(p piece) bool {
-		found, ok = p, true
-		return false
-	})
-	return found, ok
-}
-
-// overlapping visits the pieces that overlap span, in order.
-func overlapping(pieces *btree.BTreeG[piece], span keys.Span, visit func(piece) bool) {
-	first, ok := floor(pieces, span.Start)
-	if !ok || !first.Contains(span.Start) {
-		first = piece{Span: span}
+// count notes that pieces have come or gone, and forgets routes that have none left.
+func (t *Table) count(pieces []piece, delta int) {
+	for _, p := range pieces {
+		if e := t.entries[p.route]; e != nil {
+			if e.pieces += delta; e.pieces == 0 {
+				delete(t.entries, p.route)
+				t.bySeq.Delete(e)
+			}
+		}
 	}
-	pieces.AscendGreaterOrEqual(first, func(p piece) bool {
-		return keys.Before(p.Start, span.End) && visit(p)
-	})
 }
 
 // Lookup returns the newest known route that covers key, or nil.
-func (t *Table) Lookup(key []byte) *seampb.Route {
-	if p, ok := floor(t.published.Load(), key); ok && keys.Before(key, p.End) {
-		return p.route
-	}
-	return nil
-}
+func (t *Table) Lookup(key []byte) *seampb.Route { return t.index.Load().find(key, false) }
 
 // Before returns the newest known route that covers the keys just before key,
 // or nil. Nothing comes before the empty key.
-func (t *Table) Before(key []byte) (route *seampb.Route) {
-	t.published.Load().DescendLessOrEqual(piece{Span: keys.Span{Start: key}}, func(p piece) bool {
-		if bytes.Equal(p.Start, key) {
-			return true
-		}
-		if keys.CompareEnds(key, p.End) <= 0 {
-			route = p.route
-		}
-		return false
-	})
-	return route
+func (t *Table) Before(key []byte) *seampb.Route {
+	if len(key) == 0 {
+		return nil
+	}
+	return t.index.Load().find(key, true)
 }
 
 // Span returns the routes that are the newest for some key of span, each once,
@@ -193,20 +157,18 @@ func (t *Table) Span(span keys.Span, limit int) (routes []*seampb.Route) {
 	if span.Empty() {
 		return nil
 	}
-	var cut map[*entry]bool // seen, and may own another piece further on
-	overlapping(t.published.Load(), span, func(p piece) bool {
-		if cut[p.entry] {
-			return true
+	cut := make(map[*seampb.Route]bool) // seen, and may have another piece further on
+	for p := range t.index.Load().overlapping(span) {
+		if p.route == nil || cut[p.route] {
+			continue
 		}
 		if !bytes.Equal(p.End, p.route.Range.End) {
-			if cut == nil {
-				cut = make(map[*entry]bool)
-			}
-			cut[p.entry] = true
+			cut[p.route] = true
 		}
-		routes = append(routes, p.route)
-		return len(routes) != limit
-	})
+		if routes = append(routes, p.route); len(routes) == limit {
+			break
+		}
+	}
 	return routes
 }
 
@@ -217,7 +179,7 @@ func (t *Table) Changes(since uint64, limit int) (routes []*seampb.Route, next u
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	next = t.seq
-	t.entries.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
+	t.bySeq.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
 		routes = append(routes, e.route)
 		if len(routes) == limit {
 			next = e.seq

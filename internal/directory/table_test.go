@@ -107,6 +107,41 @@ func TestAgainstModel(t *testing.T) {
 	}
 }
 
+// TestManyLeaves grows a table to many leaves and folds it up again.
+func TestManyLeaves(t *testing.T) {
+	const size = 2000
+	key := func(i int) string { return fmt.Sprintf("%04d", i) }
+	rnd, table, model := rand.New(rand.NewPCG(1, 1)), New(), make([]*seampb.Route, size)
+	for step := range 6000 {
+		start, width := rnd.IntN(size), 1
+		if step > 5000 {
+			width += rnd.IntN(step - 5000)
+		}
+		end := min(start+width, size)
+		r := route(key(start), key(end), uint64(step+rnd.IntN(100)), 1, 0)
+		table.Learn(r)
+		for i := start; i < end; i++ {
+			if model[i] == nil || Newer(r, model[i]) {
+				model[i] = r
+			}
+		}
+		if step%100 != 99 {
+			continue
+		}
+		for i, want := range model {
+			if table.Lookup([]byte(key(i))) != want || table.Before([]byte(key(i+1))) != want {
+				t.Fatalf("step %d: key %d does not have %v", step, i, want)
+			}
+		}
+		if all, _ := table.Changes(0, 0); len(all) != len(table.Span(keys.Span{}, 0)) {
+			t.Fatalf("step %d: Changes and Span disagree", step)
+		}
+	}
+	if leaves := len(table.index.Load().leaves); leaves > 4 {
+		t.Errorf("%d leaves are left", leaves)
+	}
+}
+
 func tiled(n int, generation uint64, table *Table) *Table {
 	for i := range n {
 		table.Learn(route(fmt.Sprintf("acct/%06d", i), fmt.Sprintf("acct/%06d", i+1), generation, 1, 1))
@@ -139,5 +174,14 @@ func BenchmarkLookup(b *testing.B) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		table.Lookup(probes[i%len(probes)])
+	}
+}
+
+func BenchmarkLearn(b *testing.B) {
+	table := tiled(8000, 1, New())
+	b.ReportAllocs()
+	for term := uint64(2); b.Loop(); term++ {
+		i := rand.IntN(8000)
+		table.Learn(route(fmt.Sprintf("acct/%06d", i), fmt.Sprintf("acct/%06d", i+1), 1, term, 1))
 	}
 }
