@@ -80,6 +80,7 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/requests, "allocs/req")
 	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/step")
 	b.ReportMetric(float64(took[len(took)*999/1000].Microseconds()), "p999-us/step")
+	b.ReportMetric(float64(took[len(took)-1].Microseconds()), "max-us/step")
 	b.ReportMetric(float64(e.Metrics().TableBytes>>20), "table-MiB")
 }
 

@@ -146,7 +146,7 @@ func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) 
 	}
 	b.key = appendVersionKey(b.key[:0], key, never)
 	for ok := it.SeekPrefixGE(b.key); ok && timestampOf(it.Key()) > after; ok = it.Next() {
-		v, err := decodeVersion(timestampOf(it.Key()), it.Value())
+		v, err := versionAt(it)
 		if err != nil || v.Nonce == nonce {
 			return v.Timestamp, errors.Join(err, it.Close())
 		}

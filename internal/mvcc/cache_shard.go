@@ -58,8 +58,9 @@ func (n node) version() []byte  { return n[nodeKey+len(n.key()):][:uint32(n.get(
 // makeShards divides about size bytes among n shards.
 func makeShards(n int, size int64) []shard {
 	each := max(int(size)/n/(bytesPerBucket+cacheLine), 1)
-	buckets, rings := makeTable[bucket](n*each), makeTable[byte](n*each*bytesPerBucket)
+	// The shards are reachable while any is locked, since it must be unlocked.
 	shards := make([]shard, n)
+	buckets, rings := makeTable[bucket](&shards[0], n*each), makeTable[byte](&shards[0], n*each*bytesPerBucket)
 	for i := range shards {
 		s := &shards[i]
 		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]

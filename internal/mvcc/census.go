@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -35,21 +36,33 @@ type census struct {
 }
 
 // filters are the one in use and the one being built. Either may be nil.
-type filters struct{ current, next filter }
+type filters struct{ current, next *filter }
 
 // filter keeps all of a key's bits in one word, so a query is one cache miss.
-type filter []atomic.Uint64
+type filter struct{ words []atomic.Uint64 }
 
-func (f filter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
-	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
-	return &f[(hash>>32)*uint64(len(f))>>32], mask
+func newFilter(words int) *filter {
+	f := new(filter)
+	f.words = makeTable[atomic.Uint64](f, words)
+	return f
 }
 
-func (f filter) add(hash uint64) {
-	if f != nil {
-		if word, mask := f.locate(hash); word.Load()&mask != mask {
-			word.Or(mask)
-		}
+func (f *filter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
+	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+	return &f.words[(hash>>32)*uint64(len(f.words))>>32], mask
+}
+
+func (f *filter) has(hash uint64) bool {
+	defer runtime.KeepAlive(f)
+	word, mask := f.locate(hash)
+	return word.Load()&mask == mask
+}
+
+func (f *filter) add(hash uint64) {
+	if f != nil && !f.has(hash) {
+		word, mask := f.locate(hash)
+		word.Or(mask)
+		runtime.KeepAlive(f)
 	}
 }
 
@@ -61,11 +74,7 @@ func newCensus(size int64) *census {
 
 func (c *census) mayHave(hash uint64) bool {
 	f := c.filters.Load().current
-	if f == nil {
-		return true
-	}
-	word, mask := f.locate(hash)
-	return word.Load()&mask == mask
+	return f == nil || f.has(hash)
 }
 
 func (c *census) add(hash uint64) {
@@ -94,7 +103,7 @@ func (e *Engine) recount(entries int) error {
 		if f.current != nil && c.count.Load() < max(crowdedKeysPerWord*int64(c.words), 2*c.counted) {
 			return nil
 		}
-		f = &filters{current: f.current, next: makeTable[atomic.Uint64](c.words)}
+		f = &filters{current: f.current, next: newFilter(c.words)}
 		c.filters.Store(f)
 		c.from, c.counted = []byte{dataPrefix}, 0
 	}

@@ -47,7 +47,8 @@ type Engine struct {
 	failure atomic.Pointer[error]
 	syncs   atomic.Uint64
 	removed removals
-	load    load
+	// reshaped is set when the tree has changed since overloaded was.
+	reshaped, overloaded atomic.Bool
 }
 
 // Open opens the engine in dir, and creates it if there is none.
@@ -65,15 +66,11 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err := e.recount(recountAtOpen); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	e.load.watch(db)
 	return e, nil
 }
 
 // Close closes the engine. Every View must have been closed.
-func (e *Engine) Close() error {
-	e.load.watch(nil)
-	return errors.Join(e.db.Close(), e.err())
-}
+func (e *Engine) Close() error { return errors.Join(e.db.Close(), e.err()) }
 
 // Sync makes durable everything that was committed before the call.
 func (e *Engine) Sync() error {

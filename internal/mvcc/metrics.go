@@ -1,11 +1,5 @@
 package mvcc
 
-import (
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
-)
-
 // Metrics describe an engine's size and its backlog.
 type Metrics struct {
 	// DiskBytes counts every file, and TableBytes the tables in use.
@@ -33,25 +27,12 @@ func (e *Engine) Metrics() Metrics {
 	}
 }
 
-// Overloaded reports whether writes are about to stall. It is cheap.
-func (e *Engine) Overloaded() bool { return e.load.high() }
-
-// load remembers whether Pebble is close to stalling, and asks it again only
-// after an event that could have changed the answer.
-type load struct {
-	db            atomic.Pointer[pebble.DB]
-	stale, isHigh atomic.Bool
-}
-
-func (l *load) watch(db *pebble.DB) { l.db.Store(db) }
-
-func (l *load) changed() { l.stale.Store(true) }
-
-func (l *load) high() bool {
-	if l.stale.Load() && l.stale.Swap(false) {
-		if db := l.db.Load(); db != nil {
-			l.isHigh.Store(db.Metrics().Levels[0].Sublevels >= stallSublevels/2)
-		}
+// Overloaded reports whether writes are about to stall. It is cheap: it asks
+// Pebble only after a flush or a compaction, and not through Metrics, which
+// waits for the manifest's fsync.
+func (e *Engine) Overloaded() bool {
+	if e.reshaped.Load() && e.reshaped.Swap(false) {
+		e.overloaded.Store(len(e.db.DebugCurrentVersion().L0SublevelFiles) >= stallSublevels/2)
 	}
-	return l.isHigh.Load()
+	return e.overloaded.Load()
 }

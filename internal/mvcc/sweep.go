@@ -73,7 +73,7 @@ func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error)
 	g.extent.lower, g.extent.upper = storedSpan(v.span)
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
-		if err := s.visit(v.it.Key(), v.it.Value(), v.tombstones, opts, g); err != nil {
+		if err := s.visit(v.it, v.tombstones, opts, g); err != nil {
 			return nil, false, err
 		}
 		ok = v.it.Next()
@@ -93,7 +93,11 @@ func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error)
 // Tally is complete once Sweep is done.
 func (v *View) Tally() Tally { return v.sweep.tally }
 
-func (s *sweep) visit(stored, value []byte, tombstones Tombstones, opts SweepOptions, g *Garbage) error {
+// visit reads the value only of a live version. Pebble keeps the others' values
+// in blocks of their own, which a sweep then need not load.
+func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts SweepOptions, g *Garbage) error {
+	lazy := it.LazyValue()
+	stored, size := it.Key(), lazy.Len()
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err
@@ -106,50 +110,47 @@ func (s *sweep) visit(stored, value []byte, tombstones Tombstones, opts SweepOpt
 	}
 	switch {
 	case e.kind == kindVersion:
-		return s.visitVersion(stored, value, tombstones, opts, g)
+		if end := s.visitVersion(stored, size, tombstones, opts.Horizon, g); e.timestamp <= opts.Last && opts.Last < end {
+			v, err := versionAt(it)
+			s.tally.LiveBytes += LiveSize(s.key, v.Value)
+			return err
+		}
 	case e.kind == kindAttempt && e.timestamp > opts.Horizon:
-		s.leave(value, e.timestamp)
+		s.leave(size, e.timestamp)
 	case e.kind == kindRequest && e.timestamp > opts.RequestHorizon:
 		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
 	default:
-		g.add(stored, len(value))
+		g.add(stored, size)
 	}
 	return nil
 }
 
-func (s *sweep) visitVersion(stored, value []byte, tombstones Tombstones, opts SweepOptions, g *Garbage) error {
-	v, err := decodeVersion(timestampOf(stored), value)
-	if err != nil {
-		return err
-	}
-	// The version gives the key a value from its timestamp up to end.
-	replaced, end := s.newer, v.Timestamp
-	s.newer = v.Timestamp
-	deleted := tombstones.firstAfter(s.key, v.Timestamp)
-	if v.Live() {
-		end = min(replaced, deleted)
-	}
-	if v.Timestamp <= opts.Last && opts.Last < end {
-		s.tally.LiveBytes += LiveSize(s.key, v.Value)
+// visitVersion returns the time until which the version gives its key a value.
+func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, horizon int64, g *Garbage) (end int64) {
+	ts, isDeletion := timestampOf(stored), size == nonceSize
+	replaced, deleted := s.newer, tombstones.firstAfter(s.key, ts)
+	s.newer, end = ts, min(replaced, deleted)
+	if isDeletion {
+		end = ts
 	}
 	switch {
 	case end == never:
-	case end > opts.Horizon:
-		s.leave(v.Value, end)
-	case !v.Live() && replaced > opts.Horizon:
+	case end > horizon:
+		s.leave(size, end)
+	case isDeletion && replaced > horizon:
 		s.held = append(s.held, stored...)
 	default:
-		g.add(stored, len(value))
+		g.add(stored, size)
 		if deleted != never {
 			g.uncovered = appendBytes(g.uncovered, s.key)
 		}
 	}
-	return nil
+	return end
 }
 
 // leave counts an entry that a later horizon will make garbage.
-func (s *sweep) leave(value []byte, horizon int64) {
-	s.tally.GarbageBytes += GarbageSize(s.key, value)
+func (s *sweep) leave(size int, horizon int64) {
+	s.tally.GarbageBytes += int64(len(s.owner) + timestampSize + size)
 	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, horizon)
 }
 

@@ -50,9 +50,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { e.opts.Logger.Error("storage engine", "err", err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
-			FlushEnd:        func(pebble.FlushInfo) { e.load.changed() },
-			CompactionEnd:   func(pebble.CompactionInfo) { e.load.changed() },
-			WALCreated:      func(pebble.WALCreateInfo) { e.load.changed() },
+			FlushEnd:        func(pebble.FlushInfo) { e.reshaped.Store(true) },
+			CompactionEnd:   func(pebble.CompactionInfo) { e.reshaped.Store(true) },
 		},
 	}
 	o.TargetFileSizes[0] = max(memTable/16, 256<<10)

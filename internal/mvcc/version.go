@@ -35,9 +35,9 @@ func (v Version) Item() *seampb.Item {
 // LiveSize is what a key and its value add to a range's live bytes.
 func LiveSize(key, value []byte) int64 { return int64(len(key) + len(value)) }
 
-// GarbageSize is what an old version or a record adds to a range's garbage.
+// GarbageSize is about what an old version or a record adds to a range's garbage.
 func GarbageSize(key, value []byte) int64 {
-	const overhead = 24 // about the timestamp, the nonce and the framing
+	const overhead = 20 // the timestamp, the nonce and the framing
 	return LiveSize(key, value) + overhead
 }
 

@@ -94,7 +94,7 @@ func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) e
 		}
 		var v Version
 		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
-			if v, err = decodeVersion(timestampOf(c.it.Key()), c.it.Value()); err != nil {
+			if v, err = versionAt(c.it); err != nil {
 				return err
 			}
 		}
@@ -105,6 +105,15 @@ func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) e
 		ok = ok && c.advance()
 	}
 	return c.it.Error()
+}
+
+// versionAt decodes the version that an iterator is on.
+func versionAt(it *pebble.Iterator) (Version, error) {
+	data, err := it.ValueAndErr()
+	if err != nil {
+		return Version{}, err
+	}
+	return decodeVersion(timestampOf(it.Key()), data)
 }
 
 // advance moves to the first entry at or after the target. Most keys have few

@@ -72,6 +72,14 @@ func (f *guardedLog) Sync() error {
 	return nil
 }
 
+func (f *guardedLog) SyncTo(length int64) (fullSync bool, _ error) {
+	f.try(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, nil
+}
+
 func (f *guardedLog) SyncData() error {
 	f.try(f.File.SyncData)
 	return nil
