@@ -1,0 +1,150 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func clientOf(t *testing.T, endpoints ...string) *client.Client {
+	c, err := client.New(client.Config{Endpoints: endpoints})
+	check(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestOneKeyOnACluster(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
+	c, key := clientOf(t, cluster.Endpoints()[0]), []byte("key")
+	one, large := []byte("1"), bytes.Repeat([]byte("x"), client.MaxValueSize)
+	for i, step := range []struct {
+		op       client.Op
+		want     error
+		previous []byte // nil if absent
+	}{
+		{client.OpCompareAndSwap(key, nil, one), client.ErrConditionFailed, nil},
+		{client.OpPutIfAbsent(key, one), nil, nil},
+		{client.OpPutIfAbsent(key, large, client.WithPrevious()), client.ErrConditionFailed, one},
+		{client.OpAdd(key, -2, client.Floor(0), client.WithPrevious()), client.ErrBelowFloor, one},
+		{client.OpAdd(key, 1<<63-1), client.ErrInvalid, nil},
+		{client.OpCompareAndSwap(key, one, large, client.WithPrevious()), nil, one},
+		{client.OpAdd(key, 1), client.ErrInvalid, nil},
+		{client.OpCompareAndSwap(key, large, large, client.WithPrevious()), nil, large},
+		{client.OpDelete(key, client.If(client.VersionIs(2)), client.WithPrevious()), client.ErrConditionFailed, large},
+		{client.OpGet(key, client.At(1)), client.ErrTooOld, nil},
+		{client.OpGet(key, client.At(time.Now().Add(time.Hour).UnixNano())), client.ErrFuture, nil},
+		{client.OpDelete(key, client.RequestID("a"), client.WithPrevious()), nil, large},
+		{client.OpDelete(key, client.RequestID("a"), client.WithPrevious()), nil, large},
+		{client.OpPut(key, one, client.RequestID("a")), client.ErrInvalid, nil},
+		{client.OpGet(key), nil, nil},
+	} {
+		got, err := c.Do(ctx, step.op)
+		if !errors.Is(err, step.want) || got.Found != (step.previous != nil) || !bytes.Equal(got.Value, step.previous) {
+			t.Fatalf("step %d found %v, %.10q: %v", i, got.Found, got.Value, err)
+		}
+	}
+}
+
+func TestRangesOnACluster(t *testing.T) {
+	t.Parallel()
+	const ranges = 40
+	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
+	c, stale := clientOf(t, cluster.Endpoints()...), clientOf(t, cluster.Endpoints()...)
+	nth := func(i int) []byte { return fmt.Appendf(nil, "%03d", i) }
+	for i := range 5 * ranges {
+		_, err := stale.Put(ctx, nth(i), nth(i))
+		check(t, err)
+		if i%5 == 0 && i > 0 {
+			check(t, c.Split(ctx, nth(i)))
+		}
+	}
+	if page, err := stale.Scan(ctx, nil, nil); err != nil || len(page.Items) != 5*ranges {
+		t.Fatalf("scanned %d keys: %v", len(page.Items), err)
+	}
+
+	list, err := c.Ranges(ctx, nil, nil)
+	if err != nil || len(list) != ranges {
+		t.Fatalf("%d ranges: %v", len(list), err)
+	}
+	r := list[3]
+	want, err := c.Digest(ctx, r.Start, r.End)
+	check(t, err)
+	for _, replica := range r.Replicas {
+		got, err := c.Digest(ctx, r.Start, r.End, client.AtConfirmed(want.Timestamp), client.OnNode(replica.Addr))
+		if err != nil || got != want || got.Count != 5 {
+			t.Errorf("%s has %+v, and the leader %+v: %v", replica.Addr, got, want, err)
+		}
+		check(t, c.TransferLeader(ctx, r.Start, replica.Store))
+	}
+
+	// A named delete must not run again, whatever has become of its ranges.
+	deleted, err := c.DeleteSpan(ctx, nth(12), nth(33), client.RequestID("archive"))
+	check(t, err)
+	_, err = c.Put(ctx, nth(22), nil)
+	check(t, err)
+	check(t, c.Split(ctx, nth(21)))
+	if merged, err := c.Merge(ctx, nth(12)); err != nil || !bytes.Equal(merged.End, nth(20)) {
+		t.Fatalf("merged into %+v: %v", merged, err)
+	}
+	if again, err := stale.DeleteSpan(ctx, nth(12), nth(33), client.RequestID("archive")); err != nil || again != deleted {
+		t.Errorf("deleted at %d, and again at %d: %v", deleted, again, err)
+	}
+	if count, _, err := stale.Count(ctx, nth(10), nth(35)); err != nil || count != 5 {
+		t.Errorf("%d keys are left: %v", count, err)
+	}
+}
+
+func TestAddsApplyOnceWhileNodesDie(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
+	c, key := clientOf(t, cluster.Endpoints()...), []byte("counter")
+	var stop atomic.Bool
+	var added atomic.Int64
+	var totals sync.Map
+	var wg sync.WaitGroup
+	for range 32 {
+		wg.Go(func() {
+			for !stop.Load() {
+				r, err := c.Add(ctx, key, 1)
+				if _, seen := totals.LoadOrStore(r.Total, true); err != nil || seen {
+					t.Errorf("an add gave %d: %v", r.Total, err)
+					return
+				}
+				added.Add(1)
+			}
+		})
+	}
+	progress := func() {
+		for goal := added.Load() + 200; added.Load() < goal && !t.Failed(); {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	for i := range 3 {
+		progress()
+		cluster.Kill(i)
+		progress()
+		cluster.Restart(i)
+		cluster.WaitHealthy()
+	}
+	stop.Store(true)
+	wg.Wait()
+	if got, err := c.Get(ctx, key); err != nil || string(got.Value) != strconv.FormatInt(added.Load(), 10) {
+		t.Errorf("%d adds made %s: %v", added.Load(), got.Value, err)
+	}
+}
