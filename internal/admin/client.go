@@ -109,7 +109,10 @@ func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (
 	}
 	if result, err = fn(conn); err != nil {
 		s := status.Convert(err)
-		return result, &Error{addr, s.Code(), plain(s)}
+		if s.Code() == codes.DeadlineExceeded && strings.Contains(s.Message(), "context deadline") {
+			return result, &Error{addr, s.Code(), "no answer in time"}
+		}
+		return result, &Error{addr, s.Code(), Plain(s.Message())}
 	}
 	return result, nil
 }
@@ -200,27 +203,43 @@ func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRe
 
 // Read makes one attempt at a read on the node at addr, and nowhere else.
 func (c *Client) Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+	responses, err := c.exchange(ctx, addr, []*seampb.Request{{Read: read}})
+	if err != nil {
+		return nil, err
+	}
+	if e := responses[0].Error; e != nil {
+		return nil, &Error{addr, codes.Unavailable, e.Message}
+	}
+	return responses[0], nil
+}
+
+// exchange sends requests to one node, and returns the responses in their order.
+func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.Request) ([]*seampb.Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.Response, error) {
+	return call(c, addr, func(conn *grpc.ClientConn) ([]*seampb.Response, error) {
 		stream, err := seampb.NewKVClient(conn).Stream(ctx)
 		if err != nil {
 			return nil, err
 		}
-		// Why a send failed is told by the next receive.
-		_ = stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Tag: 1, Read: read}}})
-		for {
+		for i, r := range requests {
+			r.Tag = uint64(i)
+		}
+		_ = stream.Send(&seampb.RequestBatch{Requests: requests}) // Recv tells why it failed.
+		responses := make([]*seampb.Response, len(requests))
+		for left := len(requests); left > 0; {
 			batch, err := stream.Recv()
-			switch {
-			case err != nil:
+			if err != nil {
 				return nil, err
-			case len(batch.Responses) == 0:
-			case batch.Responses[0].Error != nil:
-				return nil, errors.New(batch.Responses[0].Error.Message)
-			default:
-				return batch.Responses[0], nil
+			}
+			for _, r := range batch.Responses {
+				if r.Tag < uint64(len(responses)) && responses[r.Tag] == nil {
+					responses[r.Tag] = r
+					left--
+				}
 			}
 		}
+		return responses, nil
 	})
 }
 
@@ -230,20 +249,19 @@ func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 	})
 }
 
-// plain words gRPC's account of a failed connection for an operator.
-func plain(s *status.Status) string {
-	switch m := s.Message(); {
-	case s.Code() == codes.DeadlineExceeded:
-		return "no answer in time"
-	case s.Code() != codes.Unavailable:
-		return m
-	case strings.Contains(m, "connection refused"):
-		return "connection refused"
-	case strings.Contains(m, "does not look like a TLS handshake"):
-		return "the node does not use TLS: use --insecure"
-	case strings.Contains(m, "error reading server preface") && !strings.Contains(m, "tls:"):
-		return "the node hung up: if it uses TLS, use --certs"
-	default:
-		return strings.NewReplacer(`connection error: desc = `, "", "transport: ", "", `"`, "", `\`, "").Replace(m)
+// Plain words gRPC's account of a failed connection for an operator, and leaves
+// any other message as it is.
+func Plain(message string) string {
+	before, reason, ok := strings.Cut(message, "connection error: desc = ")
+	switch {
+	case !ok:
+		return message
+	case strings.Contains(reason, "connection refused"):
+		reason = "connection refused"
+	case strings.Contains(reason, "does not look like a TLS handshake"):
+		reason = "the node does not use TLS: use --insecure"
+	case strings.Contains(reason, "error reading server preface") && !strings.Contains(reason, "tls:"):
+		reason = "the node hung up: if it uses TLS, use --certs"
 	}
+	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "").Replace(reason)
 }

@@ -22,6 +22,8 @@ const (
 	// A survey that catches a range in the middle of a change is repeated.
 	surveyTries = 4
 	surveyPause = 100 * time.Millisecond
+	// describeAtOnce bounds the questions that wait at one node.
+	describeAtOnce = 256
 )
 
 // Survey is what the nodes said of themselves, at about the same time.
@@ -161,12 +163,39 @@ func newRange(d *seampb.Descriptor, replicas map[uint64]*seampb.ReplicaInfo) *Ra
 	return r
 }
 
-// MergeStatus says why the range is not absorbing its right neighbor.
-func (r *Range) MergeStatus() string {
-	if r.Leader == 0 {
-		return "the range has no leader"
+// MergeStatus asks the leaders of some of a survey's ranges why each is not
+// absorbing its right neighbor. The answers are in the order of the ranges.
+func (c *Client) MergeStatus(ctx context.Context, s *Survey, ranges []*Range) []string {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	answers, byLeader := make([]string, len(ranges)), map[uint64][]int{}
+	for i, r := range ranges {
+		if answers[i] = "has no leader"; r.Leader != 0 {
+			answers[i], byLeader[r.Leader] = "unknown: its leader did not say", append(byLeader[r.Leader], i)
+		}
 	}
-	return r.Info.MergeStatus
+	var wg sync.WaitGroup
+	for leader, led := range byLeader {
+		wg.Go(func() {
+			for batch := range slices.Chunk(led, describeAtOnce) {
+				var requests []*seampb.Request
+				for _, i := range batch {
+					requests = append(requests, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: ranges[i].Start}})
+				}
+				responses, _ := c.exchange(ctx, s.Addr(leader), requests)
+				for j, resp := range responses {
+					switch i, id := batch[j], resp.Replica.GetRoute().GetRange().GetId(); {
+					case id == ranges[i].Id:
+						answers[i] = resp.Replica.MergeStatus
+					case id != 0:
+						answers[i] = fmt.Sprintf("just absorbed by range %d", id)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return answers
 }
 
 // Node returns the node that has a store, or nil.

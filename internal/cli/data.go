@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/keys"
 )
 
@@ -30,7 +32,7 @@ func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Con
 		}
 		defer c.Close()
 		if err := c.Connect(ctx); err != nil {
-			return fmt.Errorf("cannot reach the cluster: %w", err)
+			return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
 		}
 		return run(ctx, s, c, raw)
 	})

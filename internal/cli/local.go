@@ -35,6 +35,9 @@ On a terminal, type these to break and mend the cluster:
 			if _, err := settings.Parse(cfg.Settings); err != nil {
 				return invalid(err)
 			}
+			if cfg.Nodes < 1 {
+				return invalid(errors.New("--nodes must be at least 1"))
+			}
 			ctx, out := cmd.Context(), cmd.OutOrStdout()
 			if !signal.Ignored(syscall.SIGHUP) {
 				var stop context.CancelFunc

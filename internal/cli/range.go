@@ -39,9 +39,9 @@ type rangeJSON struct {
 	MergeStatus string   `json:"merge_status"`
 }
 
-func describeRange(s *admin.Survey, r *admin.Range) rangeJSON {
+func describeRange(s *admin.Survey, r *admin.Range, mergeStatus string) rangeJSON {
 	d := rangeJSON{ID: r.Id, Start: keys.Escape(r.Start), End: keys.Escape(r.End), Generation: r.Generation, Leader: s.Addr(r.Leader),
-		Replicas: []string{}, LiveBytes: r.Info.GetLiveBytes(), Load: math.Round(r.Info.GetLoad()), MergeStatus: r.MergeStatus()}
+		Replicas: []string{}, LiveBytes: r.Info.GetLiveBytes(), Load: math.Round(r.Info.GetLoad()), MergeStatus: mergeStatus}
 	for _, m := range r.Members {
 		if m.Learner {
 			d.Learners = append(d.Learners, s.Addr(m.Store))
@@ -65,8 +65,8 @@ says why a range is not absorbing its right neighbor.`,
 			return err
 		}
 		ranges := []rangeJSON{}
-		for _, r := range survey.Ranges {
-			ranges = append(ranges, describeRange(survey, r))
+		for i, mergeStatus := range s.admin.MergeStatus(ctx, survey, survey.Ranges) {
+			ranges = append(ranges, describeRange(survey, survey.Ranges[i], mergeStatus))
 		}
 		if s.json {
 			return printJSON(s.out, ranges)

@@ -32,6 +32,7 @@ const (
 // A Surveyor examines the cluster, as admin.Client does.
 type Surveyor interface {
 	Survey(ctx context.Context) (*admin.Survey, error)
+	MergeStatus(ctx context.Context, s *admin.Survey, ranges []*admin.Range) []string
 }
 
 type console struct {
@@ -113,7 +114,8 @@ func (c *console) serveRange(w http.ResponseWriter, r *http.Request) {
 	}
 	for _, rng := range seen.survey.Ranges {
 		if strconv.FormatUint(rng.Id, 10) == r.PathValue("id") {
-			writeJSON(w, r, viewReplicas(seen.survey, rng))
+			mergeStatus := c.cluster.MergeStatus(r.Context(), seen.survey, []*admin.Range{rng})[0]
+			writeJSON(w, r, viewReplicas(seen.survey, rng, mergeStatus))
 			return
 		}
 	}

@@ -51,6 +51,10 @@ func (f *fleet) asked() uint64 {
 	return f.surveys
 }
 
+func (f *fleet) MergeStatus(context.Context, *admin.Survey, []*admin.Range) []string {
+	return []string{"it is too large"}
+}
+
 func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -77,7 +81,7 @@ func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 		leader := d.Members[0].Store
 		for _, m := range d.Members {
 			info := &seampb.ReplicaInfo{Route: &seampb.Route{Range: d.CloneVT(), Leader: leader}, State: "Live", Applied: 100,
-				LiveBytes: 20 << 20, Load: math.Pow(10, 4*math.Pow(float64(d.Id*7919%1000)/1000, 20)) * (1 + rand.Float64()), MergeStatus: "it is too large"}
+				LiveBytes: 20 << 20, Load: math.Pow(10, 4*math.Pow(float64(d.Id*7919%1000)/1000, 20)) * (1 + rand.Float64())}
 			if i == len(f.ranges)/4 {
 				info.Snapshots = uint32(f.surveys)
 			}

@@ -85,7 +85,7 @@ func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	return v
 }
 
-func viewReplicas(s *admin.Survey, r *admin.Range) replicasView {
+func viewReplicas(s *admin.Survey, r *admin.Range, mergeStatus string) replicasView {
 	roles := map[uint64]string{}
 	for store := range r.Replicas {
 		roles[store] = "removed"
@@ -100,7 +100,7 @@ func viewReplicas(s *admin.Survey, r *admin.Range) replicasView {
 			roles[m.Store] = "follower"
 		}
 	}
-	v := replicasView{Generation: r.Generation, MergeStatus: r.MergeStatus()}
+	v := replicasView{Generation: r.Generation, MergeStatus: mergeStatus}
 	for store, role := range roles {
 		info := r.Replicas[store]
 		replica := replicaView{Addr: s.Addr(store), Role: role, State: cmp.Or(info.GetState(), "absent"), Applied: info.GetApplied()}

@@ -9,12 +9,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/seamkv/seam/internal/certs"
 )
 
 // maxSeeds is how many nodes a node is told to join.
@@ -51,6 +54,7 @@ type Config struct {
 type Cluster struct {
 	cfg       Config
 	temporary bool
+	web       *http.Transport
 
 	mu      sync.Mutex
 	nodes   []*Node
@@ -72,7 +76,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 
 // Launch runs the nodes, and leaves `seam init` to the caller.
 func Launch(ctx context.Context, cfg Config) (*Cluster, error) {
-	c := &Cluster{cfg: cfg, temporary: cfg.Dir == ""}
+	c := &Cluster{cfg: cfg, temporary: cfg.Dir == "", web: &http.Transport{DisableKeepAlives: true}}
 	if err := c.launch(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -85,6 +89,11 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	}
 	if c.cfg.Binary == "" {
 		if c.cfg.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.cfg.Certs != "" {
+		if c.web.TLSClientConfig, err = certs.ClientTLS(c.cfg.Certs); err != nil {
 			return err
 		}
 	}

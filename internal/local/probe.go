@@ -12,7 +12,12 @@ import (
 )
 
 // URL returns the address of the node's console.
-func (n *Node) URL() string { return "http://" + n.HTTP }
+func (n *Node) URL() string {
+	if n.cluster.cfg.Certs != "" {
+		return "https://" + n.HTTP
+	}
+	return "http://" + n.HTTP
+}
 
 // WaitReady waits until the node is in a cluster and serves requests.
 func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/readyz") }
@@ -51,7 +56,7 @@ func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := n.cluster.web.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n, err)
 	}

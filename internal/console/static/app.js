@@ -130,7 +130,7 @@ async function renderRange(view, index) {
       ...fact("Load", `${rate(range.load)} req/s`),
       ...fact("Generation", count(detail.generation))),
     element("div", "", element("h3", "", "Replicas"), ...detail.replicas.map(replica)),
-    element("div", "", element("h3", "", "Merging with its right neighbor"), element("p", "", detail.mergeStatus || "nothing to report")));
+    element("div", "", element("h3", "", "Merging with its right neighbor"), element("p", "", detail.mergeStatus)));
 }
 
 async function get(path) {

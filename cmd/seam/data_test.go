@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/local"
+)
+
+func TestDataCommands(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	for name, test := range map[string]func(shell){
+		"keys": testKeys, "the past": testThePast, "spans": testSpans, "counters": testCounters, "bad input": testBadInput,
+		"flags go anywhere": func(s shell) {
+			s.env = nil
+			at := c.Node(1).Addr
+			s.prints("-1\n", "add", "anywhere", "-1", "--insecure", "--endpoints", at)
+			s.prints("-3\n", "add", "--insecure", "--endpoints="+at, "anywhere", "--min", "-3", "-2")
+			s.prints("-3\n", "--insecure", "--endpoints", "127.0.0.1:1,"+at, "get", "anywhere")
+			s.mentions(at, "range", "--json", "list", "--insecure", "--endpoints", "127.0.0.1:1,"+at)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { test(newShell(t, s.env...)) })
+	}
+}
+
+func testKeys(s shell) {
+	s.fails(3, `key "k" not found`, "get", "k")
+	s.prints("OK\n", "put", "k", "one")
+	s.prints("one\n", "get", "k")
+	s.fails(3, `key "k" exists`, "put", "k", "two", "--if-absent")
+	s.fails(3, "another value", "put", "k", "two", "--if-value", "")
+	put := decode[item](s, "key timestamp", "put", "k", "", "--if-value", "one")
+	if got := decode[item](s, "key value timestamp", "get", "k"); got != put {
+		s.Errorf("put %+v, got %+v", put, got)
+	}
+	s.mentions(`"deleted":true`, "del", "k", "--json")
+	s.mentions(`"deleted":false`, "del", "k", "--json")
+	s.fails(3, "not found", "get", "k")
+
+	s.ok("put", "--escaped", `bin\x00\xff`, `a\x0ab`)
+	s.prints("a\nb\n", "get", "--escaped", `bin\x00\xff`)
+	s.prints(`bin\x00\xff`+"\t"+`a\x0ab`+"\n", "scan", "bin", "bio")
+	s.ok("put", "--", "-dash", "--value")
+	s.prints("--value\n", "get", "--", "-dash")
+
+	longest := strings.Repeat("k", client.MaxKeySize)
+	s.stdin = strings.Repeat("v", client.MaxValueSize)
+	s.ok("put", longest, "--stdin")
+	s.prints(s.stdin+"\n", "get", longest)
+}
+
+func testThePast(s shell) {
+	first := decode[item](s, "timestamp", "put", "past", "first").Timestamp
+	s.ok("put", "past", "second")
+	s.prints("first\n", "get", "past", "--at", fmt.Sprint(first))
+	s.prints("past\tfirst\n", "scan", "past", "pasu", "--at", fmt.Sprint(first))
+	s.fails(3, "not found", "get", "--at", fmt.Sprint(first-1), "past")
+	eventually(s.T, "a read of 200 ms ago saw the write", func() bool {
+		out, _, _ := s.run("get", "past", "--at", "-200ms")
+		return out == "second\n"
+	})
+	s.fails(1, "too old", "get", "past", "--at", "-24h")
+	s.fails(1, "future", "get", "past", "--at", "2200-01-01T00:00:00Z")
+}
+
+func testSpans(s shell) {
+	for _, k := range []string{"a", "b", "c", "d"} {
+		s.ok("put", "span/"+k, k)
+	}
+	s.ok("range", "split", "span/c")
+	s.prints("span/b\tb\nspan/c\tc\n", "scan", "span/b", "span/d")
+	s.prints("span/a\nspan/b\nspan/c\n", "scan", "span/", "", "--keys-only", "--limit", "3")
+	s.prints("4\n", "scan", "span/", "span0", "--count")
+	decode[item](s, "timestamp", "del-range", "span/b", "span/d")
+	var got []string
+	for _, it := range decode[[]item](s, "key value timestamp", "scan", "span/", "span0") {
+		got = append(got, it.Key, it.Value)
+	}
+	if want := []string{"span/a", "a", "span/d", "d"}; !reflect.DeepEqual(got, want) {
+		s.Errorf("got %q, want %q", got, want)
+	}
+	s.prints("[]\n", "scan", "span/b", "span/d", "--json")
+}
+
+func testCounters(s shell) {
+	s.prints("10\n", "add", "n", "010")
+	s.prints("5\n", "add", "n", "-5", "--min", "0")
+	s.fails(3, "holds 5, and adding -6 would leave it below the minimum of 0", "add", "n", "-6", "--min", "0")
+	for range 2 {
+		s.prints("12\n", "add", "n", "7", "--request-id", "payment-1")
+	}
+	s.fails(2, "request", "add", "n", "8", "--request-id", "payment-1")
+	if got := decode[item](s, "key total timestamp", "add", "n", "-20"); got.Total != -8 {
+		s.Errorf("got %+v", got)
+	}
+	s.prints("-8\n", "get", "n")
+}
+
+func testBadInput(s shell) {
+	s.ok("put", "bad/text", "hello")
+	s.ok("put", "bad/top", "9223372036854775807")
+	tooLong := strings.Repeat("k", client.MaxKeySize+1)
+	for _, args := range [][]string{{"put", "", "v"}, {"get", ""}, {"del", ""}, {"add", "", "1"}, {"range", "split", "bad/u", ""},
+		{"put", tooLong, "v"}, {"get", tooLong}, {"range", "split", tooLong}} {
+		s.fails(2, "key", args...)
+	}
+	s.fails(2, "span", "scan", "bad/z", "bad/a")
+	s.fails(2, "span", "del-range", "bad/z", "bad/a")
+	s.fails(2, "not a decimal number", "add", "bad/text", "1")
+	s.fails(2, "overflow", "add", "bad/top", "1")
+	s.fails(2, "not a whole number", "add", "bad/top", "1.5")
+	s.fails(2, "not a whole number", "add", "bad/top", "-9223372036854775809")
+	s.stdin = strings.Repeat("v", client.MaxValueSize+1)
+	s.fails(2, "value", "put", "bad/text", "--stdin")
+	s.prints("bad/text\thello\nbad/top\t9223372036854775807\n", "scan", "bad/", "bad0")
+}

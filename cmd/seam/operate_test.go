@@ -1,0 +1,146 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/local"
+)
+
+func TestRanges(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	expect := func(want string) {
+		t.Helper()
+		if got := s.layout(); got != want {
+			t.Fatalf("the ranges are %q, want %q", got, want)
+		}
+	}
+	expect("-")
+	s.ok("put", "n", "some value")
+	s.ok("range", "split", "t", "f", "m", "f", "x\xff")
+	s.ok("range", "split", "m")
+	expect(`-f f-m m-t t-x\xff x\xff-`)
+	s.mentions(`["f", "t")`, "range", "merge", "g")
+	decode[any](s, "id start end generation", "range", "merge", "")
+	s.fails(1, "no right neighbor", "range", "merge", "z")
+	expect(`-t t-x\xff x\xff-`)
+	s.prints("some value\n", "get", "n")
+
+	eventually(t, "the first range had a size", func() bool { return s.ranges()[0].LiveBytes > 0 })
+	for _, r := range s.ranges() {
+		if !slices.Equal(r.Replicas, slices.Sorted(slices.Values(c.Endpoints()))) || !slices.Contains(r.Replicas, r.Leader) || r.MergeStatus == "" {
+			t.Errorf("%+v", r)
+		}
+	}
+	s.mentions("the last range", "range", "list")
+	eventually(t, "status counted the ranges", func() bool { return s.status().Ranges == 3 })
+	s.mentions("3 of 3 nodes live", "status")
+	if n := s.status().node(c.Node(0).Addr); n.ID == 0 || !n.Live || n.Replicas != 3 {
+		t.Errorf("%+v", n)
+	}
+	s.mentions("Checked 3 ranges, 9 replicas and 1 key.\nOK", "check")
+
+	totals := map[string]float64{}
+	for _, n := range c.Nodes() {
+		metrics, err := n.Metrics(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for name := range strings.FieldsSeq(`seam_splits_total seam_merges_total seam_snapshots_applied_total
+			seam_replicas_subsumed_total seam_snapshot_staged_bytes seam_follower_reads_total`) {
+			value, ok := metrics[name]
+			if totals[name] += value; !ok {
+				t.Errorf("%s does not export %s", n, name)
+			}
+		}
+	}
+	if totals["seam_splits_total"] != 4 || totals["seam_merges_total"] != 2 {
+		t.Errorf("after 4 splits and 2 merges: %v", totals)
+	}
+}
+
+// With the smallest settings, ranges split by hand merge again while they are checked.
+func TestCheckWhileRangesMerge(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 3, Settings: []string{
+		"range.max-bytes=8KiB", "range.merge-after=1s", "log.max-entries=8", "history.keep=1s"}})
+	for _, key := range []string{"k010", "k100", "k190"} {
+		s.ok("put", key, "v")
+	}
+	s.ok(append([]string{"range", "split"}, numbered("k", 200)...)...)
+	eventually(t, "all the ranges merged", func() bool {
+		r := s.check()
+		if r.Keys != 3 {
+			t.Fatalf("%+v", r)
+		}
+		return r.Ranges == 1
+	})
+}
+
+func TestNodesDown(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("range", "split", "m")
+	s.ok("put", "k", "before")
+
+	first := c.Node(0)
+	first.Pause()
+	s.ok("put", "k", "after")
+	eventually(t, "status missed the node", func() bool {
+		status := s.status()
+		return !status.node(first.Addr).Live && status.UnderReplicated == 2 && status.Unavailable == 0
+	})
+	if r := s.check(); r.Replicas != 4 || !slices.Equal(r.Unreachable, []string{first.Addr}) {
+		t.Errorf("%+v", r)
+	}
+
+	c.Node(1).Kill()
+	eventually(t, "status showed the loss of a majority", func() bool { return s.status().Unavailable == 2 })
+	s.fails(1, "could not be verified", "check", "--patience", "0s")
+	s.fails(1, "gave up after 1s", "get", "k", "--timeout", "1s")
+	if got := s.layout(); got != "-m m-" {
+		t.Errorf("the ranges are %q", got)
+	}
+
+	first.Resume()
+	if err := c.Node(1).Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	s.prints("after\n", "get", "k")
+	eventually(t, "all replicas were compared", func() bool { return s.check().Replicas == 6 })
+}
+
+func TestDrainAndRemove(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok(append([]string{"range", "split"}, numbered("k", 5)...)...)
+	s.ok("put", "k003", "kept")
+	addr := s.ranges()[0].Leader
+	old := c.Node(slices.Index(c.Endpoints(), addr))
+
+	s.fails(2, "name the node", "node", "drain")
+	s.mentions("leads no ranges", "node", "drain", fmt.Sprint(s.status().node(addr).ID))
+	if slices.ContainsFunc(s.ranges(), func(r listedRange) bool { return r.Leader == addr }) {
+		t.Errorf("%s still leads: %+v", addr, s.ranges())
+	}
+	s.mentions("takes leaders again", "node", "drain", "--endpoints", addr, "--cancel")
+
+	s.fails(1, "no node has", "node", "remove", "nowhere:1")
+	s.fails(1, "add a node first", "node", "remove", addr)
+	s.fails(1, "is running", "node", "remove", addr, "--force")
+	if _, err := c.Add(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the new node was known", func() bool { return len(s.status().Nodes) == 4 })
+	s.mentions("can be shut down for good", "node", "remove", addr)
+	if err := old.Stop(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the old node was forgotten", func() bool { return len(s.status().Nodes) == 3 })
+	if r := s.check(); r.Replicas != 18 || r.Keys != 1 {
+		t.Errorf("%+v", r)
+	}
+}
