@@ -18,8 +18,8 @@ type system interface {
 	command(n *node, all []*node) []string
 	// form makes a cluster of nodes that have started.
 	form(ctx context.Context, all []*node) error
-	// drain takes leadership off a node. undrain waits until it is back in
-	// service, and lets it lead again.
+	// drain takes leadership off a node. undrain lets it lead again, and waits
+	// until it is back in service.
 	drain(ctx context.Context, n *node, all []*node) error
 	undrain(ctx context.Context, n *node) error
 	// check examines the cluster after a run.
@@ -91,11 +91,13 @@ func (s seam) drain(ctx context.Context, n *node, _ []*node) error {
 }
 
 func (s seam) undrain(ctx context.Context, n *node) error {
-	if err := await(ctx, n.otherAddr, "/readyz"); err != nil {
+	return eventually(ctx, func() error {
+		_, err := s.run(ctx, n.addr, "node", "drain", "--cancel")
+		if err == nil {
+			_, err = fetch(ctx, n.otherAddr, "/readyz", "")
+		}
 		return err
-	}
-	_, err := s.run(ctx, n.addr, "node", "drain", "--cancel")
-	return err
+	})
 }
 
 func (s seam) check(ctx context.Context, all []*node) error {
