@@ -25,7 +25,7 @@ func play(t *testing.T, seed uint64, rate int, script Script) {
 }
 
 func playStorm(t *testing.T, seed uint64, rate, nodes int, duration time.Duration, faults ...string) {
-	if !CanPartition() {
+	if !canPartition() {
 		t.Skip("the proxies cannot tell nodes apart on this system")
 	}
 	script, err := Storm(nodes, duration, faults)
@@ -47,7 +47,7 @@ func TestScenarios(t *testing.T) {
 	t.Parallel()
 	for _, s := range Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
-			if !CanPartition() {
+			if !canPartition() {
 				t.Skip("the proxies cannot tell nodes apart on this system")
 			}
 			play(t, 1, 500, s.Script(false))

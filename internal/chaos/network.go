@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,22 @@ type proxy struct {
 	tcp    net.Listener
 	udp    *net.UDPConn
 }
+
+// canPartition reports whether this system tells a proxy who is calling.
+var canPartition = sync.OnceValue(func() bool {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return false
+	}
+	defer l.Close()
+	conn, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	socket, err := socketOf(addrPort(conn.LocalAddr()), addrPort(conn.RemoteAddr()))
+	return err == nil && holdsSocket(os.Getpid(), socket)
+})
 
 func newNetwork() *network {
 	n := &network{changed: make(chan struct{})}
@@ -160,17 +177,19 @@ func (n *network) accept(to *proxy) {
 
 func (n *network) relayStream(caller net.Conn, to *proxy) {
 	defer caller.Close()
+	from := outside
+	socket, err := socketOf(addrPort(caller.RemoteAddr()), addrPort(caller.LocalAddr()))
+	if err != nil && canPartition() {
+		return // the caller has hung up
+	}
+	if p := n.find(func(p *proxy) bool { return holdsSocket(p.pid(), socket) }); p != nil {
+		from = p.index
+	}
 	callee, err := net.Dial("tcp", to.target.String())
 	if err != nil {
 		return
 	}
 	defer callee.Close()
-	from := outside
-	if socket := socketOf(addrPort(caller.RemoteAddr()), addrPort(caller.LocalAddr())); socket != "" {
-		if p := n.find(func(p *proxy) bool { return holdsSocket(p.pid(), socket) }); p != nil {
-			from = p.index
-		}
-	}
 	n.mu.Lock()
 	ctx, hangUp := context.WithCancel(n.era)
 	n.mu.Unlock()

@@ -25,7 +25,7 @@ func must[T any](v T, err error) T {
 }
 
 func newPair(t *testing.T) *pair {
-	if !CanPartition() {
+	if !canPartition() {
 		t.Skip("the proxies cannot tell nodes apart on this system")
 	}
 	p := &pair{network: newNetwork(), tcp: must(net.Listen("tcp", "127.0.0.1:0"))}

@@ -40,8 +40,8 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 			return Script{}, fmt.Errorf("there is no fault %q, only %v", name, FaultNames())
 		}
 		if faults[i].network {
-			if !CanPartition() {
-				return Script{}, fmt.Errorf("fault %q needs %s", name, socketTable)
+			if !canPartition() {
+				return Script{}, fmt.Errorf("fault %q needs Linux, with socket diagnostics and /proc", name)
 			}
 			demands.Counters[harmedPackets] = 1
 		}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package chaos
+
+import (
+	"errors"
+	"net/netip"
+)
+
+func socketOf(_, _ netip.AddrPort) (uint32, error) { return 0, errors.ErrUnsupported }
+
+func holdsSocket(int, uint32) bool { return false }
