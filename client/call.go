@@ -44,6 +44,8 @@ type callState struct {
 	finished bool
 	inFlight bool
 	doubt    bool // a write of which some attempt may have been applied
+	// goodBirth is a range's word on when to be born, if its clock has run ahead.
+	goodBirth int64
 
 	route    *seampb.Route // by which the last attempt was sent
 	sent     time.Duration
@@ -211,7 +213,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	if w := k.req.Write; w != nil {
 		// (nonce, born) is fixed by the first attempt that may have been applied.
 		if w.Replay = k.doubt; !k.doubt {
-			w.Born = k.c.Now()
+			w.Born = max(k.c.Now(), k.goodBirth)
 		}
 	}
 	k.inFlight = true

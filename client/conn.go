@@ -140,11 +140,12 @@ func (cn *conn) handshake() error {
 		return err
 	}
 	c.observeClock(pong.Now)
-	earned, forRoundTrip := cn.n.markUp(c.mono() - sent)
+	roundTrip := c.mono() - sent
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.link, cn.open = link, true
-	cn.watch.opened(earned, forRoundTrip)
+	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
+	cn.heard()
 	close(cn.opened)
 	return nil
 }
@@ -188,7 +189,7 @@ func (cn *conn) read() error {
 		}
 		cn.n.c.observeClock(batch.Now)
 		cn.mu.Lock()
-		cn.watch.heard()
+		cn.heard()
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)

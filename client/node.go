@@ -29,6 +29,9 @@ type node struct {
 	// down is set when a connection fails, and cleared when one is answered.
 	down   atomic.Bool
 	dialed atomic.Int64 // mono
+	// late is set while a ping is overdue: too soon to give the node up, but a read
+	// that others can answer had better go to them.
+	late atomic.Bool
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
@@ -88,12 +91,12 @@ func (n *node) markSilent() {
 }
 
 // markUp notes that a new connection was answered after roundTrip, and returns
-// how long that connection may be silent.
+// the patience that the node has earned.
 //
 // A node that is back at once after being given up was slow, not gone: a large
 // message on a thin link, say. It earns twice the patience, or that message
 // would never get through.
-func (n *node) markUp(roundTrip time.Duration) (earned, forRoundTrip time.Duration) {
+func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.c.mono()
@@ -105,5 +108,5 @@ func (n *node) markUp(roundTrip time.Duration) (earned, forRoundTrip time.Durati
 	}
 	n.silencedAt = 0
 	n.down.Store(false)
-	return n.earned, min(2*roundTrip, maxPatience)
+	return n.earned
 }

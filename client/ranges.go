@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
@@ -89,7 +90,10 @@ func (c *Client) Ranges(ctx context.Context, start, end []byte) ([]Range, error)
 		return true
 	}
 	// A range that a newer one overlaps has changed since it was described.
-	for stale := []keys.Span{span}; len(stale) > 0; {
+	for round, stale := 0, []keys.Span{span}; len(stale) > 0; round++ {
+		if round > 1 {
+			time.Sleep(backoff(round)) // a deposed leader may not know it yet
+		}
 		for _, part := range stale {
 			if err := w.run(ctx, part); err != nil {
 				return nil, err

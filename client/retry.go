@@ -45,6 +45,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if k.finished {
 		return false, nil
 	}
+	k.goodBirth = max(k.goodBirth, e.GoodBirth)
 	if e != errNoRoute && e != errNoAddress || k.last == nil {
 		k.last = e
 	}

@@ -210,6 +210,27 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestFollowerReadsLeaveALateNode(t *testing.T) {
+	f := newFake(t, 3)
+	c, ctx := f.warm(Config{Zone: "zone3"}), testContext(t)
+	read := func() {
+		if _, err := c.Get(ctx, key, Recent()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	read()
+	f.nodes[2].freeze()
+	f.sightings()
+	read()
+	read()
+	if asked := storesOf(f.sightings()); len(asked) != 2 || asked[1] != 2 {
+		t.Errorf("stores %v answered", asked)
+	}
+	if n := c.nodes.at(f.nodes[2].addr); !n.late.Load() {
+		t.Error("the node was not found late")
+	}
+}
+
 func TestNodeComesBackElsewhere(t *testing.T) {
 	f := newFake(t, 3)
 	c := f.warm(Config{})

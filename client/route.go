@@ -40,26 +40,38 @@ func (k *call) pick() (*node, *seampb.Error) {
 	choices := make([]choice, 0, 8)
 	members := k.route.Range.Members
 	for i := range members {
-		m := members[(i+int(k.spin>>1))%len(members)]
+		m := members[(i+int(k.spin>>8))%len(members)]
 		s, ok := stores[m.Store]
 		switch {
-		case !ok || !s.node.usable():
-			c.searchSoon(key) // for its address, or a new one
-		case !m.Learner:
+		case !ok:
+			// The address may be unknown to all, and a follower can be done without.
+			if m.Store == k.route.Leader || k.spin%64 == 0 {
+				c.searchSoon(key)
+			}
+		case !m.Learner && s.node.usable():
 			choices = append(choices, choice{s.node, k.rank(s, m.Store == k.route.Leader)})
 		}
 	}
 	if len(choices) == 0 {
+		c.searchSoon(key)
 		return nil, errNoAddress
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
 	return choices[turn%len(choices)].node, nil
 }
 
+// isMovable reports whether to try another replica without waiting for this one.
+// It is done once, and only for a small read.
+func (k *call) isMovable() bool {
+	return k.failures == 0 && k.target == target{} && k.read.Shape == seampb.Read_GET
+}
+
 // rank orders a range's replicas for a call that the leader need not or could
 // not answer, lowest first.
 func (k *call) rank(s store, leads bool) int {
 	switch {
+	case s.node.late.Load():
+		return 4
 	case s.node.local:
 		return 0
 	case leads:

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	checkEvery = 50 * time.Millisecond
+	checkEvery = 25 * time.Millisecond
 	pingAfter  = 2 * checkEvery
+	lateAfter  = 4 * checkEvery
 	// A node answers every request within a few seconds, if only with an error.
 	attemptTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
@@ -28,25 +29,20 @@ var (
 // Silence is counted in checks, not read from the clock, so a pause of this
 // process is not held against the node. It is guarded by conn.mu.
 type watch struct {
-	timer    *time.Timer
-	awake    bool // checks run every checkEvery, not after idleTimeout
-	owed     bool // something was sent since the node was last heard
-	quiet    time.Duration
-	patience time.Duration
-	earned   time.Duration // more patience, which wears off
-	ping     bool          // the writer is to send one
+	timer     *time.Timer
+	awake     bool // checks run every checkEvery, not after idleTimeout
+	owed      bool // something was sent since the node was last heard
+	quiet     time.Duration
+	roundTrip time.Duration // of the first ping
+	earned    time.Duration // patience beyond minPatience, which wears off
+	ping      bool          // the writer is to send one
 	// delivering is set while the reader runs callbacks, and so cannot hear.
 	delivering atomic.Bool
 }
 
 func (w *watch) start(check func()) {
-	w.awake, w.owed, w.patience = true, true, minPatience
+	w.awake, w.owed = true, true
 	w.timer = time.AfterFunc(checkEvery, check)
-}
-
-func (w *watch) opened(earned, forRoundTrip time.Duration) {
-	w.earned, w.patience = earned, minPatience+forRoundTrip
-	w.heard()
 }
 
 // expect notes that the node owes an answer.
@@ -58,7 +54,13 @@ func (w *watch) expect() {
 	}
 }
 
-func (w *watch) heard() { w.owed, w.quiet = false, 0 }
+// heard runs under mu.
+func (cn *conn) heard() {
+	cn.watch.owed, cn.watch.quiet = false, 0
+	if cn.n.late.Load() {
+		cn.n.late.Store(false)
+	}
+}
 
 func (w *watch) takePing() bool {
 	ping := w.ping
@@ -101,7 +103,12 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	if w.earned > 0 && w.quiet < pingAfter && now-time.Duration(cn.n.dialed.Load()) > patienceMemory {
 		w.earned = 0
 	}
-	switch silent := w.quiet > w.patience+w.earned; {
+	overdue := w.quiet - 2*w.roundTrip
+	late := cn.open && overdue >= lateAfter
+	if late {
+		cn.n.late.Store(true)
+	}
+	switch silent := overdue > minPatience+w.earned; {
 	case silent && cn.open:
 		return nil, nil, errSilent
 	case silent:
@@ -114,7 +121,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		cn.wakeWriter()
 	}
 	for tag, k := range cn.pending {
-		if now-k.sent > attemptTimeout || k.expired(now) != nil {
+		if now-k.sent > attemptTimeout || k.expired(now) != nil || late && k.isMovable() {
 			delete(cn.pending, tag)
 			calls = append(calls, k)
 		}
