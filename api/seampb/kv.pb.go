@@ -1287,7 +1287,10 @@ type Error struct {
 	Code    Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=seam.v1.Error_Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The node's best knowledge of the key's range, if it has any.
-	Route         *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	Route *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	// With BAD_BIRTH: a born that the range would have taken, even if clocks that
+	// ran ahead have left it in the future. A write not in doubt may be born again.
+	GoodBirth     int64 `protobuf:"fixed64,4,opt,name=good_birth,json=goodBirth,proto3" json:"good_birth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1346,13 @@ func (x *Error) GetRoute() *Route {
 	return nil
 }
 
+func (x *Error) GetGoodBirth() int64 {
+	if x != nil {
+		return x.GoodBirth
+	}
+	return 0
+}
+
 // Descriptor says which keys a range holds, and where. Of two that overlap,
 // the one with the higher generation is the newer.
 type Descriptor struct {
@@ -1350,10 +1360,13 @@ type Descriptor struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Empty means the end of the keyspace.
-	End           []byte    `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Generation    uint64    `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	NextReplica   uint64    `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
+	End         []byte    `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Generation  uint64    `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Members     []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	NextReplica uint64    `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
+	// The entry of the range's log that last changed its members, if any has.
+	MembersIndex  uint64 `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	MembersTerm   uint64 `protobuf:"varint,8,opt,name=members_term,json=membersTerm,proto3" json:"members_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1439,20 @@ func (x *Descriptor) GetMembers() []*Member {
 func (x *Descriptor) GetNextReplica() uint64 {
 	if x != nil {
 		return x.NextReplica
+	}
+	return 0
+}
+
+func (x *Descriptor) GetMembersIndex() uint64 {
+	if x != nil {
+		return x.MembersIndex
+	}
+	return 0
+}
+
+func (x *Descriptor) GetMembersTerm() uint64 {
+	if x != nil {
+		return x.MembersTerm
 	}
 	return 0
 }
@@ -1989,11 +2016,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x10R\bmodified\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\x10R\acreated\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x03R\aversion\"\x88\x02\n" +
+	"\aversion\x18\x05 \x01(\x03R\aversion\"\xa7\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x05route\x18\x03 \x01(\v2\x0e.seam.v1.RouteR\x05route\"\x95\x01\n" +
+	"\x05route\x18\x03 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
+	"\n" +
+	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\"\x95\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -2005,7 +2034,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\xb2\x01\n" +
+	"\aREFUSED\x10\b\"\xfa\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2015,7 +2044,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\amembers\x18\x05 \x03(\v2\x0f.seam.v1.MemberR\amembers\x12!\n" +
-	"\fnext_replica\x18\x06 \x01(\x04R\vnextReplica\"f\n" +
+	"\fnext_replica\x18\x06 \x01(\x04R\vnextReplica\x12#\n" +
+	"\rmembers_index\x18\a \x01(\x04R\fmembersIndex\x12!\n" +
+	"\fmembers_term\x18\b \x01(\x04R\vmembersTerm\"f\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +

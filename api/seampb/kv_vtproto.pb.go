@@ -320,6 +320,7 @@ func (m *Error) CloneVT() *Error {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.Route = m.Route.CloneVT()
+	r.GoodBirth = m.GoodBirth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -339,6 +340,8 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.Id = m.Id
 	r.Generation = m.Generation
 	r.NextReplica = m.NextReplica
+	r.MembersIndex = m.MembersIndex
+	r.MembersTerm = m.MembersTerm
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -910,6 +913,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if !this.Route.EqualVT(that.Route) {
 		return false
 	}
+	if this.GoodBirth != that.GoodBirth {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -956,6 +962,12 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 		}
 	}
 	if this.NextReplica != that.NextReplica {
+		return false
+	}
+	if this.MembersIndex != that.MembersIndex {
+		return false
+	}
+	if this.MembersTerm != that.MembersTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1938,6 +1950,12 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GoodBirth != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GoodBirth))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Route != nil {
 		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1992,6 +2010,16 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembersTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersTerm))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MembersIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.NextReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReplica))
@@ -2749,6 +2777,9 @@ func (m *Error) SizeVT() (n int) {
 		l = m.Route.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.GoodBirth != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2781,6 +2812,12 @@ func (m *Descriptor) SizeVT() (n int) {
 	}
 	if m.NextReplica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReplica))
+	}
+	if m.MembersIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
+	}
+	if m.MembersTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4941,6 +4978,16 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoodBirth", wireType)
+			}
+			m.GoodBirth = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GoodBirth = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5147,6 +5194,44 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)
+			}
+			m.MembersIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersTerm", wireType)
+			}
+			m.MembersTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8126,6 +8211,16 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoodBirth", wireType)
+			}
+			m.GoodBirth = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GoodBirth = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8326,6 +8421,44 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)
+			}
+			m.MembersIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersTerm", wireType)
+			}
+			m.MembersTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,7 +34,7 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 	w, s := a.w, a.s
 	if w.Born < s.Horizon {
 		if out != nil {
-			out.Error = &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the write is older than the range's memory of writes"}
+			out.Error = &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the write is older than the range's memory of writes", GoodBirth: s.Last}
 		}
 		return nil
 	}

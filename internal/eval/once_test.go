@@ -94,8 +94,8 @@ func TestWriteOlderThanTheHorizonIsRefused(t *testing.T) {
 	w := r.newWrite("k", add(1))
 	r.apply(w)
 	r.Horizon = r.Last
-	expect(t, r.apply(w), `error {code: BAD_BIRTH}`)
-	expect(t, r.apply(asReplay(w)), `error {code: BAD_BIRTH}`)
+	expect(t, r.apply(w), `error {code: BAD_BIRTH good_birth: 3}`)
+	expect(t, r.apply(asReplay(w)), `error {code: BAD_BIRTH good_birth: 4}`)
 }
 
 func TestRequestIDs(t *testing.T) {

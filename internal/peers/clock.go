@@ -29,6 +29,24 @@ type clock struct {
 // Now is the cluster's clock, in Unix nanoseconds.
 func (t *Table) Now() int64 { return int64(t.clock.source.Mono()) + t.clock.offset.Load() }
 
+// Ahead reports whether Now is later than most of the peers that answer think it
+// is. Two clocks cannot outvote each other, so this can last.
+func (t *Table) Ahead() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	offset, balance := t.clock.offset.Load(), 0
+	for _, p := range t.peers {
+		switch {
+		case p.health == Silent:
+		case offset-p.wallOffset > int64(timeout)+tolerance:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 func (c *clock) own() int64 { return c.source.Wall() - int64(c.source.Mono()) }
 
 // agree moves the clock to the median of the offsets and its own.

@@ -135,12 +135,16 @@ func (r *Replica) campaign() {
 	g.campaigns++
 	r.wakeAt(g.campaignAt)
 	r.collectIfObsolete()
-	voters := r.reachableVoters()
-	if slices.Contains(voters, r.env.Store) && len(voters) >= r.majority() && !r.behindFloor() {
+	r.learnMembers()
+	switch voters := r.reachableVoters(); {
+	case r.behindFloor():
+		r.pokeMembers()
+		r.reviewFloor()
+	case slices.Contains(voters, r.env.Store) && len(voters) >= r.majority():
 		_ = g.node.Campaign()
-		return
+	default:
+		r.pokeMembers()
 	}
-	r.pokeMembers()
 }
 
 func (r *Replica) pokeMembers() {

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/peers"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -115,6 +117,9 @@ func (r *Replica) newView() *View {
 		v.Leader = r.storeOf(g.lead)
 		v.trusted = !r.behindFloor()
 		v.serving = r.serving()
+		if !v.trusted && g.lead == 0 {
+			v.WaitingFor = slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) != peers.Silent })
+		}
 	}
 	return v
 }

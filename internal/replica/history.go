@@ -50,6 +50,9 @@ func (r *Replica) raiseHorizons() bool {
 	if !history && !requests || h.History < d.Horizon+keep/2 {
 		return false
 	}
+	if r.env.Peers.Ahead() {
+		return false // a horizon cannot be taken back
+	}
 	r.proposeChange(&wire.Change{Horizons: h})
 	return true
 }

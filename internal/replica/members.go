@@ -119,6 +119,7 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	}
 	desc := r.editLayout().Range
 	desc.Generation++
+	desc.MembersIndex, desc.MembersTerm = r.applied.index, r.applied.term
 	switch change.Kind {
 	case wire.MemberChange_ADD_LEARNER:
 		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true, Life: change.Life})
@@ -136,6 +137,15 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	r.trackMembers()
 	if change.Kind == wire.MemberChange_REMOVE {
 		r.tell(change.Store, r.rangeID, &wire.Control{News: &seampb.Route{Range: desc, Leader: r.env.Store, Term: r.meta.Term}})
+	}
+}
+
+// learnMembers commits a change of members that is in the log, if a descriptor
+// shows that it was committed. Raft cannot be left to: the removed voter leaves on
+// that same proof, and without it the old members may have no majority.
+func (r *Replica) learnMembers() {
+	if newer := r.superseded(r.meta.Start, r.desc().GetGeneration()); newer.GetId() == r.rangeID {
+		r.learnCommitted(&wire.Position{Index: newer.MembersIndex, Term: newer.MembersTerm})
 	}
 }
 

@@ -48,6 +48,30 @@ func (r *Replica) behindFloor() bool {
 	return r.meta.FloorIndex != 0 && r.lastEntry().Before(r.floor())
 }
 
+// reviewFloor is for a replica that is behind its floor and has no leader. The
+// floor may be an entry that only a lost store ever held. Once that store is
+// declared gone, the replica asks again, as it would have had it known.
+func (r *Replica) reviewFloor() {
+	desc := r.env.Directory.Lookup(r.meta.Start).GetRange()
+	if desc.GetId() != r.rangeID || desc.Generation < r.generation() || r.countGone(Voters(desc)) <= r.goneWitnesses {
+		r.publish() // whom it is waiting for
+		return
+	}
+	r.stopRaft()
+	r.meta.FloorIndex, r.meta.FloorTerm, r.meta.Life = 0, 0, 0
+	r.host.LogBatch().SetMeta(r.log, r.meta)
+	r.beginRecovery()
+}
+
+func (r *Replica) gone(store uint64) bool {
+	facts, known := r.env.Cluster().Store(store)
+	return known && facts.Status == placement.Gone
+}
+
+func (r *Replica) countGone(stores []uint64) int {
+	return len(stores) - len(slices.DeleteFunc(slices.Clone(stores), r.gone))
+}
+
 func (r *Replica) beginRecovery() {
 	if r.recovery == nil {
 		r.recovery = &recovery{answers: map[uint64]*wire.RecoveryAnswer{}, resend: recoveryResend}
@@ -106,8 +130,7 @@ func (r *Replica) reviewRecovery() (finished bool) {
 		return false
 	}
 	missing := slices.DeleteFunc(slices.Clone(witnesses), func(store uint64) bool {
-		facts, known := r.env.Cluster().Store(store)
-		return rec.answers[store] != nil || known && facts.Status == placement.Gone
+		return rec.answers[store] != nil || r.gone(store)
 	})
 	if listed && len(missing) == 0 && r.state != Installing {
 		r.finishRecovery(witnesses)
@@ -135,10 +158,15 @@ func (r *Replica) witnesses() []uint64 {
 
 func (r *Replica) finishRecovery(witnesses []uint64) {
 	floor := r.floor()
+	// A floor from an earlier life may be a gone store's too.
+	if r.goneWitnesses = 0; !r.behindFloor() {
+		r.goneWitnesses = r.countGone(witnesses)
+	}
+	r.meta.Generation = max(r.meta.Generation, r.recovery.newest.Generation)
 	for _, store := range witnesses {
 		answer := r.recovery.answers[store]
 		r.raiseTerm(answer.GetTerm())
-		if floor.Before(answer.GetLast()) {
+		if floor.Before(answer.GetLast()) && !r.gone(store) {
 			floor = answer.Last
 		}
 		if r.forgot(answer) {
