@@ -48,7 +48,7 @@ func newControl(s *Store, firstTransfer uint64) *control {
 	return c
 }
 
-func (c *control) post(fn func()) {
+func (c *control) Post(fn func()) {
 	c.mu.Lock()
 	c.posts = append(c.posts, fn)
 	c.mu.Unlock()
@@ -127,13 +127,13 @@ func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
 	}
 }
 
-// Now, Go and Send make the loop a transfer.Host.
+// Now, Post, Go and Send make the loop a transfer.Host.
 func (c *control) Now() time.Duration { return c.now }
 
 func (c *control) Go(work, then func()) {
 	c.store.runtime.Go(TaskSnapshot, func() {
 		work()
-		c.post(then)
+		c.Post(then)
 	})
 }
 
@@ -146,14 +146,11 @@ func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	offer := transfer.Offer{
 		To: store, Bytes: r.View().LiveBytes,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
-			w.Post(func() {
-				header, data := r.PinSnapshot(store)
-				c.post(func() { pinned(header, data) })
-			})
+			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},
 		Ended: func(installed bool) { w.Post(func() { r.SnapshotEnded(store, installed) }) },
 	}
-	c.post(func() { c.sender.Offer(offer) })
+	c.Post(func() { c.sender.Offer(offer) })
 }
 
 func (w *worker) SnapshotsBackedUp() bool { return w.store.control.sender.Backlog.Load() >= backedUp }

@@ -35,7 +35,7 @@ type installPlan struct {
 }
 
 func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
-	s.withPlan(h, done, func(installPlan) { s.control.post(func() { done(nil) }) })
+	s.withPlan(h, done, func(installPlan) { s.control.Post(func() { done(nil) }) })
 }
 
 func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {
@@ -48,7 +48,7 @@ func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, don
 				return
 			}
 			s.finish(h, plan)
-			s.control.post(func() { done(nil) })
+			s.control.Post(func() { done(nil) })
 		})
 	})
 }
@@ -59,7 +59,7 @@ func (s installer) withPlan(h *wire.SnapshotHeader, refused func(error), act fun
 	w.Post(func() {
 		w.exclusively(func() error {
 			if plan, err := s.plan(h); err != nil {
-				s.control.post(func() { refused(err) })
+				s.control.Post(func() { refused(err) })
 			} else {
 				act(plan)
 			}

@@ -48,7 +48,7 @@ func (s *Store) dispatch(b *wire.Batch) {
 		s.takeConfirmed(b.From, b.Confirmed)
 	}
 	if b.Transfer != nil {
-		s.control.post(func() { s.control.stepTransfer(b.From, b.Transfer) })
+		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
 	}
 	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
 		s.ids.add(grant)
@@ -75,7 +75,7 @@ func (w *worker) accept(b *wire.Batch) {
 func (s *Store) announce(c peers.Change) {
 	s.env.Logger.Debug("peer changed", "store", c.Store, "health", c.Health, "restarted", c.Restarted)
 	if c.Health == peers.Silent || c.Restarted {
-		s.control.post(func() { s.control.lost(c.Store) })
+		s.control.Post(func() { s.control.lost(c.Store) })
 	}
 	all := s.index.all()
 	for _, w := range s.workers {

@@ -10,6 +10,7 @@ import (
 // writeLog queues a batch. One sync serves all the batches that queued during the last.
 func (s *Store) writeLog(b *raftlog.Batch, done func()) {
 	if s.env.Log.Write(b, done) {
+		s.logBusySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
 		s.runtime.Go(TaskLog, s.flushLog)
 	}
 }
@@ -66,6 +67,7 @@ func (s *Store) syncEngine() {
 	y.running = y.running || start
 	y.mu.Unlock()
 	if start {
+		y.busySince.Store(int64(s.runtime.Mono()))
 		s.runtime.Go(TaskSync, s.runSync)
 	}
 }

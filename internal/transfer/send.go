@@ -15,8 +15,8 @@ type Offer struct {
 	To uint64
 	// Bytes is about how large the snapshot will be.
 	Bytes int64
-	// Pin gets the snapshot when its turn comes, and passes it to pinned on the
-	// loop; or passes nils, if it is no longer wanted.
+	// Pin gets the snapshot when its turn comes, and passes it to pinned on any
+	// goroutine; or passes nils, if it is no longer wanted.
 	Pin func(pinned func(*wire.SnapshotHeader, *mvcc.View))
 	// Ended is called once, on the loop.
 	Ended func(installed bool)
@@ -90,11 +90,14 @@ func (s *Sender) begin(o Offer) {
 	t := &outgoing{Offer: o, id: s.nextID}
 	s.active = append(s.active, t)
 	o.Pin(func(header *wire.SnapshotHeader, data *mvcc.View) {
-		if t.data = data; data == nil || t.state == abandoned {
-			s.end(t, false)
-			return
-		}
-		s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header})
+		t.data = data // at once, so that Close finds it even if the loop never runs again
+		s.host.Post(func() {
+			if data == nil || t.state == abandoned {
+				s.end(t, false)
+				return
+			}
+			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header})
+		})
 	})
 }
 

@@ -34,6 +34,8 @@ const (
 // Host is the loop that a Sender or Receiver runs on.
 type Host interface {
 	Now() time.Duration
+	// Post runs fn on the loop. It may be called from anywhere.
+	Post(fn func())
 	// Go runs work elsewhere, and afterwards then on the loop.
 	Go(work, then func())
 	Send(store uint64, t *wire.Transfer)
