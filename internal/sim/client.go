@@ -146,6 +146,9 @@ func (call *Call) consider(response *seampb.Response) {
 	c.clients.routes.Learn(e.Route)
 	call.inDoubt = call.inDoubt || call.write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
 	switch {
+	case e.GoodBirth != 0 && !call.inDoubt && c.now < call.deadline:
+		call.Request.Write.Born = e.GoodBirth // only ever later, so the oracle's bound still holds
+		call.attempt()
 	case e.Code > seampb.Error_UNKNOWN_OUTCOME, c.now >= call.deadline && !call.inDoubt:
 		call.finish(response)
 	case e.Code == seampb.Error_REDIRECT && call.attempts < 3:

@@ -96,7 +96,7 @@ func newCluster(config Config) *Cluster {
 	return c
 }
 
-// New starts a cluster, and runs it until its first range has three replicas.
+// New starts a cluster, and runs it until its first range has three voters.
 // The caller must check Err, and call Close.
 func New(config Config) *Cluster {
 	c := newCluster(config)
@@ -110,6 +110,7 @@ func New(config Config) *Cluster {
 		}
 	})
 	c.Settle()
+	c.RunFor(time.Second) // until a checkpoint has made the third voter's promotion durable
 	return c
 }
 

@@ -5,15 +5,20 @@ package sim
 // gone, and requires every range to serve every acknowledged write. The cluster
 // itself goes on as if nothing had happened.
 //
-// It must not be used while another node's disk is forgetful or lost.
+// It must not be used while another node's disk is forgetful or lost. With nil,
+// only the stores that are lost already are left out.
 func (c *Cluster) Rehearse(without *Node) {
-	c.Logf("rehearsing a power loss that %s does not return from", without.Name)
+	name := "the lost store"
+	if without != nil {
+		name = without.Name
+	}
+	c.Logf("rehearsing a power loss that %s does not return from", name)
 	config := c.config
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
 	r := newCluster(config)
 	r.history = c.history.Fork()
-	r.trace.Since -= c.now
+	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
 	kind := pick(c, LoseWrites, PowerLoss)
 	twins := make(map[*Node]*Node)
 	for _, n := range c.Nodes {
@@ -39,6 +44,6 @@ func (c *Cluster) Rehearse(without *Node) {
 	c.trace.record(c.now, r.trace.hash.Sum(nil))
 	c.Logf("the rehearsal is over")
 	if r.err != nil {
-		c.Failf("in a rehearsal without %s, %w", without.Name, r.err)
+		c.Failf("in a rehearsal without %s, %w", name, r.err)
 	}
 }

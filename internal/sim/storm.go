@@ -25,6 +25,7 @@ type storm struct {
 	over   bool
 	// lost is the node whose disk has forgotten or vanished.
 	lost    *Node
+	wiped   bool
 	backups map[*identity]*disk.Disk
 }
 
@@ -111,7 +112,11 @@ func (s *storm) strike() {
 }
 
 func (s *storm) rehearse() {
-	s.c.Rehearse(cmp.Or(s.lost, pick(s.c, s.members()...)))
+	without := cmp.Or(s.lost, pick(s.c, s.members()...))
+	if s.wiped {
+		without = nil // the store that it was is the one that is lost
+	}
+	s.c.Rehearse(without)
 }
 
 func (s *storm) anyCrash() Crash { return pick(s.c, Kill, LoseWrites, PowerLoss) }
@@ -299,6 +304,7 @@ func (s *storm) wipe(n *Node) func() {
 		return nil
 	}
 	n.Wipe()
+	s.wiped = true
 	return func() { s.restart(n) }
 }
 

@@ -15,7 +15,8 @@ import (
 // A trace hashes all that the stores say, and prints what its Log asks for.
 type trace struct {
 	Log
-	hash *xxhash.Digest
+	hash   *xxhash.Digest
+	prefix string
 
 	// The state engine logs from its own goroutines.
 	mu    sync.Mutex
@@ -61,7 +62,7 @@ func (t *trace) print(line string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.now >= t.Since {
-		fmt.Fprintf(t.To, "%10.6f %s\n", t.now.Seconds(), line)
+		fmt.Fprintf(t.To, "%s%10.6f %s\n", t.prefix, t.now.Seconds(), line)
 	}
 }
 
