@@ -52,6 +52,9 @@ seconds late. So must etcd 3.7.5, which did, through a pause and a restart.
 - With adds of unknown outcome, a counter's gaps are bounded by their sum, and not matched to them one by one.
 - Order between different keys, except within one scan of an old span. Seam promises none.
 
+**Counting merges.** The nodes' counters restart from 0, so the driver lists the directory each second and counts the range IDs
+that it has seen and that are gone. In a run of two shards both ways gave 75.
+
 ## The driver's own cost
 Measured with the Go client against a throwaway in-memory server, the driver on 4 cores of a shared machine; single runs.
 

@@ -143,14 +143,20 @@ func newBenchMerge() *cobra.Command {
 }
 
 // showProgress redraws one line on a terminal. Elsewhere it prints a line as each
-// phase begins and every five seconds, which starts with the name of the phase.
+// phase begins and every five seconds, which starts with the name of the phase
+// and has the latencies of the worst second since the last.
 func showProgress(w io.Writer) func(workload.Progress) {
-	var last workload.Progress
+	var (
+		last        workload.Progress
+		write, read time.Duration
+	)
 	return func(p workload.Progress) {
+		write, read = max(write, p.WriteP99), max(read, p.ReadP99)
 		switch {
 		case isTerminal(w):
 			fmt.Fprintf(w, "\r\x1b[?7l%-9s %s %s\x1b[K\x1b[?7h", p.Phase, bar(p.Fraction, 10), describeProgress(p))
 		case p.Phase != last.Phase || (p.Elapsed-last.Elapsed).Round(time.Second) >= 5*time.Second:
+			p.WriteP99, p.ReadP99, write, read = write, read, 0, 0
 			fmt.Fprintf(w, "%-9s %3.0f%%  %s\n", p.Phase, 100*p.Fraction, describeProgress(p))
 			last = p
 		}

@@ -28,9 +28,11 @@ type demo struct {
 	cfg     workload.Config
 	out     io.Writer
 
-	phase   workload.Phase
-	ranges  int // the most seen
-	seconds int // of traffic shown
+	phase  workload.Phase
+	ranges int // the most seen
+	// The last row of the table, and the worst latencies since.
+	seconds     int
+	write, read time.Duration
 }
 
 func newDemo() *cobra.Command {
@@ -124,10 +126,12 @@ func (d *demo) narrate(p workload.Progress) {
 			fmt.Fprintln(d.out, "\nReading back every key, to find every acknowledged write.")
 		}
 	}
-	if seconds := int(p.Elapsed.Seconds()); p.Phase == workload.Running && seconds >= d.seconds+2 {
+	d.write, d.read = max(d.write, p.WriteP99), max(d.read, p.ReadP99)
+	if seconds := int(p.Elapsed.Seconds() + 0.5); p.Phase == workload.Running && seconds >= d.seconds+2 {
 		d.seconds, d.ranges = seconds, max(d.ranges, p.Ranges, 1)
 		fmt.Fprintf(d.out, "%3ds %7s %7.1f ms %6.1f ms %7d %6d %7d %s\n", seconds, whole(p.PerSecond),
-			millis(p.WriteP99), millis(p.ReadP99), p.Errors, p.Wrong, p.Ranges, bar(float64(p.Ranges)/float64(d.ranges), 20))
+			millis(d.write), millis(d.read), p.Errors, p.Wrong, p.Ranges, bar(float64(p.Ranges)/float64(d.ranges), 20))
+		d.write, d.read = 0, 0
 	}
 }
 

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,10 +80,11 @@ func (t *tally) p99(c class) time.Duration {
 
 // monitor gathers the lanes' measurements, and reports progress.
 type monitor struct {
-	r    *run
-	done atomic.Int64 // how much of the phase's work
+	r           *run
+	done        atomic.Int64 // how much of the phase's work
+	stopShowing func()
 
-	mu          sync.Mutex
+	// These belong to the goroutine that shows progress, while there is one.
 	phase       Phase
 	work, shown int64
 	began, last time.Duration
@@ -92,26 +92,20 @@ type monitor struct {
 	total       *tally
 }
 
-// watch reports the run's progress until stop is called.
-func (r *run) watch() (stop func()) {
-	m := &r.monitor
-	m.r, m.total = r, newTally()
-	return every(time.Second, func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if r.now()-m.last > 100*time.Millisecond { // else too little has happened to measure
-			m.show()
-		}
-	})
-}
-
 // begin starts a phase. The work of Running is its duration.
 func (m *monitor) begin(phase Phase, work int64, lanes []*lane) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.stop()
 	m.phase, m.work, m.shown, m.lanes, m.began = phase, work, 0, lanes, m.r.now()
 	m.done.Store(0)
 	m.show()
+	m.stopShowing = every(time.Second, m.show)
+}
+
+func (m *monitor) stop() {
+	if m.stopShowing != nil {
+		m.stopShowing()
+		m.stopShowing = nil
+	}
 }
 
 func (m *monitor) show() {
@@ -152,12 +146,9 @@ func (m *monitor) collect() *tally {
 	return recent
 }
 
-// result returns all the measurements, once the traffic has ended.
+// result ends the phase of traffic, and returns all its measurements.
 func (m *monitor) result() *tally {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.stop()
 	m.collect()
-	result := newTally()
-	result.add(m.total)
-	return result
+	return m.total
 }

@@ -140,7 +140,8 @@ func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, 
 	if ranges != nil && cfg.Shard == 0 {
 		r.census = &census{ranges: ranges}
 	}
-	defer r.watch()()
+	r.monitor.r, r.monitor.total = r, newTally()
+	defer r.monitor.stop()
 
 	report := newReport(cfg, string(r.layout.prefix))
 	if err := r.load(ctx); err != nil {
