@@ -161,6 +161,25 @@ func TestFailedSyncIsFinalAndOpenSyncsWhatItFinds(t *testing.T) {
 	}
 }
 
+func TestTornFrameNeverComesBack(t *testing.T) {
+	disk := vfs.NewMem()
+	l := open(t, disk, "log", 0)
+	add(t, l, 1, 6000)
+	must(t, l.Close())
+	page := content(t, l, disk, 0)[pageBytes : 2*pageBytes]
+	written := slices.Clone(page)
+	clear(page)
+	for range 2 {
+		l = open(t, disk, "log", 0)
+		if len(l.Ranges()) > 0 {
+			t.Fatal("the torn frame was recovered")
+		}
+		must(t, l.Close())
+		// The leader sends the entry again, and this time only the other page lands.
+		copy(page, written)
+	}
+}
+
 func TestFullDiskCostsOnlyTheSpares(t *testing.T) {
 	var failure error
 	l := open(t, failing(vfs.NewMem(), errorfs.OpFileWrite, &failure), "log", 8<<10)

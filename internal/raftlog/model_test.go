@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -101,12 +102,15 @@ type model struct {
 	sawReuse         bool
 }
 
-const modelRanges = 8
+const (
+	modelDir    = "data/log"
+	modelRanges = 8
+)
 
 func (m *model) open() {
 	options := Options{SegmentBytes: 16 << 10, Seed: m.rnd.Uint64(), Synced: func(seq uint64) { m.sequence = seq }}
 	var err error
-	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), "data/log", options); err != nil {
+	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), modelDir, options); err != nil {
 		m.t.Fatal(err)
 	}
 	m.batches = [2]*Batch{m.log.NewBatch(), m.log.NewBatch()}
@@ -128,14 +132,48 @@ func (m *model) hook(op errorfs.Op) error {
 	return nil
 }
 
+// crash returns the disk as a power cut might leave it: with any of the unsynced
+// sectors, creations and removals. CrashClone alone would undo every removal,
+// and its draws follow map order, so that a seed would not replay.
 func (m *model) crash() *vfs.MemFS {
 	m.crashes++
-	return m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 25 * m.rnd.IntN(5), RNG: m.rnd})
+	after := m.disk.CrashClone(vfs.CrashCloneCfg{})
+	synced, err := after.List(modelDir)
+	if err != nil {
+		return after
+	}
+	current, _ := m.disk.List(modelDir)
+	luck := m.rnd.IntN(9)
+	survives := func() bool { return m.rnd.IntN(8) < luck }
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(synced, current...)))) {
+		path := after.PathJoin(modelDir, name)
+		old, missing := after.UnsafeGetFileDataBuffer(path)
+		now, removed := m.disk.UnsafeGetFileDataBuffer(path)
+		switch {
+		case removed != nil && survives():
+			must(m.t, after.Remove(path))
+		case removed != nil, missing != nil && !survives(), missing == nil && bytes.Equal(old, now):
+		default:
+			file, err := after.OpenReadWrite(path, writeCategory)
+			must(m.t, err)
+			for at := 0; at < len(now); at += 512 {
+				if missing != nil || survives() {
+					_, err = file.WriteAt(now[at:min(at+512, len(now))], int64(at))
+					must(m.t, err)
+				}
+			}
+			must(m.t, file.Sync())
+		}
+	}
+	dir, err := after.OpenDir(modelDir)
+	must(m.t, err)
+	must(m.t, dir.Sync())
+	return after
 }
 
 // recovered opens a crashed disk, which must hold one of the possible worlds.
 func (m *model) recovered(disk *vfs.MemFS) world {
-	l, err := Open(disk, "data/log", Options{SegmentBytes: 4 << 10})
+	l, err := Open(disk, modelDir, Options{SegmentBytes: 4 << 10})
 	if err != nil {
 		m.t.Fatalf("crash %d: %v", m.crashes, err)
 	}
@@ -276,8 +314,10 @@ func (m *model) crashInFlush() {
 	m.restart(disk, m.recovered(disk.CrashClone(vfs.CrashCloneCfg{})))
 }
 
+var seeds = flag.Uint64("seeds", 6, "how many random histories to test")
+
 func TestCrashAtEveryFileOperation(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1}

@@ -149,9 +149,11 @@ func (l *Log) settle(rec *recovery) (err error) {
 		return err
 	}
 	// Only the last frame can have missed its sync. It is written again because
-	// a sync that failed leaves pages in the cache that look clean.
+	// a sync that failed leaves pages in the cache that look clean. A torn frame
+	// after it loses its header, or the next torn write could complete it.
 	s := rec.chain[len(rec.chain)-1]
-	if err := s.write(rec.last, int64(rec.end-s.start)-int64(len(rec.last))); err != nil {
+	offset := int64(rec.end-s.start) - int64(len(rec.last))
+	if err := s.write(append(rec.last, make([]byte, headerBytes)...), offset); err != nil {
 		return err
 	}
 	return l.dir.Sync()
