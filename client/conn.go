@@ -60,12 +60,7 @@ type conn struct {
 	batch   []byte   // the open one
 	queued  int      // bytes in both
 	watch   watch
-	// acked is the highest tag answered, and held the one that the writer waits for.
-	acked, held uint64
 }
-
-// window is how many batches may be unanswered before the next is held back.
-const window = 2
 
 func newConn(n *node) *conn {
 	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1), pending: make(map[uint64]*call)}
@@ -157,10 +152,7 @@ func (cn *conn) handshake() error {
 
 func (cn *conn) write() {
 	var batch []byte
-	var sentUpTo uint64
-	firsts := make([]uint64, window)
-	hold := time.NewTimer(time.Hour)
-	for i := 0; ; i++ {
+	for {
 		select {
 		case <-cn.work:
 		case <-cn.ctx.Done():
@@ -169,19 +161,6 @@ func (cn *conn) write() {
 		// Callers that are ready to run add to the batch first.
 		runtime.Gosched()
 		cn.mu.Lock()
-		if oldest := firsts[i%len(firsts)]; cn.acked < oldest {
-			cn.held = oldest
-			cn.mu.Unlock()
-			hold.Reset(500 * time.Microsecond)
-			select {
-			case <-cn.work:
-			case <-hold.C:
-			}
-			hold.Stop()
-			cn.mu.Lock()
-			cn.held = 0
-		}
-		firsts[i%len(firsts)], sentUpTo = min(sentUpTo+1, cn.tag), cn.tag
 		full, ping := cn.full, cn.watch.takePing()
 		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0
 		cn.mu.Unlock()
@@ -214,11 +193,6 @@ func (cn *conn) read() error {
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
-			cn.acked = max(cn.acked, resp.Tag)
-		}
-		if cn.held != 0 && cn.acked >= cn.held {
-			cn.held = 0
-			cn.wakeWriter()
 		}
 		cn.mu.Unlock()
 		cn.watch.delivering.Store(true)
