@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// udpMemory is how long one packet shows that UDP gets through.
-	udpMemory = 10 * time.Second
+	// udpPatience is how long a node goes without a UDP packet before it asks for TCP.
+	udpPatience = 3 * time.Second
 	// packetIdle is short because probes go to every store in turn.
 	packetIdle = 5 * time.Second
 )
@@ -27,8 +27,8 @@ const (
 //
 // memberlist wants an IP address for each node, and an advertised address may be a
 // name. So a node is called "store@address", packets go by that, and every node
-// claims the same unused IP address. A packet goes by UDP, and also by TCP unless
-// its recipient says that it hears UDP.
+// claims the same unused IP address. A packet goes by UDP, and also by TCP if its
+// recipient says that it hears none.
 type detector struct {
 	m       *Membership
 	list    *memberlist.Memberlist
@@ -36,6 +36,7 @@ type detector struct {
 	packets chan *memberlist.Packet
 	streams chan net.Conn
 	lastUDP atomic.Pointer[time.Time]
+	joining atomic.Bool
 }
 
 var nowhere = &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}
@@ -50,6 +51,7 @@ func parsePlace(name string) place {
 
 func startDetector(m *Membership, key []byte) (*detector, error) {
 	d := &detector{m: m, packets: make(chan *memberlist.Packet, 1024), streams: make(chan net.Conn)}
+	d.lastUDP.Store(new(time.Now()))
 	e := m.cfg.Endpoint
 	d.links = e.NewLinks(transport.Lane_GOSSIP_PACKETS, packetIdle, func(_ uint64, frame []byte) error {
 		d.deliver(append([]byte(nil), frame...))
@@ -61,30 +63,30 @@ func startDetector(m *Membership, key []byte) (*detector, error) {
 	})
 	e.Handle(transport.Lane_GOSSIP_STREAM, d.lend)
 
-	// A death is known after 2 to 3 s in a small cluster. Elections don't wait for it.
+	// A death is known after 4 to 5 s in a small cluster. Elections don't wait for it.
 	cfg := memberlist.DefaultLANConfig()
 	cfg.Name, cfg.RequireNodeNames = m.self.name(), true
 	cfg.Transport, cfg.Events, cfg.Logger = d, d, log.New(d, "", 0)
 	cfg.SecretKey, cfg.EnableCompression = key, false
-	cfg.ProbeInterval, cfg.ProbeTimeout, cfg.TCPTimeout = 500*time.Millisecond, 250*time.Millisecond, 3*time.Second
-	cfg.SuspicionMult, cfg.SuspicionMaxTimeoutMult, cfg.AwarenessMaxMultiplier = 3, 3, 4
+	cfg.TCPTimeout, cfg.SuspicionMult, cfg.SuspicionMaxTimeoutMult, cfg.RetransmitMult = 3*time.Second, 3, 4, 2
 	var err error
 	d.list, err = memberlist.Create(cfg)
 	return d, err
 }
 
-// join exchanges the whole state with one node.
+// join exchanges the whole state with one node, unless that is under way with any.
+// A failure is only logged: whatever called for the exchange will call again.
 func (d *detector) join(p place) {
-	d.list.Join([]string{p.name() + "/" + nowhere.String()}) // a failure is logged, and the search goes on
+	if d.joining.CompareAndSwap(false, true) {
+		defer d.joining.Store(false)
+		d.list.Join([]string{p.name() + "/" + nowhere.String()})
+	}
 }
 
 func (d *detector) leave() { d.list.Leave(2 * tick) }
 func (d *detector) close() { d.list.Shutdown() }
 
-func (d *detector) hearsUDP() bool {
-	last := d.lastUDP.Load()
-	return last != nil && time.Since(*last) < udpMemory
-}
+func (d *detector) needsTCP() bool { return time.Since(*d.lastUDP.Load()) > udpPatience }
 
 func (d *detector) deliver(packet []byte) {
 	select {
@@ -138,7 +140,21 @@ func (m *Membership) setAlive(p place, alive bool) {
 	} else {
 		delete(m.roster.alive, p)
 	}
+	m.aliveHash ^= mix(p.store) // memberlist reports each change once
+	m.stirredAt = time.Now()
 	m.changed(urgent)
+}
+
+// compareAlive mends what rumors have missed. If our detector has stood still for
+// a while, and a neighbor's differs, the two exchange everything.
+func (m *Membership) compareAlive(neighbor place, theirs uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	patience := newsIdle + time.Duration(len(m.roster.alive))*mendPause
+	if theirs != m.aliveHash && time.Since(m.stirredAt) > patience && m.ctx.Err() == nil {
+		m.stirredAt = time.Now()
+		m.wg.Go(func() { m.detector.Load().join(neighbor) })
+	}
 }
 
 // The methods of memberlist.NodeAwareTransport.
@@ -154,7 +170,7 @@ func (d *detector) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
 func (d *detector) WriteToAddress(packet []byte, to memberlist.Address) (time.Time, error) {
 	p := parsePlace(to.Name)
 	member, _ := d.m.View().Member(p.store)
-	if sent := d.m.cfg.Endpoint.SendPacket(p.addr, packet); !sent || !member.Facts.GetUsage().GetHearsUdp() {
+	if sent := d.m.cfg.Endpoint.SendPacket(p.addr, packet); !sent || member.Facts.GetUsage().GetNeedsTcp() {
 		d.links.Send(p.store, transport.Bytes(packet))
 	}
 	return time.Now(), nil

@@ -149,7 +149,7 @@ func (m *Membership) seekMissing() {
 	view := m.View()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.identity.Load() == nil || m.ctx.Err() != nil {
+	if m.identity.Load() == nil || m.detector.Load().joining.Load() || m.ctx.Err() != nil {
 		return
 	}
 	missing := map[string]bool{}

@@ -80,6 +80,9 @@ type Membership struct {
 	lobby   lobby
 	seeds   map[string]uint64 // the store found at each, or 0
 	cursors map[uint64]*Cursor
+	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
+	aliveHash uint64
+	stirredAt time.Time
 
 	// These belong to refresh.
 	publishedAt, spreadAt time.Time
@@ -89,11 +92,12 @@ type Membership struct {
 
 // Start looks for the cluster, or rejoins the one that the folder is in.
 func Start(cfg Config) (*Membership, error) {
+	self := place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}
 	m := &Membership{
-		cfg: cfg, self: place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}, started: time.Now(), run: rand.Uint64() | 1,
+		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
 		joined: make(chan struct{}), banished: make(chan struct{}), spread: make(chan struct{}),
 		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
-		roster:  newRoster(cfg.Endpoint.Store(), cfg.DeadAfter),
+		roster:  newRoster(self, cfg.DeadAfter),
 		adopted: cfg.Saved.InCluster(),
 		lobby:   lobby{visitors: map[string]time.Time{}},
 		seeds:   map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},

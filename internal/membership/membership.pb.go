@@ -267,8 +267,8 @@ type Usage struct {
 	// Replicas that take no part since a restart, until these stores answer.
 	Waiting    uint32   `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,5,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	// UDP packets reach the store, so they need not be sent by TCP as well.
-	HearsUdp      bool `protobuf:"varint,6,opt,name=hears_udp,json=hearsUdp,proto3" json:"hears_udp,omitempty"`
+	// No UDP packet has reached the store lately, so they are sent by TCP as well.
+	NeedsTcp      bool `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,9 +338,9 @@ func (x *Usage) GetWaitingFor() []uint64 {
 	return nil
 }
 
-func (x *Usage) GetHearsUdp() bool {
+func (x *Usage) GetNeedsTcp() bool {
 	if x != nil {
-		return x.HearsUdp
+		return x.NeedsTcp
 	}
 	return false
 }
@@ -702,10 +702,12 @@ func (x *Cursor) GetRecords() uint64 {
 }
 
 type News struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reached       *Cursor                `protobuf:"bytes,1,opt,name=reached,proto3" json:"reached,omitempty"`
-	Routes        []*seampb.Route        `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reached *Cursor                `protobuf:"bytes,1,opt,name=reached,proto3" json:"reached,omitempty"`
+	Routes  []*seampb.Route        `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Records []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// A hash of the stores that the sender's failure detector has as alive.
+	Alive         uint64 `protobuf:"fixed64,4,opt,name=alive,proto3" json:"alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +763,13 @@ func (x *News) GetRecords() []*Record {
 	return nil
 }
 
+func (x *News) GetAlive() uint64 {
+	if x != nil {
+		return x.Alive
+	}
+	return 0
+}
+
 var File_internal_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membership_proto_rawDesc = "" +
@@ -789,7 +798,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\x04R\n" +
 	"waitingFor\x12\x1b\n" +
-	"\thears_udp\x18\x06 \x01(\bR\bhearsUdp\"|\n" +
+	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\"|\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\"'\n" +
@@ -815,11 +824,12 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\x04R\arecords\"\x9a\x01\n" +
+	"\arecords\x18\x03 \x01(\x04R\arecords\"\xb0\x01\n" +
 	"\x04News\x124\n" +
 	"\areached\x18\x01 \x01(\v2\x1a.seam.membership.v1.CursorR\areached\x12&\n" +
 	"\x06routes\x18\x02 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x124\n" +
-	"\arecords\x18\x03 \x03(\v2\x1a.seam.membership.v1.RecordR\arecordsB,Z*github.com/seamkv/seam/internal/membershipb\x06proto3"
+	"\arecords\x18\x03 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x14\n" +
+	"\x05alive\x18\x04 \x01(\x06R\x05aliveB,Z*github.com/seamkv/seam/internal/membershipb\x06proto3"
 
 var (
 	file_internal_membership_membership_proto_rawDescOnce sync.Once

@@ -149,10 +149,6 @@ func TestNewsReachesEveryone(t *testing.T) {
 	agree(hosts, "a store that nobody has heard from to die", 99, has(placement.Dead))
 	hosts[7].start()
 	spread(hosts, 3, 1)
-	agree(hosts, "UDP to be noticed", hosts[2].store, func(s placement.Store) bool {
-		m, _ := hosts[0].View().Member(s.ID)
-		return m.Facts.Usage.HearsUdp
-	})
 }
 
 func TestRacingFoundersMakeOneCluster(t *testing.T) {
@@ -269,6 +265,7 @@ func TestPartitionHealsOverTCPAlone(t *testing.T) {
 		h.addr = strings.Replace(h.proxy.Addr(), "127.0.0.1", "localhost", 1)
 	}
 	form(hosts)
+	eventually(t, "packets to go by TCP", func() bool { return hosts[0].detector.Load().links.Stats().SentBytes > 0 })
 	for _, h := range hosts {
 		h.proxy.Cut()
 	}

@@ -80,7 +80,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.Leaders = m.Leaders
 	r.Load = m.Load
 	r.Waiting = m.Waiting
-	r.HearsUdp = m.HearsUdp
+	r.NeedsTcp = m.NeedsTcp
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -225,6 +225,7 @@ func (m *News) CloneVT() *News {
 	}
 	r := new(News)
 	r.Reached = m.Reached.CloneVT()
+	r.Alive = m.Alive
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*seampb.Route, len(rhs))
 		for k, v := range rhs {
@@ -352,7 +353,7 @@ func (this *Usage) EqualVT(that *Usage) bool {
 			return false
 		}
 	}
-	if this.HearsUdp != that.HearsUdp {
+	if this.NeedsTcp != that.NeedsTcp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -576,6 +577,9 @@ func (this *News) EqualVT(that *News) bool {
 			}
 		}
 	}
+	if this.Alive != that.Alive {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -785,9 +789,9 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HearsUdp {
+	if m.NeedsTcp {
 		i--
-		if m.HearsUdp {
+		if m.NeedsTcp {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1198,6 +1202,12 @@ func (m *News) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Alive != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Alive))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1338,7 +1348,7 @@ func (m *Usage) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.HearsUdp {
+	if m.NeedsTcp {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1490,6 +1500,9 @@ func (m *News) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Alive != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2119,7 +2132,7 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HearsUdp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTcp", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2136,7 +2149,7 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HearsUdp = bool(v != 0)
+			m.NeedsTcp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3001,6 +3014,16 @@ func (m *News) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alive", wireType)
+			}
+			m.Alive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Alive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3664,7 +3687,7 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HearsUdp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTcp", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3681,7 +3704,7 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HearsUdp = bool(v != 0)
+			m.NeedsTcp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4550,6 +4573,16 @@ func (m *News) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alive", wireType)
+			}
+			m.Alive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Alive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

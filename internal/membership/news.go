@@ -130,6 +130,7 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		m.mu.Lock()
 		moreRecords := m.spread
 		news.Records, at.Records = m.roster.changes(at.Records), m.roster.position
+		news.Alive = m.aliveHash
 		m.mu.Unlock()
 
 		if overdue || len(news.Routes)+len(news.Records) > 0 {
@@ -168,6 +169,7 @@ func (m *Membership) receiveNews(c *transport.Conn) {
 				m.cfg.Directory.Learn(route)
 			}
 		}
+		m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
 		m.mu.Lock()
 		m.cursors[c.Peer.Store] = news.Reached
 		m.mu.Unlock()

@@ -13,8 +13,10 @@ const (
 	usagePause = 15 * time.Millisecond
 	// leisurePause is between two rounds of passing such reports on.
 	leisurePause = 2 * time.Millisecond
+	// mendPause is before exchanging the failure detector's whole state.
+	mendPause = 5 * time.Millisecond
 	// viewPause is between two views, however urgent the changes.
-	viewPause = 200 * time.Microsecond
+	viewPause = time.Millisecond
 )
 
 func (m *Membership) maintain() {
@@ -74,11 +76,11 @@ func (m *Membership) publish(now time.Time) {
 	facts := m.cfg.Facts()
 	facts.Addr = m.self.addr
 	if d := m.detector.Load(); d != nil {
-		facts.Usage.HearsUdp = d.hearsUDP()
+		facts.Usage.NeedsTcp = d.needsTCP()
 	}
 
 	m.mu.Lock()
-	own, rival := m.own, m.roster.rival(m.self.addr)
+	own, rival := m.own, m.roster.rival
 	if e := m.roster.entries[m.self.store]; e != nil && e.Facts != nil {
 		facts.Moved = e.Facts.Moved || e.Facts.Addr != facts.Addr
 	}

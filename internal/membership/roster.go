@@ -13,7 +13,7 @@ import (
 // lock guards it. Merging records is commutative and idempotent, and a record is
 // never changed once it is in the roster.
 type roster struct {
-	self      uint64
+	self      place
 	deadAfter time.Duration
 	entries   map[uint64]*entry
 	// alive is the failure detector's opinion. A store that has moved can be
@@ -21,6 +21,8 @@ type roster struct {
 	alive map[place]bool
 	// position counts the changes to records.
 	position uint64
+	// rival is the highest version of any facts about our store or our address.
+	rival int64
 }
 
 // place is a store at an address.
@@ -45,7 +47,7 @@ const (
 	urgent
 )
 
-func newRoster(self uint64, deadAfter time.Duration) *roster {
+func newRoster(self place, deadAfter time.Duration) *roster {
 	return &roster{self: self, deadAfter: deadAfter, entries: map[uint64]*entry{}, alive: map[place]bool{}}
 }
 
@@ -71,6 +73,9 @@ func (r *roster) merge(heard *Record) urgency {
 		merged.Facts, change = heard.Facts, atLeisure
 		if !sameButForUsage(heard.Facts, e.Facts) {
 			change = urgent
+		}
+		if e.Store == r.self.store || heard.Facts.Addr == r.self.addr {
+			r.rival = max(r.rival, heard.Facts.Version)
 		}
 	}
 	if heard.Mark.overrides(e.Mark) {
@@ -108,17 +113,6 @@ func (r *roster) changes(since uint64) (records []*Record) {
 		}
 	}
 	return records
-}
-
-// rival returns the highest version among the facts that our own must beat: those
-// about our store, or about any at our address.
-func (r *roster) rival(addr string) (version int64) {
-	for _, e := range r.entries {
-		if e.Store == r.self || e.Facts.GetAddr() == addr {
-			version = max(version, e.Facts.GetVersion())
-		}
-	}
-	return version
 }
 
 // Member is one store in a View.
@@ -168,13 +162,13 @@ func (r *roster) view(now time.Time) *View {
 	v := &View{Members: make([]Member, 0, len(r.entries))}
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
-		if e.Store == r.self || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}] {
+		if e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}] {
 			e.silentSince = time.Time{}
 		} else if e.silentSince.IsZero() {
 			e.silentSince = now
 		}
 		switch death := e.silentSince.Add(r.deadAfter); {
-		case e.gone(), e.Store != r.self && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
+		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
 			m.Status = placement.Gone
 		case e.silentSince.IsZero():
 			m.Status = placement.Live

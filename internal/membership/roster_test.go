@@ -21,7 +21,7 @@ func expectStatus(t *testing.T, v *View, store uint64, want placement.Status) {
 }
 
 func TestSilenceTurnsToDeath(t *testing.T) {
-	r, start := newRoster(1, time.Minute), time.Now()
+	r, start := newRoster(place{1, "a"}, time.Minute), time.Now()
 	r.merge(facts(2, "b", 1))
 	r.alive[place{2, "b"}] = true
 	r.mention(3)
@@ -39,7 +39,7 @@ func TestSilenceTurnsToDeath(t *testing.T) {
 }
 
 func TestOnlyANewStoreReplacesAnother(t *testing.T) {
-	r := newRoster(1, time.Minute)
+	r := newRoster(place{1, "a"}, time.Minute)
 	r.merge(facts(2, "b", 1))
 	r.merge(&Record{Store: 3, Facts: &Facts{Addr: "b", Version: 2, Moved: true}})
 	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
@@ -64,7 +64,7 @@ func TestRecordsMergeInAnyOrder(t *testing.T) {
 	} {
 		records := append(marks, facts(2, "old", 1), facts(2, "new", 2))
 		for range 50 {
-			r := newRoster(1, time.Minute)
+			r := newRoster(place{1, "a"}, time.Minute)
 			for _, i := range rand.Perm(len(records)) {
 				r.merge(records[i])
 			}
@@ -131,7 +131,7 @@ func FuzzRecords(f *testing.F) {
 		if decodeFile(encodeFile(fileVersion, body), records) != nil {
 			return
 		}
-		r := newRoster(1, time.Minute)
+		r := newRoster(place{1, "a"}, time.Minute)
 		for _, record := range records.Records {
 			r.merge(record)
 		}
