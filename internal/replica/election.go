@@ -35,6 +35,8 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	// floorReview is set while the replica asks whether its floor still stands.
+	floorReview *recovery
 }
 
 func (r *Replica) tickElection() {

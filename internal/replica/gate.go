@@ -2,14 +2,12 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/mvcc"
-	"github.com/seamkv/seam/internal/peers"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -117,8 +115,8 @@ func (r *Replica) newView() *View {
 		v.Leader = r.storeOf(g.lead)
 		v.trusted = !r.behindFloor()
 		v.serving = r.serving()
-		if !v.trusted && g.lead == 0 {
-			v.WaitingFor = slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) != peers.Silent })
+		if g.floorReview != nil {
+			v.WaitingFor = g.floorReview.missing
 		}
 	}
 	return v

@@ -40,41 +40,13 @@ func (r *Replica) needsRecovery() bool {
 	return life != r.env.Store && life != r.meta.Life && life != r.desc().Replica(r.id).GetLife()
 }
 
-func (r *Replica) floor() *wire.Position {
-	return &wire.Position{Index: r.meta.FloorIndex, Term: r.meta.FloorTerm}
-}
-
-func (r *Replica) behindFloor() bool {
-	return r.meta.FloorIndex != 0 && r.lastEntry().Before(r.floor())
-}
-
-// reviewFloor is for a replica that is behind its floor and has no leader. The
-// floor may be an entry that only a lost store ever held. Once that store is
-// declared gone, the replica asks again, as it would have had it known.
-func (r *Replica) reviewFloor() {
-	desc := r.env.Directory.Lookup(r.meta.Start).GetRange()
-	if desc.GetId() != r.rangeID || desc.Generation < r.generation() || r.countGone(Voters(desc)) <= r.goneWitnesses {
-		r.publish() // whom it is waiting for
-		return
-	}
-	r.stopRaft()
-	r.meta.FloorIndex, r.meta.FloorTerm, r.meta.Life = 0, 0, 0
-	r.host.LogBatch().SetMeta(r.log, r.meta)
-	r.beginRecovery()
-}
-
-func (r *Replica) gone(store uint64) bool {
-	facts, known := r.env.Cluster().Store(store)
-	return known && facts.Status == placement.Gone
-}
-
-func (r *Replica) countGone(stores []uint64) int {
-	return len(stores) - len(slices.DeleteFunc(slices.Clone(stores), r.gone))
+func newRecovery() *recovery {
+	return &recovery{answers: map[uint64]*wire.RecoveryAnswer{}, resend: recoveryResend}
 }
 
 func (r *Replica) beginRecovery() {
 	if r.recovery == nil {
-		r.recovery = &recovery{answers: map[uint64]*wire.RecoveryAnswer{}, resend: recoveryResend}
+		r.recovery = newRecovery()
 	}
 	r.publish()
 	r.wakeIn(0)
@@ -89,21 +61,33 @@ func (r *Replica) tickRecovery() {
 	rec.askAt, rec.resend = r.host.Now()+rec.resend, min(2*rec.resend, maxRecoveryResend)
 	r.wakeAt(rec.askAt)
 	r.collectIfObsolete()
+	r.askMissing(rec)
+}
+
+func (r *Replica) askMissing(rec *recovery) {
 	for _, store := range rec.missing {
 		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.env.Boot, Replica: r.id}})
 	}
 }
 
 func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) {
-	if r.recovery == nil || answer.Nonce != r.env.Boot {
+	rec := r.recovery
+	if r.raft != nil {
+		rec = r.raft.floorReview
+	}
+	if rec == nil || answer.Nonce != r.env.Boot {
 		return
 	}
-	r.recovery.answers[store] = answer
-	r.recovery.hearOf(answer.Range)
+	rec.answers[store] = answer
+	rec.hearOf(answer.Range)
 	if answer.Range != nil {
 		r.env.Directory.Learn(&seampb.Route{Range: answer.Range})
 	}
-	r.reviewRecovery()
+	if rec == r.recovery {
+		r.reviewRecovery()
+	} else {
+		r.concludeFloorReview()
+	}
 }
 
 func (rec *recovery) hearOf(desc *seampb.Descriptor) {
@@ -112,40 +96,47 @@ func (rec *recovery) hearOf(desc *seampb.Descriptor) {
 	}
 }
 
-// reviewRecovery works out who has yet to answer, and finishes if nobody has.
+// reviewRecovery finishes the recovery if nobody has yet to answer.
 func (r *Replica) reviewRecovery() (finished bool) {
-	rec := r.recovery
+	witnesses, complete := r.survey(r.recovery)
+	if finished = complete && r.state != Installing; finished {
+		r.finishRecovery(witnesses)
+	}
+	return finished
+}
+
+// survey works out whose answers count, and which of them are missing.
+func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 	rec.hearOf(r.desc())
 	rec.hearOf(r.env.Directory.Lookup(r.meta.Start).GetRange())
 	// A replica of a range that was merged away never runs again: with a second
 	// stale one it could form a majority.
 	listed := rec.newest.GetId() == r.rangeID && rec.newest.Replica(r.id) != nil
-	var witnesses []uint64
 	if listed {
-		witnesses = r.witnesses()
+		witnesses = r.witnesses(rec)
 	} else if rec.newest.GetGeneration() < r.generation() {
 		for _, m := range r.early {
 			rec.missing = []uint64{m.from} // it introduced this replica, so it has a descriptor
 		}
-		return false
+		return nil, false
 	}
 	missing := slices.DeleteFunc(slices.Clone(witnesses), func(store uint64) bool {
 		return rec.answers[store] != nil || r.gone(store)
 	})
-	if listed && len(missing) == 0 && r.state != Installing {
-		r.finishRecovery(witnesses)
-		return true
-	}
 	if !slices.Equal(missing, rec.missing) {
 		rec.missing = missing
 		r.publish()
 	}
-	return false
+	return witnesses, listed && len(missing) == 0
+}
+
+func (r *Replica) gone(store uint64) bool {
+	facts, known := r.env.Cluster().Store(store)
+	return known && facts.Status == placement.Gone
 }
 
 // witnesses returns the other stores that are voters, or are about to be.
-func (r *Replica) witnesses() []uint64 {
-	rec := r.recovery
+func (r *Replica) witnesses(rec *recovery) []uint64 {
 	stores := Voters(rec.newest)
 	for _, answer := range rec.answers {
 		if answer.Range.GetGeneration() == rec.newest.Generation {
@@ -157,18 +148,10 @@ func (r *Replica) witnesses() []uint64 {
 }
 
 func (r *Replica) finishRecovery(witnesses []uint64) {
-	floor := r.floor()
-	// A floor from an earlier life may be a gone store's too.
-	if r.goneWitnesses = 0; !r.behindFloor() {
-		r.goneWitnesses = r.countGone(witnesses)
-	}
 	r.meta.Generation = max(r.meta.Generation, r.recovery.newest.Generation)
 	for _, store := range witnesses {
 		answer := r.recovery.answers[store]
 		r.raiseTerm(answer.GetTerm())
-		if floor.Before(answer.GetLast()) && !r.gone(store) {
-			floor = answer.Last
-		}
 		if r.forgot(answer) {
 			r.logger().Warn("this disk is an old copy: it lacks entries that it acknowledged", "acknowledged", answer.Match.Index)
 			r.raiseTerm(answer.Term + 1)
@@ -177,8 +160,8 @@ func (r *Replica) finishRecovery(witnesses []uint64) {
 	if r.meta.Vote == 0 && r.meta.Term > 0 {
 		r.meta.Vote = r.id
 	}
-	r.meta.FloorIndex, r.meta.FloorTerm, r.meta.Life = floor.Index, floor.Term, r.env.Life
-	r.host.LogBatch().SetMeta(r.log, r.meta)
+	r.meta.Life = r.env.Life
+	r.setFloor(r.recovery, witnesses, r.floor())
 	r.recovery, r.early = nil, nil
 	r.Start()
 }

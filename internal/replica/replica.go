@@ -38,8 +38,6 @@ type Replica struct {
 	early []earlyMessage
 	// recovery is set until the other voters have vouched for the disk (R19).
 	recovery *recovery
-	// goneWitnesses is how many voters the floor was taken without.
-	goneWitnesses int
 
 	writes   []Call
 	proposed []proposal
