@@ -53,8 +53,9 @@ func writePlot(path string, results []*result) error {
 		p.Legend.Add(style.label, line, marks)
 	}
 	p.Legend.Add("limit", limit)
-	p.X.Max = max(1, p.X.Max*1.25) // with room for the legend
-	p.Y.Min, p.Y.Max = p.Y.Min/1.2, p.Y.Max*1.2
+	p.Legend.Top, p.Legend.Left, p.Legend.Padding, p.Legend.XOffs = true, true, 3, 8
+	p.X.Max = max(1, p.X.Max*1.05)
+	p.Y.Min, p.Y.Max = p.Y.Min/1.2, p.Y.Max*6 // with room for the legend
 	return p.Save(20*vg.Centimeter, 12*vg.Centimeter, path)
 }
 
@@ -79,7 +80,7 @@ func decades(low, high float64) (ticks []plot.Tick) {
 	for e := int(math.Floor(math.Log10(low))); math.Pow10(e) <= high; e++ {
 		for _, m := range []float64{1, 2, 5} {
 			v := m * math.Pow10(e)
-			ticks = append(ticks, plot.Tick{Value: v, Label: strconv.FormatFloat(v, 'f', -1, 32)})
+			ticks = append(ticks, plot.Tick{Value: v, Label: strconv.FormatFloat(v, 'f', -1, 32) + " "})
 		}
 	}
 	return ticks
