@@ -144,3 +144,22 @@ func TestDrainAndRemove(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 }
+
+// B reboots while A is away. Nothing tells that from B's disk having been rolled back.
+func TestOperatorDeclaresANodeGone(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("put", "k", "kept")
+	a, b := c.Node(0), c.Node(1)
+	a.Kill()
+	b.Kill()
+	must(t, b.ForgetWitness())
+	must(t, b.Start(t.Context()))
+	eventually(t, "status said whom the node waits for", func() bool {
+		out, _, _ := s.run("status")
+		return strings.Contains(out, "until it hears from "+a.Addr+".") && !s.status().node(a.Addr).Live
+	})
+	s.fails(1, "gave up", "get", "k", "--timeout", "1s")
+	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
+	s.prints("kept\n", "get", "k")
+}

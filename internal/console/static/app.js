@@ -80,7 +80,7 @@ function renderCharts() {
     { name: "reads", color: "second", of: (f) => f.reads },
     { name: "of them by followers", color: "third", of: (f) => f.follower_reads },
   ] });
-  drawChart($("#latency"), past, { format: seconds, headline: (f) => f.writeP99, series: [
+  drawChart($("#latency"), past, { format: seconds, floor: 1e-4, headline: (f) => f.writeP99, series: [
     { name: "write p99", color: "first", of: (f) => f.writeP99 },
     { name: "write p50", color: "third", of: (f) => f.writeP50 },
     { name: "read p99", color: "second", of: (f) => f.readP99 },
@@ -114,18 +114,17 @@ async function renderRange(view, index) {
   const range = view.ranges[index];
   const detail = await get(`api/ranges/${range.id}`).catch(() => null);
   if (!detail || view !== past.latest || index !== map.picked) return; // merged away, or no longer wanted
-  const fact = (name, value, className) => [element("dt", "", name), element("dd", className, value)];
-  const furthest = Math.max(...detail.replicas.map((r) => r.applied));
+  const fact = (name, value) => [element("dt", "", name), element("dd", "", value)];
   const replica = (r) => element("div", "replica", element("span", "key", r.addr), pill(r.state), element("span", "faint", [
     r.role,
-    r.applied && (r.applied < furthest ? `${count(furthest - r.applied)} behind` : `applied ${count(r.applied)}`),
+    r.applied && `applied ${count(r.applied)}`,
     r.waitingFor && `waits for ${r.waitingFor.join(", ")}`,
   ].filter(Boolean).join(" · ")));
   $("#detail").replaceChildren(
     element("div", "heading", element("h2", "", `Range ${range.id}`), element("span", "faint", pickedKey === null ? "the busiest" : "")),
+    element("div", "", element("h3", "", "From"), element("p", "key", range.start || "(start)")),
+    element("div", "", element("h3", "", "Up to"), element("p", "key", view.ranges[index + 1]?.start ?? "(end)")),
     element("dl", "",
-      ...fact("Start", range.start || "(start)", "key"),
-      ...fact("End", view.ranges[index + 1]?.start ?? "(end)", "key"),
       ...fact("Size", bytes(range.bytes)),
       ...fact("Load", `${rate(range.load)} req/s`),
       ...fact("Generation", count(detail.generation))),

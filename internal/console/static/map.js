@@ -24,7 +24,22 @@ const shapes = {
 };
 
 const gutter = 150; // for keys
+const labelLength = 21;
 const footer = 22; // for times
+
+// abridge shortens sorted keys, keeping in each the place where it first differs
+// from the one before.
+function abridge(labels) {
+  return labels.map((label, i) => {
+    const other = labels[i - 1] || labels[i + 1] || "";
+    let same = 0;
+    while (same < label.length && label[same] === other[same]) same++;
+    const from = Math.max(0, Math.min(label.length, same + 6) - labelLength);
+    const part = label.slice(from, from + labelLength);
+    const headed = from > 0 ? `…${part.slice(1)}` : part || "(start)";
+    return from + labelLength < label.length ? `${headed.slice(0, -1)}…` : headed;
+  });
+}
 
 export class KeyMap {
   measure = "load";
@@ -186,11 +201,9 @@ export class KeyMap {
     }
     pen.font = `11px ${color("mono")}`;
     pen.textAlign = "right";
-    for (let row = 0; row < view.rows; row += Math.ceil((view.rows * 30) / view.height)) {
-      const boundary = this.#history.axis[view.first + row];
-      const label = boundary.label.length > 20 ? `${boundary.label.slice(0, 19)}…` : boundary.label;
-      if (view.y(boundary) < view.height - 8) pen.fillText(label || "(start)", gutter - 8, view.y(boundary));
-    }
+    const every = Math.ceil((view.rows * 30) / view.height);
+    const named = this.#history.axis.slice(view.first, view.first + view.rows).filter((b, i) => i % every === 0 && view.y(b) < view.height - 8);
+    abridge(named.map((b) => b.label)).forEach((label, i) => pen.fillText(label, gutter - 8, view.y(named[i])));
   }
 
   #explain(x, y) {

@@ -1,0 +1,90 @@
+# Every node reports the whole cluster as it knows it, and one that is cut off
+# believes the worst. So the alerts on ranges go by the median of the nodes.
+groups:
+  - name: seam
+    rules:
+      - alert: SeamRangesUnavailable
+        expr: quantile by (job) (0.5, seam_cluster_ranges_unavailable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no majority, and refuse requests."
+          action: Run "seam status", and see "Lose a majority" in the operations guide.
+
+      - alert: SeamRangesUnderReplicated
+        expr: quantile by (job) (0.5, seam_cluster_ranges_under_replicated) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges would not survive another failure, and repair has not mended them."
+          action: Bring back the node that is down, or add one.
+
+      - alert: SeamNodeDown
+        expr: up{job=~"seam(-.*)?"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Restart it. After node.dead-after its replicas are rebuilt elsewhere.
+
+      - alert: SeamStoreDown
+        expr: seam_store_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running, but cannot open its store."
+          action: Read its log, and check its disk.
+
+      - alert: SeamStoreFailed
+        expr: increase(seam_store_reopens_total[1h]) > 0 or increase(seam_store_rebuilds_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The store on {{ $labels.instance }} failed, and was reopened or rebuilt from its peers."
+          action: Read its log. Replace the disk if it was at fault.
+
+      - alert: SeamReplicasWaiting
+        expr: seam_replicas_waiting > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} take no part until a node that is down answers."
+          action: Run "seam status" to see which, and bring it back or declare it gone.
+
+      - alert: SeamDiskFull
+        expr: seam_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes that add data."
+          action: Free some space, delete data, or add nodes.
+
+      - alert: SeamDiskFillingUp
+        expr: predict_linear(seam_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+          action: Add nodes, or archive data.
+
+      - alert: SeamWritesSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(seam_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The write p99 is {{ $value | humanizeDuration }}."
+          action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
+
+      - alert: SeamOverloaded
+        expr: rate(seam_requests_shed_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing {{ $value | humanize }} requests a second for lack of capacity."
+          action: Add nodes, or slow the clients.
+
+      - alert: SeamStagedBytesStuck
+        expr: min_over_time(seam_snapshot_staged_bytes[15m]) > 0 and increase(seam_snapshots_applied_total[15m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds snapshot data that it neither installs nor discards."
+          action: Run "seam check", and report a bug. A restart clears the data.

@@ -1,0 +1,52 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: one node that is cut off raises no alarm, and a real loss does
+    interval: 1m
+    input_series:
+      - {series: 'seam_cluster_ranges_unavailable{job="seam",instance="a"}', values: 80x20}
+      - {series: 'seam_cluster_ranges_unavailable{job="seam",instance="b"}', values: 0x9 5x10}
+      - {series: 'seam_cluster_ranges_unavailable{job="seam",instance="c"}', values: 0x9 5x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SeamRangesUnavailable}
+      - eval_time: 12m
+        alertname: SeamRangesUnavailable
+        exp_alerts:
+          - exp_labels: {job: seam, severity: critical}
+            exp_annotations:
+              summary: 5 ranges have no majority, and refuse requests.
+              action: Run "seam status", and see "Lose a majority" in the operations guide.
+
+  - name: staged data is stuck only if nothing is being installed
+    interval: 1m
+    input_series:
+      - {series: 'seam_snapshot_staged_bytes{instance="filling"}', values: 1000x40}
+      - {series: 'seam_snapshots_applied_total{instance="filling"}', values: 0+3x40}
+      - {series: 'seam_snapshot_staged_bytes{instance="stuck"}', values: 1000x40}
+      - {series: 'seam_snapshots_applied_total{instance="stuck"}', values: 7x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: SeamStagedBytesStuck
+        exp_alerts:
+          - exp_labels: {instance: stuck, severity: warning}
+            exp_annotations:
+              summary: stuck holds snapshot data that it neither installs nor discards.
+              action: Run "seam check", and report a bug. A restart clears the data.
+
+  - name: writes are slow once over 1% take more than 10 ms
+    interval: 1m
+    input_series:
+      - {series: 'seam_request_duration_seconds_bucket{job="seam",kind="write",le="0.01"}', values: 0+995x20 20880+980x20}
+      - {series: 'seam_request_duration_seconds_bucket{job="seam",kind="write",le="0.015"}', values: 0+1000x41}
+      - {series: 'seam_request_duration_seconds_bucket{job="seam",kind="write",le="+Inf"}', values: 0+1000x41}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: SeamWritesSlow}
+      - eval_time: 40m
+        alertname: SeamWritesSlow
+        exp_alerts:
+          - exp_labels: {job: seam, severity: warning}
+            exp_annotations:
+              summary: The write p99 is 12.5ms.
+              action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
