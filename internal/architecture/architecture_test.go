@@ -17,7 +17,7 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys api/seampb settings wire directory placement peers mvcc eval staging raftlog replica store`)
+var core = strings.Fields(`keys api/seampb settings wire directory placement peers mvcc eval staging raftlog replica transfer store`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
@@ -32,7 +32,7 @@ var outside = map[string]string{
 }
 
 // realRuntime is the one file of the core that joins it to clocks and goroutines.
-const realRuntime = "internal/store/running.go"
+const realRuntime = "internal/store/run.go"
 
 // A file is a source file that is neither a test nor generated.
 type file struct {
