@@ -139,7 +139,7 @@ func (cn *conn) handshake() error {
 	if err != nil {
 		return err
 	}
-	c.observeClock(pong.Now)
+	cn.n.observe(pong)
 	roundTrip := c.mono() - sent
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
@@ -187,7 +187,7 @@ func (cn *conn) read() error {
 		if err != nil {
 			return err
 		}
-		cn.n.c.observeClock(batch.Now)
+		cn.n.observe(batch)
 		cn.mu.Lock()
 		cn.heard()
 		for _, resp := range batch.Responses {

@@ -32,6 +32,8 @@ type node struct {
 	// late is set while a ping is overdue: too soon to give the node up, but a read
 	// that others can answer had better go to them.
 	late atomic.Bool
+	// draining is the node's own word that it may be about to stop.
+	draining atomic.Bool
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
@@ -82,6 +84,14 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 		return nil, fmt.Errorf("%s: %w", n.addr, err)
 	}
 	return resp, nil
+}
+
+// observe takes in what a batch says besides its responses.
+func (n *node) observe(batch *seampb.ResponseBatch) {
+	n.c.observeClock(batch.Now)
+	if n.draining.Load() != batch.Draining {
+		n.draining.Store(batch.Draining)
+	}
 }
 
 func (n *node) markSilent() {

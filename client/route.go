@@ -70,7 +70,7 @@ func (k *call) isMovable() bool {
 // not answer, lowest first.
 func (k *call) rank(s store, leads bool) int {
 	switch {
-	case s.node.late.Load():
+	case s.node.late.Load(), s.node.draining.Load():
 		return 4
 	case s.node.local:
 		return 0

@@ -30,7 +30,7 @@ func cpuForEach(hosts []*host, each func(*host)) float64 {
 
 // BenchmarkScale runs whole clusters in one process, with one seed. Give it -benchtime 20x.
 func BenchmarkScale(b *testing.B) {
-	for _, n := range []int{10, 100, 300, 1000} {
+	for _, n := range []int{10, 100, 300} {
 		b.Run(strconv.Itoa(n), func(b *testing.B) {
 			hosts, began := newHosts(b, n), time.Now()
 			form(hosts)

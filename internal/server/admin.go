@@ -21,6 +21,8 @@ const (
 	// A drain ends after drainTimeout, or drainStall with no leader leaving.
 	drainTimeout = 5 * time.Second
 	drainStall   = 2 * time.Second
+	// drainLinger is for busy clients to be redirected to the new leaders.
+	drainLinger = 200 * time.Millisecond
 )
 
 // await polls done until it is true or ctx ends.
@@ -104,6 +106,8 @@ func (s *Server) ShedLeaders(ctx context.Context) (left int) {
 		successors := takeCensus(members.View().Members, nil).count(func(n *seampb.NodeStatus) bool { return isLive(n) && !n.Draining })
 		return left == 0 || successors == 0 || time.Since(progress) > drainStall
 	})
+	emptied := time.Now()
+	await(ctx, func() bool { return s.metrics.Streams.Load() == 0 || time.Since(emptied) > drainLinger })
 	return left
 }
 
