@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,7 +65,13 @@ func (b *Batch) commit(durability *pebble.WriteOptions) error {
 	if err := b.e.commit(b.writes, durability); err != nil {
 		return err
 	}
-	b.writes.Reset()
+	b.announce()
+	b.reset()
+	return nil
+}
+
+// announce tells the cache and the census what was committed.
+func (b *Batch) announce() {
 	for _, p := range b.puts {
 		b.e.census.add(p.hash)
 		b.e.cache.committed(p.hash, p.key, p.timestamp, p.version)
@@ -75,18 +80,21 @@ func (b *Batch) commit(durability *pebble.WriteOptions) error {
 		b.e.census.add(hash)
 	}
 	b.e.census.count.Add(b.added)
-	b.records, b.added = b.records[:0], 0
 	for _, c := range b.cleared {
 		b.e.cache.void(c.span)
 		b.e.removed.add(c.removal)
 	}
+}
+
+func (b *Batch) reset() {
+	b.writes.Reset()
+	b.records, b.added = b.records[:0], 0
 	clear(b.latest)
 	clear(b.puts)
 	b.puts, b.arena, b.cleared = b.puts[:0], b.arena[:0], nil
 	if cap(b.arena) > maxIdleArena {
 		b.arena = nil
 	}
-	return nil
 }
 
 // SetMeta stores a value in a small keyspace apart from the versioned one.
@@ -135,59 +143,6 @@ func (b *Batch) newest(key []byte, at int64) (Version, error) {
 		}
 	}
 	return b.version(b.writes, key, at)
-}
-
-// FindNonce returns the timestamp of the version of key, later than after, that
-// has a nonce, or 0.
-func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) {
-	it, err := b.writes.NewIter(&pointLookup)
-	if err != nil {
-		return 0, err
-	}
-	b.key = appendVersionKey(b.key[:0], key, never)
-	for ok := it.SeekPrefixGE(b.key); ok && timestampOf(it.Key()) > after; ok = it.Next() {
-		v, err := versionAt(it)
-		if err != nil || v.Nonce == nonce {
-			return v.Timestamp, errors.Join(err, it.Close())
-		}
-	}
-	return 0, it.Close()
-}
-
-// RecordID names one of a key's records. A record is a note that a write was
-// applied; it is stored with the key, and so goes wherever the key goes.
-type RecordID struct {
-	// Named records expire with a sweep's RequestHorizon, others with its Horizon.
-	Named bool
-	ID    [recordIDSize]byte
-}
-
-func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
-	kind := byte(kindAttempt)
-	if id.Named {
-		kind = kindRequest
-	}
-	return appendTimestamp(append(appendKey(dst, key, kind), id.ID[:]...), ts)
-}
-
-// PutRecord stores a record. It does not overwrite an expired one of the same
-// name, which a sweep may be about to delete.
-func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
-	b.key = appendRecordKey(b.key[:0], key, id, ts)
-	_ = b.writes.Set(b.key, data, nil)
-	b.records = append(b.records, b.e.censusHash(b.key))
-	b.added++
-}
-
-// Record returns the newest record with an ID, if it is later than after. The
-// data is valid until the next read from b.
-func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
-	b.target = appendRecordKey(b.target[:0], key, id, never)
-	if hash := b.e.censusHash(b.target); !b.e.census.mayHave(hash) && !slices.Contains(b.records, hash) {
-		return nil, false, nil
-	}
-	ts, err := b.seek(b.writes)
-	return b.found, ts > max(after, 0), err
 }
 
 // LiveKey is a key that has a value.

@@ -15,7 +15,7 @@ const (
 	crowdedKeysPerWord = 8
 	// How many keys and records a recount reads in Open, and in each later step.
 	recountAtOpen = 1 << 14
-	recountStep   = 1 << 20
+	recountStep   = 1 << 19
 )
 
 // census is a Bloom filter of every key and record in the engine. It spares an

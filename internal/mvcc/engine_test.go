@@ -194,7 +194,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			equal(t, e.Metrics().TableBytes > 4*n*100, true)
 
 			c.remove(t, e)
-			check(t, e.Reclaim(t.Context())) // sees that deletions are still coming
+			check(t, e.Reclaim(t.Context())) // finds the engine busy
 			check(t, e.Reclaim(t.Context()))
 			if left := e.Metrics().TableBytes; left > c.leftKeys*150+4096 {
 				t.Errorf("%d keys take %d bytes", c.leftKeys, left)

@@ -8,6 +8,10 @@ import (
 	"sync"
 )
 
+// Space is reclaimed once the garbage is one part in worthCompacting of the whole
+// engine, from the spans of which it is as much.
+const worthCompacting = 8
+
 // removal is a span of stored keys, and how much was deleted from it.
 type removal struct {
 	lower, upper []byte
@@ -19,14 +23,13 @@ type removals struct {
 	mu      sync.Mutex
 	list    []removal // sorted, and apart from each other
 	bytes   int64
-	growing bool // something was added since the last call of take
+	written int64 // to the engine, at the last call of take
 }
 
 func (rs *removals) add(r removal) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.bytes += r.bytes
-	rs.growing = true
 	from := sort.Search(len(rs.list), func(i int) bool { return bytes.Compare(rs.list[i].upper, r.lower) >= 0 })
 	to := from
 	for ; to < len(rs.list) && bytes.Compare(rs.list[to].lower, r.upper) <= 0; to++ {
@@ -42,34 +45,39 @@ func (rs *removals) add(r removal) {
 	rs.list = slices.Replace(rs.list, from, to, r)
 }
 
-// take empties the list, unless it is still growing and below a size.
-func (rs *removals) take(enough int64) []removal {
+// take empties the list if it has reached a size, and no more than quiet bytes
+// have been written to the engine since the last call.
+func (rs *removals) take(enough, written, quiet int64) []removal {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.growing && rs.bytes < enough {
-		rs.growing = false
+	busy := written-rs.written > quiet
+	if rs.written = written; busy || rs.bytes < enough {
 		return nil
 	}
 	list := rs.list
-	rs.list, rs.bytes, rs.growing = nil, 0, false
+	rs.list, rs.bytes = nil, 0
 	return list
 }
 
-// Reclaim compacts the spans from which much was deleted, which Pebble does by
-// itself only while writes keep coming, and clears deleted keys out of the census.
-// It blocks while it works, and returns at once if there is nothing to do. Call
-// it every few seconds from the start: inserts are slow until it has finished the
-// first census.
+// Reclaim compacts the spans from which much was deleted, and clears deleted keys
+// out of the census. It blocks while it works, and returns at once if there is
+// nothing to do. Call it every few seconds from the start: after Open, inserts
+// are slower until it has finished the first census.
+//
+// It compacts only while few writes are coming. Otherwise Pebble gets there by
+// itself, and at less cost, since a compaction by hand first forces a flush.
 func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := e.recount(recountStep); err != nil {
 		return err
 	}
-	for _, r := range e.removed.take(max(e.Metrics().TableBytes, 4*e.opts.MemTableBytes)) {
+	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
+	enough := max(m.Total().TablesSize/worthCompacting, memTable/256)
+	for _, r := range e.removed.take(enough, int64(m.WAL.BytesIn), memTable/8) {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
 		if err != nil {
 			return err
 		}
-		if r.bytes < int64(onDisk)/4 {
+		if r.bytes < int64(onDisk)/worthCompacting {
 			e.removed.add(r)
 		} else if err := e.db.Compact(ctx, r.lower, r.upper, false); err != nil {
 			return err

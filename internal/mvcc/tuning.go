@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -45,6 +46,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
+		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
+		WALBytesPerSync:             512 << 10,        // all commits wait while a full log is synced
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
