@@ -57,6 +57,8 @@ var faults = []fault{
 	{"deafen", true, func(s strike) error {
 		return s.impair(link{cut: true}, func(_, to int) bool { return to == s.nodes[0].Index }, "cut what %v receives", s.nodes[0])
 	}},
+	{"tangle", true, strike.tangle},
+	{"forgetful", true, strike.forgetful},
 	{"delay", true, func(s strike) error {
 		return s.impair(link{delay: 400 * time.Millisecond}, across(s.nodes[:1]), "delay %v by 200-400 ms", s.nodes[0])
 	}},
@@ -145,6 +147,74 @@ func (s strike) restore() error {
 	s.kill(n)
 	s.note("restore %v from its copy", n)
 	return errors.Join(n.Restore(backup), s.maybeReboot(n), s.start(n))
+}
+
+// tangle cuts a new random third of the links, each in one direction, several
+// times a second, and kills a node in the middle of it.
+func (s strike) tangle() error {
+	const turns = 10
+	s.note("cut links at random")
+	defer s.note("heal the network")
+	defer s.network.set(nil)
+	for turn := range turns {
+		cut := make([]bool, len(s.nodes)*len(s.nodes))
+		for i := range cut {
+			cut[i] = s.IntN(3) == 0
+		}
+		s.setLinks(link{cut: true}, func(from, to int) bool { return cut[from*len(s.nodes)+to] })
+		if turn == turns/2 {
+			s.kill(s.nodes[0])
+			if err := s.start(s.nodes[0]); err != nil {
+				return err
+			}
+		}
+		sleep(s.ctx, 2*s.hold/turns)
+	}
+	return nil
+}
+
+// forgetful leaves A, which has lost what it did while C was cut off, alone with
+// C for a time. Only B knows of the writes, splits and merges in between.
+func (s strike) forgetful() error {
+	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+	if err := s.awaitWhole(); err != nil {
+		return err
+	}
+	s.isolate(c)
+	backup, err := s.backUp(a)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(backup)
+	s.wait()
+	err = s.forget(a, b, backup, s.IntN(3) == 0, s.IntN(2) == 0)
+	return errors.Join(err, s.wait(), s.start(b))
+}
+
+func (r *run) isolate(n *local.Node) {
+	r.note("cut %v off", n)
+	r.setLinks(link{cut: true}, across([]*local.Node{n}))
+}
+
+// forget kills a and b, heals the network, and brings back only a, from its
+// backup or wiped.
+func (r *run) forget(a, b *local.Node, backup string, wiped, rebooted bool) (err error) {
+	r.kill(a, b)
+	// What the proxies still hold would tell a node that was cut off what it missed.
+	r.network.sever()
+	if wiped {
+		r.note("wipe %v", a)
+		err = a.Wipe()
+	} else {
+		r.note("restore %v from its copy", a)
+		err = a.Restore(backup)
+	}
+	if rebooted {
+		err = errors.Join(err, r.reboot(a))
+	}
+	r.note("heal the network")
+	r.network.set(nil)
+	return errors.Join(err, r.start(a))
 }
 
 func (s strike) maybeReboot(n *local.Node) error {

@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -200,7 +201,9 @@ func (r *run) launch(script Script) (err error) {
 		Certs:     r.cfg.Certs,
 		Settings:  override(script.settings, r.cfg.Settings),
 		Advertise: func(n *local.Node) (string, error) { return r.network.attach(n.Listen, n.PID) },
-		OnCrash:   func(n *local.Node, err error) { fmt.Fprintf(r.log, "%v exited by itself; see %s\n", n, n.Log) },
+		// In a node built with the race detector, a race is then an unexpected exit.
+		Prepare: func(_ *local.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1") },
+		OnCrash: func(n *local.Node, err error) { fmt.Fprintf(r.log, "%v exited by itself; see %s\n", n, n.Log) },
 	})
 	if err != nil {
 		return err

@@ -129,8 +129,7 @@ func forgetfulScript(wiped, rebooted bool) func(full bool) Script {
 			}
 			r.startWorkload()
 			a, b, c := r.cluster.Node(0), r.cluster.Node(1), r.cluster.Node(2)
-			r.note("cut %v off", c)
-			r.setLinks(link{cut: true}, across([]*local.Node{c}))
+			r.isolate(c)
 			backup, err := r.backUp(a)
 			if err != nil {
 				return err
@@ -138,22 +137,10 @@ func forgetfulScript(wiped, rebooted bool) func(full bool) Script {
 			if err := r.writeAll(n); err != nil {
 				return err
 			}
-			r.kill(a, b)
-			// What the proxies still hold for C would tell it of the writes.
-			r.network.sever()
-			if wiped {
-				r.note("wipe %v", a)
-				err = a.Wipe()
-			} else {
-				r.note("restore %v from its copy", a)
-				err = a.Restore(backup)
+			if err := r.forget(a, b, backup, wiped, rebooted); err != nil {
+				return err
 			}
-			if rebooted {
-				err = errors.Join(err, r.reboot(a))
-			}
-			r.note("heal the network")
-			r.network.set(nil)
-			if err := errors.Join(err, r.start(a), r.expectRefusal(n, vigil, r.etcd[0], r.etcd[2], r.goClients[0])); err != nil {
+			if err := r.expectRefusal(n, vigil, r.etcd[0], r.etcd[2], r.goClients[0]); err != nil {
 				return err
 			}
 			return r.timeReturn("the healed cluster", n, b)
