@@ -45,7 +45,7 @@ func (r *Replica) reviewFloor() {
 func (r *Replica) concludeFloorReview() {
 	g := r.raft
 	rec := g.floorReview
-	if witnesses, complete := r.survey(rec); complete && rec.newest.Generation >= r.generation() {
+	if witnesses, complete := r.survey(rec); complete {
 		g.floorReview = nil
 		r.setFloor(rec, witnesses, r.lastEntry())
 		r.publish()

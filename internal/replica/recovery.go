@@ -148,7 +148,6 @@ func (r *Replica) witnesses(rec *recovery) []uint64 {
 }
 
 func (r *Replica) finishRecovery(witnesses []uint64) {
-	r.meta.Generation = max(r.meta.Generation, r.recovery.newest.Generation)
 	for _, store := range witnesses {
 		answer := r.recovery.answers[store]
 		r.raiseTerm(answer.GetTerm())
