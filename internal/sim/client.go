@@ -54,6 +54,9 @@ func (n *Node) Ask(request *seampb.Request) *Call {
 	defer n.c.catch()
 	call := n.c.newCall(request, nil)
 	call.only = n
+	if p := n.process; p != nil {
+		p.asked = append(p.asked, call)
+	}
 	call.submit(n, request, call.finish)
 	return call
 }

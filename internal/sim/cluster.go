@@ -71,9 +71,11 @@ type Cluster struct {
 	panicked bool
 
 	// stores holds every store that there has been, oldest first.
-	stores  []*identity
-	byID    map[uint64]*identity
-	rules   []*Rule
+	stores []*identity
+	byID   map[uint64]*identity
+	rules  []*Rule
+	// spy is shown each batch as it is sent.
+	spy     func(Packet)
 	history *oracle.History
 	clients clients
 	watch   watch

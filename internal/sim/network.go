@@ -104,6 +104,9 @@ func (p *process) Send(b *wire.Batch) {
 		return
 	}
 	packet := Packet{p.node, to.node, b}
+	if c.spy != nil {
+		c.spy(packet)
+	}
 	if len(c.rules) > 0 {
 		packet = c.applyRules(packet)
 	}

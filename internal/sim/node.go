@@ -53,8 +53,8 @@ const (
 func (k Crash) String() string { return [...]string{"kill", "lose-writes", "power-loss"}[k] }
 
 type trap struct {
-	crash Crash
-	fails bool
+	crash               Crash
+	fails, inEngineSync bool
 }
 
 // Store returns the running store, or nil. It is for looking, not for changing.
@@ -111,8 +111,16 @@ func (n *Node) FailAt(after int, kind Crash) {
 	n.disk.Set(&disk.Trap{After: after, Fail: true})
 }
 
-// Disarm cancels CrashAt and FailAt.
-func (n *Node) Disarm() { n.disk.Set(nil) }
+// FailEngineSync is FailAt for the state engine's next sync task.
+func (n *Node) FailEngineSync(kind Crash) {
+	n.trap = &trap{crash: kind, fails: true, inEngineSync: true}
+}
+
+// Disarm cancels CrashAt, FailAt and FailEngineSync.
+func (n *Node) Disarm() {
+	n.disk.Set(nil)
+	n.trap = nil
+}
 
 // Backup returns a copy of the node's data folder.
 func (n *Node) Backup() *disk.Disk { return n.disk.Crash(disk.Loss{}) }

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +43,8 @@ type process struct {
 	tasks map[uint64]func()
 	// unanswered counts the requests that it has taken.
 	unanswered int
+	// asked are the calls that were made of it alone, and so end with it.
+	asked []*Call
 
 	directory *directory.Table
 	view      view
@@ -131,7 +133,7 @@ func (n *Node) crashed() {
 // store the chance to say something that it should not.
 func (p *process) giveUp(err error) {
 	n := p.node
-	if n.trap == nil || !n.trap.fails || !errors.Is(err, disk.ErrInjected) {
+	if n.trap == nil || !n.trap.fails || !strings.Contains(err.Error(), disk.ErrInjected.Error()) {
 		p.c.Failf("%s failed: %w", n.Name, err)
 		return
 	}
@@ -148,6 +150,11 @@ func (p *process) giveUp(err error) {
 func (p *process) stop() {
 	p.ended = true
 	p.c.counts.addStore(p.store.Stats())
+	for _, call := range p.asked {
+		if call.Response == nil {
+			call.finish(unanswered())
+		}
+	}
 	for len(p.tasks) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(p.tasks)) {
 			p.runTask(id)
@@ -196,7 +203,13 @@ func (p *process) Go(task store.Task, fn func()) {
 	p.tasks[id] = fn
 	if !p.ended {
 		wait := p.c.draw(p.c.Pace.Task) + p.c.draw(p.node.slowDisk)
-		p.after(wait, Work{Task: task.String(), Loop: -1}, func() { p.runTask(id) })
+		p.after(wait, Work{Task: task.String(), Loop: -1}, func() {
+			if t := p.node.trap; t != nil && t.inEngineSync && task == store.TaskSync {
+				t.inEngineSync = false
+				p.disk.Set(&disk.Trap{Fail: true, Untimed: true, Suffix: ".log"})
+			}
+			p.runTask(id)
+		})
 	}
 }
 

@@ -47,10 +47,9 @@ func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	defer c.catch()
 	w := newWorkload(c)
 	w.start()
-	s.after(s.gap, s.strike)
-	for range 2 {
-		s.after(time.Duration(c.rnd.Int64N(int64(length))), s.rehearse)
-	}
+	c.spy = s.ambush
+	s.after(s.gap, s.blow)
+	s.after(time.Duration(c.rnd.Int64N(int64(length))), s.rehearse)
 	c.RunFor(length)
 	w.stopped = true
 	if c.Judge(); c.err == nil {

@@ -23,6 +23,8 @@ type workload struct {
 	valueBytes             int
 	// mergeOdds is the share of the range operations that are merges.
 	mergeOdds float64
+	// maxRanges is where splitting by hand stops. Few ranges meet each other more often.
+	maxRanges int
 
 	stopped bool
 	writing int
@@ -42,6 +44,7 @@ func newWorkload(c *Cluster) *workload {
 		changes:    pick[time.Duration](c, 30, 80, 400) * time.Millisecond,
 		valueBytes: pick(c, 20, 60, 200),
 		mergeOdds:  pick(c, 0.3, 0.45, 0.6),
+		maxRanges:  pick(c, 3, 6, 10, 10, 40),
 		seen:       make(map[string]*seampb.Item),
 	}
 }
@@ -208,18 +211,17 @@ func (w *workload) change() {
 	}
 	switch {
 	case d == nil:
+	case c.chance(0.02):
+		op.Kind = seampb.RangeOp_DESCRIBE
 	case c.chance(0.1):
 		op.Kind, op.Store = seampb.RangeOp_TRANSFER, pick(c, d.Members...).Store
 	case len(d.End) > 0 && c.chance(w.mergeOdds):
 		op.Kind, op.Key, op.Boundary = seampb.RangeOp_MERGE, d.Start, d.End
-	case len(d.Start) > 0 && len(c.Ranges()) >= maxRanges:
+	case len(d.Start) > 0 && len(c.Ranges()) >= w.maxRanges:
 		op.Kind, op.Key, op.Boundary = seampb.RangeOp_MERGE, w.before(d.Start), d.Start
 	}
 	c.Do(&seampb.Request{RangeOp: op}, w.patience(), nil)
 }
-
-// maxRanges is where splitting by hand stops. Few ranges meet each other more often.
-const maxRanges = 10
 
 // before returns the key before another, or the start of the keyspace.
 func (w *workload) before(key []byte) []byte {

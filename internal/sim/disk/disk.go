@@ -121,6 +121,8 @@ type Trap struct {
 	// Untimed counts operations in the untimed folder too, at the price of
 	// exact replay.
 	Untimed bool
+	// Suffix leaves out the files whose names end otherwise.
+	Suffix string
 	// Fail makes the operation return ErrInjected. Otherwise the disk crashes
 	// with Loss, and Wreck returns what is left.
 	Fail bool
@@ -141,7 +143,7 @@ func (d *Disk) Wreck() *Disk { return d.wreck.Load() }
 // step counts one operation against the trap.
 func (d *Disk) step(path string) error {
 	t, untimed := d.trap, d.isUntimed(path)
-	if t == nil || untimed && !t.Untimed {
+	if t == nil || untimed && !t.Untimed || !strings.HasSuffix(path, t.Suffix) {
 		return nil
 	}
 	if t.After--; t.After >= 0 {
