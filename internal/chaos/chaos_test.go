@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/internal/checker"
 	"github.com/seamkv/seam/internal/local/localtest"
 )
 
@@ -41,6 +43,37 @@ func TestStormOfThreeNodes(t *testing.T) {
 
 func TestStormOfFiveNodes(t *testing.T) {
 	playStorm(t, 2, 800, 5, 0, "flap", "reboot-all", "mute", "deafen", "loss", "wipe")
+}
+
+// TestLostWritesAreCaught does what no promise covers: it puts every node back
+// to an old copy, and reboots them all.
+func TestLostWritesAreCaught(t *testing.T) {
+	t.Parallel()
+	script := Script{nodes: 3, play: func(r *run) error {
+		nodes := r.cluster.Nodes()
+		backups := make([]string, len(nodes))
+		r.kill(nodes...)
+		err := inParallel(len(nodes), 1, func(i int) (err error) {
+			backups[i], err = nodes[i].Copy()
+			return err
+		})
+		err = errors.Join(err, r.start(nodes...), r.writeAll(10))
+		r.kill(nodes...)
+		return errors.Join(err, r.reboot(nodes...), inParallel(len(nodes), 1, func(i int) error { return nodes[i].Restore(backups[i]) }))
+	}}
+	verdict, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: t.Output()}, script)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lost := map[string]bool{}
+	for _, v := range verdict.Violations {
+		if v.Check == checker.Durable {
+			lost[v.Key] = true
+		}
+	}
+	if len(lost) != 10 {
+		t.Errorf("%d of 10 lost writes were reported", len(lost))
+	}
 }
 
 func TestScenarios(t *testing.T) {
