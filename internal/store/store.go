@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/internal/mvcc"
@@ -100,7 +101,19 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		return err
 	}
 	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "staging"), s.env.Engine, cfg.Settings.SnapshotBudget)
-	return err
+	if err != nil {
+		return err
+	}
+	// An earlier start may have made these folders, and died before it synced them.
+	return errors.Join(syncDir(cfg.FS, cfg.Dir), syncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir)))
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
