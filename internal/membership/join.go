@@ -159,7 +159,8 @@ func (m *Membership) seekMissing() {
 		}
 	}
 	for _, member := range view.Members {
-		if member.Facts != nil && (member.Status == placement.Silent || member.Status == placement.Dead) {
+		// One that was removed is not expected back. If it does run, it will seek us.
+		if member.Facts != nil && !member.Leaving && (member.Status == placement.Silent || member.Status == placement.Dead) {
 			missing[member.Facts.Addr] = true
 		}
 	}

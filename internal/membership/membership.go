@@ -85,9 +85,9 @@ type Membership struct {
 	stirredAt time.Time
 
 	// These belong to refresh.
-	publishedAt, spreadAt time.Time
-	routesSeen            uint64
-	neighbors             map[place]context.CancelFunc
+	publishedAt, contestedAt, spreadAt time.Time
+	routesSeen                         uint64
+	neighbors                          map[place]context.CancelFunc
 }
 
 // Start looks for the cluster, or rejoins the one that the folder is in.

@@ -85,7 +85,13 @@ func (m *Membership) publish(now time.Time) {
 		facts.Moved = e.Facts.Moved || e.Facts.Addr != facts.Addr
 	}
 	rested := now.Sub(m.publishedAt) >= time.Duration(len(m.roster.entries))*usagePause
-	fresh := own == nil || rival > own.Version || !sameButForUsage(facts, own) || rested && differs(facts.Usage, own.Usage)
+	// Pausing between contradictions keeps two nodes with one address from flooding the rest.
+	contested := own != nil && rival > own.Version && now.Sub(m.contestedAt) >= tick
+	if contested {
+		m.contestedAt = now
+		m.cfg.Logger.Warn("contradicting a rumor about this store or its address; if this repeats, another node shares one of them")
+	}
+	fresh := own == nil || contested || !sameButForUsage(facts, own) || rested && differs(facts.Usage, own.Usage)
 	if fresh {
 		facts.Version = after(rival)
 		m.own, m.publishedAt = facts, now

@@ -18,7 +18,7 @@ const spaceEvery = 250 * time.Millisecond
 
 func (n *Node) path(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, name) }
 
-func (n *Node) lockFolder() error {
+func (n *Node) takeFolder() error {
 	if err := n.cfg.FS.MkdirAll(n.cfg.Dir, 0o700); err != nil {
 		return fmt.Errorf("data folder: %w", err)
 	}
@@ -29,7 +29,18 @@ func (n *Node) lockFolder() error {
 		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
 	}
 	n.lock = lock
+	n.fitToDisk()
 	return nil
+}
+
+// fitToDisk lowers the settings that could fill a small disk with logs alone. The
+// engine sets aside room for several write buffers, each a 64th of node.memory.
+func (n *Node) fitToDisk() {
+	usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
+	if s, total := &n.cfg.Settings, int64(usage.TotalBytes); err == nil && total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes) {
+		s.NodeMemory, s.LogMaxBytes = min(s.NodeMemory, total), min(s.LogMaxBytes, total/4)
+		n.cfg.Logger.Info("lowered settings to suit a small disk", "node.memory", s.NodeMemory, "log.max-bytes", s.LogMaxBytes)
+	}
 }
 
 // reserve is the free space below which a disk counts as full. Deletes, and the

@@ -66,7 +66,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, directory: directory.New(), failed: make(chan error, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	for _, step := range []func() error{n.lockFolder, n.listen, n.openFirst, n.serveClients, n.serveHTTP} {
+	for _, step := range []func() error{n.takeFolder, n.listen, n.openFirst, n.serveClients, n.serveHTTP} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
