@@ -48,11 +48,13 @@ type callState struct {
 	goodBirth int64
 
 	route    *seampb.Route // by which the last attempt was sent
+	store    uint64        // to which it went, if by the route
 	sent     time.Duration
 	spin     uint32 // random: the replica to begin with
 	turn     int    // failures since route was news
 	failures int
 	last     *seampb.Error
+	detour   bool // the attempt went past a shunned leader, to ask if it still leads
 	scout    bool // others wait in route's stall for this attempt's result
 }
 
@@ -131,8 +133,8 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	abandoned := k.finished
 	k.finished = true
 	k.mu.Unlock()
-	if k.scout && resp != nil {
-		k.c.stalls.release(k.route)
+	if resp != nil {
+		k.learnFromSuccess()
 	}
 	if abandoned {
 		return

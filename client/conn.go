@@ -139,13 +139,12 @@ func (cn *conn) handshake() error {
 	if err != nil {
 		return err
 	}
-	cn.n.observe(pong)
 	roundTrip := c.mono() - sent
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.link, cn.open = link, true
 	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
-	cn.heard()
+	cn.heard(pong)
 	close(cn.opened)
 	return nil
 }
@@ -187,9 +186,8 @@ func (cn *conn) read() error {
 		if err != nil {
 			return err
 		}
-		cn.n.observe(batch)
 		cn.mu.Lock()
-		cn.heard()
+		cn.heard(batch)
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
@@ -252,11 +250,7 @@ func failAll(calls []*call, failure *seampb.Error) {
 }
 
 func (cn *conn) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
-	cn.mu.Lock()
-	if cn.open && cn.closed == nil {
-		cn.watch.expect() // so that a node that has fallen silent is not asked first for ever
-	}
-	cn.mu.Unlock()
+	cn.probe() // so that a node that has fallen silent is not asked first for ever
 	select {
 	case <-cn.opened:
 		return cn.link.routes(ctx, req)

@@ -54,9 +54,10 @@ type fakeNode struct {
 	addr   string
 	server *grpc.Server
 	// frozen is held to make the node silent, with its connections open.
-	frozen  sync.RWMutex
-	batches atomic.Int64
-	streams atomic.Int64
+	frozen   sync.RWMutex
+	draining atomic.Bool
+	batches  atomic.Int64
+	streams  atomic.Int64
 }
 
 // fakeEpoch is far from any real clock, to show which one the client uses.
@@ -292,7 +293,7 @@ func (n *fakeNode) Stream(stream seampb.KV_StreamServer) error {
 		}
 		n.awaitThaw()
 		n.batches.Add(1)
-		out := &seampb.ResponseBatch{}
+		out := &seampb.ResponseBatch{Draining: n.draining.Load()}
 		n.f.locked(func() {
 			for _, req := range batch.Requests {
 				if resp := n.answer(req); resp != noAnswer {

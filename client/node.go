@@ -29,11 +29,9 @@ type node struct {
 	// down is set when a connection fails, and cleared when one is answered.
 	down   atomic.Bool
 	dialed atomic.Int64 // mono
-	// late is set while a ping is overdue: too soon to give the node up, but a read
-	// that others can answer had better go to them.
-	late atomic.Bool
-	// draining is the node's own word that it may be about to stop.
-	draining atomic.Bool
+	// shunned is set while the node is draining, or a ping is overdue. It is too
+	// soon to give it up, but what others can answer had better go to them.
+	shunned atomic.Bool
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
@@ -51,6 +49,18 @@ func (n *node) usable() bool {
 		n.connection()
 	}
 	return false
+}
+
+// avoid reports whether the node is shunned. Now and then it has the node pinged,
+// as a connection that nobody uses would never tell of a change.
+func (n *node) avoid(spin uint32) bool {
+	if !n.shunned.Load() {
+		return false
+	}
+	if spin%16 == 0 {
+		n.connection().probe()
+	}
+	return true
 }
 
 // connection returns the connection, which may still be opening.
@@ -84,14 +94,6 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 		return nil, fmt.Errorf("%s: %w", n.addr, err)
 	}
 	return resp, nil
-}
-
-// observe takes in what a batch says besides its responses.
-func (n *node) observe(batch *seampb.ResponseBatch) {
-	n.c.observeClock(batch.Now)
-	if n.draining.Load() != batch.Draining {
-		n.draining.Store(batch.Draining)
-	}
 }
 
 func (n *node) markSilent() {

@@ -58,8 +58,8 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		k.target.addr = "" // the preferred node has no replica
 		return true, nil
 	}
-	scout := k.scout
-	k.scout = false
+	scout, detour := k.scout, k.detour
+	k.scout, k.detour = false, false
 	k.failures++
 	if e.Code == seampb.Error_OVERLOADED {
 		time.AfterFunc(overloadFactor*backoff(k.failures), k.attempt)
@@ -70,6 +70,9 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 			k.c.stalls.release(k.route)
 		}
 		k.turn = 0
+		return true, nil
+	}
+	if detour {
 		return true, nil
 	}
 	if e.Code != seampb.Error_BAD_BIRTH {

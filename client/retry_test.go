@@ -226,8 +226,37 @@ func TestFollowerReadsLeaveALateNode(t *testing.T) {
 	if asked := storesOf(f.sightings()); len(asked) != 2 || asked[1] != 2 {
 		t.Errorf("stores %v answered", asked)
 	}
-	if n := c.nodes.at(f.nodes[2].addr); !n.late.Load() {
+	if n := c.nodes.at(f.nodes[2].addr); !n.shunned.Load() {
 		t.Error("the node was not found late")
+	}
+}
+
+func TestDrainingNodeIsAvoided(t *testing.T) {
+	f := newFake(t, 3)
+	f.nodes[0].draining.Store(true)
+	c := f.warm(Config{Zone: "zone1"})
+	mustPut(t, c)
+	if asked := storesOf(f.sightings()); len(asked) != 2 || asked[0] == 1 || asked[1] != 1 {
+		t.Errorf("while it still led, a write went to %v", asked)
+	}
+	f.locked(func() { f.elect("k", 2) })
+	mustPut(t, c)
+	f.locked(func() { f.elect("k", 3) })
+	mustPut(t, c)
+	read := func() []uint64 {
+		if _, err := c.Get(testContext(t), key, Recent()); err != nil {
+			t.Fatal(err)
+		}
+		return storesOf(f.sightings())
+	}
+	if asked := read(); slices.Contains(asked, 1) {
+		t.Errorf("two writes and a read went to %v", asked)
+	}
+	f.nodes[0].draining.Store(false)
+	for deadline := time.Now().Add(30 * time.Second); !slices.Contains(read(), 1); {
+		if time.Now().After(deadline) {
+			t.Fatal("the node is still avoided")
+		}
 	}
 }
 

@@ -27,15 +27,16 @@ func (k *call) pick() (*node, *seampb.Error) {
 	turn := k.turn
 	if s, ok := stores[k.route.Leader]; k.target.leader && ok && s.node.usable() {
 		// Alternate: the leader may be about to recover, or another may know its successor.
-		if turn%2 == 0 {
+		if k.detour = k.failures == 0 && s.node.avoid(k.spin); turn%2 == 0 && !k.detour {
+			k.store = k.route.Leader
 			return s.node, nil
 		}
 		turn /= 2
 	}
 
 	type choice struct {
-		node *node
-		rank int
+		store uint64
+		rank  int
 	}
 	choices := make([]choice, 0, 8)
 	members := k.route.Range.Members
@@ -49,7 +50,7 @@ func (k *call) pick() (*node, *seampb.Error) {
 				c.searchSoon(key)
 			}
 		case !m.Learner && s.node.usable():
-			choices = append(choices, choice{s.node, k.rank(s, m.Store == k.route.Leader)})
+			choices = append(choices, choice{m.Store, k.rank(s, m.Store == k.route.Leader)})
 		}
 	}
 	if len(choices) == 0 {
@@ -57,20 +58,46 @@ func (k *call) pick() (*node, *seampb.Error) {
 		return nil, errNoAddress
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
-	return choices[turn%len(choices)].node, nil
+	k.store = choices[turn%len(choices)].store
+	return stores[k.store].node, nil
 }
 
-// isMovable reports whether to try another replica without waiting for this one.
-// It is done once, and only for a small read.
+// learnFromSuccess draws the conclusions from an attempt that was served.
+func (k *call) learnFromSuccess() {
+	onlyLeaderCan := k.req.Write != nil || k.req.Read != nil && k.read.Mode == seampb.Read_CURRENT
+	if onlyLeaderCan && k.route != nil && k.store != k.route.Leader {
+		// It found the leader by luck, so no redirect told of it. That store had a
+		// quorum after the route was known, and so a later term than another leader.
+		route := &seampb.Route{Range: k.route.Range, Leader: k.store, Term: k.route.Term}
+		if k.route.Leader != 0 {
+			route.Term++
+		}
+		k.c.routes.Learn(route)
+	}
+	if k.scout {
+		k.c.stalls.release(k.route)
+	}
+}
+
+// isMovable reports whether a call that waits on a late node should go elsewhere
+// at once: a small read that any replica can answer, though only the first time,
+// or anything for a leader that is known to have been replaced.
 func (k *call) isMovable() bool {
-	return k.failures == 0 && k.target == target{} && k.read.Shape == seampb.Read_GET
+	switch {
+	case k.target.addr != "":
+		return false
+	case k.target.leader:
+		now := k.c.routes.Lookup(k.route.Range.Start)
+		return now.Leader != 0 && now.Leader != k.route.Leader
+	}
+	return k.failures == 0 && k.read.Shape == seampb.Read_GET
 }
 
 // rank orders a range's replicas for a call that the leader need not or could
 // not answer, lowest first.
 func (k *call) rank(s store, leads bool) int {
 	switch {
-	case s.node.late.Load(), s.node.draining.Load():
+	case s.node.avoid(k.spin):
 		return 4
 	case s.node.local:
 		return 0

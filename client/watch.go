@@ -54,11 +54,21 @@ func (w *watch) expect() {
 	}
 }
 
-// heard runs under mu.
-func (cn *conn) heard() {
+// heard runs under mu, and takes in what a batch says besides its responses.
+func (cn *conn) heard(batch *seampb.ResponseBatch) {
+	cn.n.c.observeClock(batch.Now)
 	cn.watch.owed, cn.watch.quiet = false, 0
-	if cn.n.late.Load() {
-		cn.n.late.Store(false)
+	if cn.n.shunned.Load() != batch.Draining {
+		cn.n.shunned.Store(batch.Draining)
+	}
+}
+
+// probe has the node pinged, unless it is heard from first.
+func (cn *conn) probe() {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if cn.open && cn.closed == nil {
+		cn.watch.expect()
 	}
 }
 
@@ -106,7 +116,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	overdue := w.quiet - 2*w.roundTrip
 	late := cn.open && overdue >= lateAfter
 	if late {
-		cn.n.late.Store(true)
+		cn.n.shunned.Store(true)
 	}
 	switch silent := overdue > minPatience+w.earned; {
 	case silent && cn.open:
