@@ -47,6 +47,7 @@ type Engine struct {
 	failure atomic.Pointer[error]
 	syncs   atomic.Uint64
 	removed removals
+	janitor janitor
 	// reshaped is set when the tree has changed since overloaded was.
 	reshaped, overloaded atomic.Bool
 }
@@ -66,11 +67,17 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err := e.recount(recountAtOpen); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	if e.opts.CacheBytes >= minJanitorCache {
+		e.janitor.start(db)
+	}
 	return e, nil
 }
 
 // Close closes the engine. Every View must have been closed.
-func (e *Engine) Close() error { return errors.Join(e.db.Close(), e.err()) }
+func (e *Engine) Close() error {
+	e.janitor.stop()
+	return errors.Join(e.db.Close(), e.err())
+}
 
 // Sync makes durable everything that was committed before the call.
 func (e *Engine) Sync() error {

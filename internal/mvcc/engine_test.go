@@ -185,8 +185,8 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 16 << 20}))
-			defer e.Close()
+			e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: minJanitorCache, MemTableBytes: 16 << 20}))
+			defer func() { check(t, e.Close()) }()
 			for ts := range int64(4) {
 				fill(t, e, "k", n, 1+ts)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,6 +36,7 @@ func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
+	var failures atomic.Uint64
 	o := &pebble.Options{
 		FS:                          guardedFS{e.fs, e},
 		Comparer:                    comparer,
@@ -51,10 +53,18 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { e.opts.Logger.Error("storage engine", "err", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
-			FlushEnd:        func(pebble.FlushInfo) { e.reshaped.Store(true) },
-			CompactionEnd:   func(pebble.CompactionInfo) { e.reshaped.Store(true) },
+			BackgroundError: func(err error) {
+				// On a full disk Pebble retries dozens of times a second.
+				if n := failures.Add(1); n&(n-1) == 0 {
+					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
+			FlushEnd:       func(pebble.FlushInfo) { e.reshaped.Store(true) },
+			CompactionEnd: func(pebble.CompactionInfo) {
+				e.reshaped.Store(true)
+				e.janitor.compactionEnded()
+			},
 		},
 	}
 	o.TargetFileSizes[0] = max(memTable/16, 256<<10)
