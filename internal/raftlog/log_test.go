@@ -161,22 +161,22 @@ func TestFailedSyncIsFinalAndOpenSyncsWhatItFinds(t *testing.T) {
 	}
 }
 
-func TestTornFrameNeverComesBack(t *testing.T) {
+// Frames written at one position in different lives begin with the same bytes.
+func TestTornFrameIsNotCompletedByTheNext(t *testing.T) {
 	disk := vfs.NewMem()
 	l := open(t, disk, "log", 0)
-	add(t, l, 1, 6000)
+	add(t, l, 1, 100)
 	must(t, l.Close())
-	page := content(t, l, disk, 0)[pageBytes : 2*pageBytes]
-	written := slices.Clone(page)
-	clear(page)
+	front := content(t, l, disk, 0)[headerBytes:][:20]
+	written := slices.Clone(front)
+	clear(front) // A sector ended here, and was lost.
 	for range 2 {
 		l = open(t, disk, "log", 0)
 		if len(l.Ranges()) > 0 {
 			t.Fatal("the torn frame was recovered")
 		}
 		must(t, l.Close())
-		// The leader sends the entry again, and this time only the other page lands.
-		copy(page, written)
+		copy(front, written) // Of the next frame, only that sector lands.
 	}
 }
 

@@ -289,7 +289,7 @@ func (m *model) step() {
 		if err := m.memory.differs(m.log); err != nil {
 			m.t.Fatalf("in memory: %v", err)
 		}
-	case n < 56:
+	case n < 59:
 		m.crashInFlush()
 	default:
 		m.change()
