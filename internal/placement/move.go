@@ -6,11 +6,8 @@ import (
 	"slices"
 )
 
-// learnerPatience is the mean number of calls for which a learner that is Live
-// to the cluster, but out of its leader's reach, may hold up the range.
-const learnerPatience = 60
-
 // finishMove takes a range with a learner or too many voters towards three voters.
+// It waits for a Live learner without end: only the leader has a clock to give up by.
 func (p *plan) finishMove(needsRepair bool) Step {
 	if len(p.voters) > Replication {
 		return p.trim()
@@ -22,7 +19,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		}
 		s := p.store(m.Store)
 		switch {
-		case p.doomed(s), !m.Reachable && (s.Status != Live || p.rnd.IntN(learnerPatience) == 0):
+		case p.doomed(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is in the way of a merge"}

@@ -87,6 +87,7 @@ func TestNext(t *testing.T) {
 		{"draining with nobody ready", "a1:draining b2 c3", "1 2< 3?", nil, ""},
 
 		{"waits for a learner", "a1 b2 c3:dead c4 c5", "1 2 3? 4L<", nil, ""},
+		{"also one not heard from yet", "a1 b2 c3:dead c4 c5", "1 2 3? 4L?", nil, ""},
 		{"gives up on a silent learner", "a1 b2 c3:dead c4:silent c5", "1 2 3? 4L?", nil, "R4! A5! P5! R3!"},
 		{"a move for balance serves as repair", "a1 b2 c3:dead c4", "1 2 3? 4L", nil, "P4! R3!"},
 		{"the leader's replica goes", "a1 b2 c3 a4", "1 2< 3< 4", nil, "T4 R1"},
@@ -110,17 +111,6 @@ func TestNext(t *testing.T) {
 				break
 			}
 		}
-	}
-}
-
-func TestLearnerCutOffFromItsLeaderIsDroppedInTime(t *testing.T) {
-	c, r, rnd := NewCluster(parseStores("a1 b2 c3 c4")), parseRange("1 2 3 4L?"), rand.New(rand.NewPCG(1, 1))
-	drops := 0
-	for range 100 * learnerPatience {
-		drops += oneIf(Next(c, r, rnd).Action == Remove)
-	}
-	if drops < 70 || drops > 130 {
-		t.Errorf("it was dropped %d times, not about 100", drops)
 	}
 }
 
