@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/internal/certs"
 	"github.com/seamkv/seam/internal/checker"
+	"github.com/seamkv/seam/internal/local"
 	"github.com/seamkv/seam/internal/local/localtest"
 )
 
@@ -73,6 +75,28 @@ func TestLostWritesAreCaught(t *testing.T) {
 	}
 	if len(lost) != 10 {
 		t.Errorf("%d of 10 lost writes were reported", len(lost))
+	}
+}
+
+func TestWatchingAClusterThatOthersBreak(t *testing.T) {
+	t.Parallel()
+	secrets := t.TempDir()
+	if err := certs.Generate(secrets, nil); err != nil {
+		t.Fatal(err)
+	}
+	c := localtest.Start(t, local.Config{Nodes: 3, Certs: secrets, Settings: StormSettings})
+	var metrics []string
+	for _, n := range c.Nodes() {
+		metrics = append(metrics, n.HTTP)
+	}
+	// The run is too short to be held to a storm's demands.
+	script := Watch(c.Endpoints(), metrics, 3*time.Second)
+	script.demands = checker.Demands{Successes: map[string]int{"go put": 1, "etcd put": 1}, Counters: map[string]int64{splits: 1}}
+	time.AfterFunc(time.Second, c.Node(0).Pause)
+	time.AfterFunc(2*time.Second, c.Node(0).Resume)
+	cfg := Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Certs: secrets, Rate: 500, Log: t.Output()}
+	if verdict, err := Run(t.Context(), cfg, script); err != nil || !verdict.OK() {
+		t.Fatalf("failed (error: %v)", err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -30,7 +31,8 @@ const (
 // meter sums the growth of one node's counters over all its processes. It can
 // miss the last moments of a process, but never counts anything twice.
 type meter struct {
-	node *local.Node
+	web http.RoundTripper
+	url string
 
 	mu     sync.Mutex
 	last   map[string]float64
@@ -40,11 +42,11 @@ type meter struct {
 func (m *meter) sample(ctx context.Context) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	now, err := m.node.Metrics(ctx)
+	now, err := local.Metrics(ctx, m.web, m.url)
 	if err != nil {
-		return fmt.Errorf("metrics of %s: %w", m.node.HTTP, err)
+		return err
 	}
 	if m.last == nil {
 		m.last, m.growth = now, map[string]int64{}
@@ -71,13 +73,13 @@ func (m *meter) grown(ctx context.Context, name string) int64 {
 // staged sums the staged bytes of all nodes, each of which must answer.
 func (r *run) staged(ctx context.Context) (total int64, err error) {
 	for _, m := range r.meters {
-		samples, err := m.node.Metrics(ctx)
+		samples, err := local.Metrics(ctx, m.web, m.url)
 		if err != nil {
 			return 0, err
 		}
 		bytes, ok := samples[stagedBytes]
 		if !ok {
-			return 0, fmt.Errorf("%s does not export %s", m.node.HTTP, stagedBytes)
+			return 0, fmt.Errorf("%s does not export %s", m.url, stagedBytes)
 		}
 		total += int64(bytes)
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -153,24 +154,29 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 
 // connect starts the script's cluster if it is a local one, and makes the clients.
 func (r *run) connect(script Script) (err error) {
-	if len(r.endpoints) == 0 {
+	if script.nodes > 0 {
 		if err := r.launch(script); err != nil {
 			return fmt.Errorf("starting the cluster: %w", err)
 		}
-	}
-	for _, addr := range script.metrics {
-		r.meters = append(r.meters, &meter{node: &local.Node{HTTP: addr}})
-	}
-	for _, m := range r.meters {
-		if err := m.sample(r.ctx); err != nil {
-			return err
+		for _, n := range r.cluster.Nodes() {
+			script.metrics = append(script.metrics, n.HTTP)
 		}
 	}
 	var secure *tls.Config
+	scheme := "http://"
 	if r.cfg.Certs != "" {
 		if secure, err = certs.ClientTLS(r.cfg.Certs, certs.Admin); err != nil {
 			return err
 		}
+		scheme = "https://"
+	}
+	web := &http.Transport{TLSClientConfig: secure.Clone(), IdleConnTimeout: time.Second}
+	for _, addr := range script.metrics {
+		m := &meter{web: web, url: scheme + addr}
+		if err := m.sample(r.ctx); err != nil {
+			return err
+		}
+		r.meters = append(r.meters, m)
 	}
 	for _, addr := range r.endpoints {
 		via, err := dialEtcd(addr, secure)
@@ -209,9 +215,6 @@ func (r *run) launch(script Script) (err error) {
 		return err
 	}
 	r.endpoints = r.cluster.Endpoints()
-	for _, n := range r.cluster.Nodes() {
-		r.meters = append(r.meters, &meter{node: n})
-	}
 	return nil
 }
 

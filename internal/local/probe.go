@@ -24,7 +24,12 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/re
 
 // Metrics returns the node's samples by name, labels included.
 func (n *Node) Metrics(ctx context.Context) (map[string]float64, error) {
-	body, err := n.get(ctx, "/metrics")
+	return Metrics(ctx, n.cluster.web, n.URL())
+}
+
+// Metrics returns the samples of any node, given the URL of its console.
+func Metrics(ctx context.Context, web http.RoundTripper, url string) (map[string]float64, error) {
+	body, err := get(ctx, web, url+"/metrics")
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +40,7 @@ func (n *Node) Metrics(ctx context.Context) (map[string]float64, error) {
 			continue
 		}
 		if samples[line[:space]], err = strconv.ParseFloat(strings.TrimSpace(line[space:]), 64); err != nil {
-			return nil, fmt.Errorf("%s: metrics: %w", n, err)
+			return nil, fmt.Errorf("%s: metrics: %w", url, err)
 		}
 	}
 	return samples, nil
@@ -46,24 +51,24 @@ func (n *Node) waitFor(ctx context.Context, path string) error {
 		if n.running() == nil {
 			return errGiveUp{fmt.Errorf("%s is not running: %s", n, n.lastWords())}
 		}
-		_, err := n.get(ctx, path)
+		_, err := get(ctx, n.cluster.web, n.URL()+path)
 		return err
 	})
 }
 
-func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+path, nil)
+func get(ctx context.Context, web http.RoundTripper, url string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	resp, err := n.cluster.web.RoundTrip(req)
+	resp, err := web.RoundTrip(req)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", n, err)
+		return nil, fmt.Errorf("%s: %w", url, err)
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	if err == nil && resp.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s%s: %s: %s", n, path, resp.Status, bytes.TrimSpace(body))
+		err = fmt.Errorf("%s: %s: %s", url, resp.Status, bytes.TrimSpace(body))
 	}
 	return body, err
 }
