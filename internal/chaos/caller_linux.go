@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -69,13 +70,16 @@ func socketOf(local, remote netip.AddrPort) (inode uint32, err error) {
 	return reply.Inode, nil
 }
 
-func holdsSocket(pid int, inode uint32) bool {
-	dir, socket := fmt.Sprintf("/proc/%d/fd", pid), fmt.Sprintf("socket:[%d]", inode)
+// socketsOf returns the inodes of a process's open sockets.
+func socketsOf(pid int) (inodes []uint32) {
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
-		if target, _ := os.Readlink(filepath.Join(dir, f.Name())); target == socket {
-			return true
+		target, _ := os.Readlink(dir + f.Name())
+		if digits, ok := strings.CutPrefix(target, "socket:["); ok {
+			inode, _ := strconv.ParseUint(strings.TrimSuffix(digits, "]"), 10, 32)
+			inodes = append(inodes, uint32(inode))
 		}
 	}
-	return false
+	return inodes
 }

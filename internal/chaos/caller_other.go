@@ -9,4 +9,4 @@ import (
 
 func socketOf(_, _ netip.AddrPort) (uint32, error) { return 0, errors.ErrUnsupported }
 
-func holdsSocket(int, uint32) bool { return false }
+func socketsOf(int) []uint32 { return nil }

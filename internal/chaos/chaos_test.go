@@ -14,9 +14,18 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
+// clusters bounds how many run at once, as other packages' tests run too.
+var clusters = make(chan struct{}, 3)
+
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+}
+
 // play runs a script, and keeps its folder if it fails.
 func play(t *testing.T, seed uint64, rate int, script Script) {
-	t.Parallel()
+	takeTurn(t)
 	dir, err := os.MkdirTemp("", "seam-chaos-")
 	if err != nil {
 		t.Fatal(err)
@@ -50,7 +59,7 @@ func TestStormOfFiveNodes(t *testing.T) {
 // TestLostWritesAreCaught does what no promise covers: it puts every node back
 // to an old copy, and reboots them all.
 func TestLostWritesAreCaught(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	script := Script{nodes: 3, play: func(r *run) error {
 		nodes := r.cluster.Nodes()
 		backups := make([]string, len(nodes))
@@ -79,7 +88,7 @@ func TestLostWritesAreCaught(t *testing.T) {
 }
 
 func TestWatchingAClusterThatOthersBreak(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	secrets := t.TempDir()
 	if err := certs.Generate(secrets, nil); err != nil {
 		t.Fatal(err)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +35,7 @@ type network struct {
 	close context.CancelFunc
 	// harmed counts the packets that were held, delayed or lost.
 	harmed atomic.Int64
+	census census
 
 	mu      sync.Mutex
 	proxies []*proxy
@@ -53,22 +53,6 @@ type proxy struct {
 	tcp    net.Listener
 	udp    *net.UDPConn
 }
-
-// canPartition reports whether this system tells a proxy who is calling.
-var canPartition = sync.OnceValue(func() bool {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return false
-	}
-	defer l.Close()
-	conn, err := net.Dial("tcp", l.Addr().String())
-	if err != nil {
-		return false
-	}
-	defer conn.Close()
-	socket, err := socketOf(addrPort(conn.LocalAddr()), addrPort(conn.RemoteAddr()))
-	return err == nil && holdsSocket(os.Getpid(), socket)
-})
 
 func newNetwork() *network {
 	n := &network{changed: make(chan struct{})}
@@ -122,27 +106,28 @@ func (n *network) sever() {
 	n.era, n.endEra = context.WithCancel(n.ctx)
 }
 
-func (n *network) link(from, to int) (link, <-chan struct{}) {
+// link returns a link's condition, and a channel that closes when it may have
+// changed. Finding a link's ends can be slow, so a sound network does not ask.
+func (n *network) link(ends func() (from, to int)) (l link, changed <-chan struct{}) {
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.links == nil || from == outside || to == outside || from == to {
-		return link{}, n.changed
+	links, changed := n.links, n.changed
+	n.mu.Unlock()
+	if links == nil {
+		return l, changed
 	}
-	l := n.links(from, to)
+	if from, to := ends(); from != outside && to != outside && from != to {
+		l = links(from, to)
+	}
 	if l != (link{}) {
 		n.harmed.Add(1)
 	}
-	return l, n.changed
+	return l, changed
 }
 
-func (n *network) find(match func(*proxy) bool) *proxy {
+func (n *network) all() []*proxy {
 	n.mu.Lock()
-	proxies := n.proxies
-	n.mu.Unlock()
-	if i := slices.IndexFunc(proxies, match); i >= 0 {
-		return proxies[i]
-	}
-	return nil
+	defer n.mu.Unlock()
+	return n.proxies
 }
 
 // relayDatagrams forwards each datagram from its sender's own proxy, so that
@@ -154,11 +139,13 @@ func (n *network) relayDatagrams(to *proxy) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		from := n.find(func(p *proxy) bool { return p.target.Port() == source.Port() })
-		if err != nil || from == nil {
+		proxies := n.all()
+		i := slices.IndexFunc(proxies, func(p *proxy) bool { return p.target.Port() == source.Port() })
+		if err != nil || i < 0 {
 			continue
 		}
-		if l, _ := n.link(from.index, to.index); !l.cut && rand.Float64() >= l.loss {
+		from := proxies[i]
+		if l, _ := n.link(func() (int, int) { return from.index, to.index }); !l.cut && rand.Float64() >= l.loss {
 			packet := slices.Clone(buf[:size])
 			time.AfterFunc(l.latency(), func() { from.udp.WriteToUDPAddrPort(packet, to.target) })
 		}
@@ -177,14 +164,6 @@ func (n *network) accept(to *proxy) {
 
 func (n *network) relayStream(caller net.Conn, to *proxy) {
 	defer caller.Close()
-	from := outside
-	socket, err := socketOf(addrPort(caller.RemoteAddr()), addrPort(caller.LocalAddr()))
-	if err != nil && canPartition() {
-		return // the caller has hung up
-	}
-	if p := n.find(func(p *proxy) bool { return holdsSocket(p.pid(), socket) }); p != nil {
-		from = p.index
-	}
 	callee, err := net.Dial("tcp", to.target.String())
 	if err != nil {
 		return
@@ -194,15 +173,23 @@ func (n *network) relayStream(caller net.Conn, to *proxy) {
 	ctx, hangUp := context.WithCancel(n.era)
 	n.mu.Unlock()
 	defer hangUp()
-	go func() { n.pump(ctx, caller, callee, from, to.index); hangUp() }()
-	go func() { n.pump(ctx, callee, caller, to.index, from); hangUp() }()
+	accepted := time.Now()
+	from := sync.OnceValue(func() int {
+		index, known := n.identify(caller, accepted)
+		if !known {
+			hangUp()
+		}
+		return index
+	})
+	go func() { n.pump(ctx, caller, callee, func() (int, int) { return from(), to.index }); hangUp() }()
+	go func() { n.pump(ctx, callee, caller, func() (int, int) { return to.index, from() }); hangUp() }()
 	<-ctx.Done()
 }
 
 // pump copies one direction of a stream. As with TCP, what is sent over a cut
 // link arrives when it heals, however late, and so does the end of the stream.
 // Loss shows as a stall, and now and then as a broken connection.
-func (n *network) pump(ctx context.Context, src, dst net.Conn, from, to int) {
+func (n *network) pump(ctx context.Context, src, dst net.Conn, ends func() (from, to int)) {
 	type chunk struct {
 		data []byte
 		sent time.Time
@@ -226,8 +213,8 @@ func (n *network) pump(ctx context.Context, src, dst net.Conn, from, to int) {
 		case <-ctx.Done():
 			return
 		}
-		l, changed := n.link(from, to)
-		for ; l.cut; l, changed = n.link(from, to) {
+		l, changed := n.link(ends)
+		for ; l.cut; l, changed = n.link(ends) {
 			select {
 			case <-changed:
 			case <-ctx.Done():
