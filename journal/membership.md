@@ -1,0 +1,52 @@
+# Membership: SWIM for liveness, neighbors for everything else
+
+**The problem.** Every node needs each store's liveness, a few facts about it (zone, counts, load), and the whole
+directory, with no master and at a cost to each node that does not grow with the cluster.
+
+**The design.** memberlist decides only who answers. Its node metadata could carry the facts, but each change would be a
+rumor repeated about 4 log N times, and 8,000 routes fit in no rumor. So facts and routes travel on steady connections:
+each node picks three neighbors (the next store ID, and two by hash), and both ends send whatever changed in their tables
+since the other's cursor. Among 1,000 IDs that gave at most 13 neighbors and 6 hops (`TestNeighborsMakeASmallWorld`).
+A store reports its counts at most every N x 15 ms, so a node hears about 70 reports a second at any size.
+Facts as memberlist metadata were not built or measured.
+
+`BenchmarkScale`: whole clusters in one process on 6 cores, all started at once with one seed. Three runs, lowest to
+highest, on a 32-core machine that others were loading heavily (load average 55-158):
+
+| nodes | to form, s | a core's share for each node, idle | with every count changing | slowest of 20 routes to reach all, ms |
+| --- | --- | --- | --- | --- |
+| 10 | 0.2-0.3 | 0.32-0.43% | 0.55-0.72% | 27-44 |
+| 100 | 2.6-3.4 | 0.16-0.19% | 0.37-0.41% | 43-91 |
+| 300 | 8.4-26.9 | 0.13-0.15% | 0.44-0.46% | 126-581 |
+
+A node keeps 23 goroutines and about 8 descriptors for this at each size. 1,000 nodes in that one process did not form:
+they ran into its limit of 20,000 descriptors, at 167 nodes to a core, and the run was stopped after about a minute.
+That size still has to be shown with real processes.
+
+## What went wrong on the way (300 nodes, single runs)
+1. **UDP had to prove itself.** Packets also went by TCP until the recipient said that it heard UDP, so a forming cluster
+   opened some 30 connections a node (counted at 100 nodes), and 300 had not finished the benchmark after two minutes.
+   Now a node asks for TCP after 3 s without a UDP packet: 35 s to form.
+2. **A view was rebuilt too often,** and each refresh scanned all records: a quarter of the CPU. Paced by size: 20 s.
+3. **Probing every 500 ms was my guess, and a bad one.** With the CPU saturated, about 3,200 false deaths were declared,
+   each of which made more gossip. Probing every second, with fewer repeats of each rumor, cut that to 240. The price is
+   that a death shows after 4-5 s. Elections do not wait for gossip, so only `seam status` and repair notice.
+4. **But then it took 147 s.** With fewer repeats a few nodes missed a rumor, and nothing mended that quickly: a live
+   store stayed silent in their eyes, and could have turned dead. Now neighbors compare a hash of who is alive, and
+   exchange their whole state if it differs after things have settled; and a node makes one such exchange at a time.
+   8 s, and no false suspicion in that run.
+
+## Gone is derived, except when an operator says it
+R19 stops waiting for a store that is gone, so a wrong "gone" matters. If "a new store took its address" were recorded
+and gossiped, putting an old disk back would leave the running store condemned. It is worked out afresh in each view
+instead: of the stores at one address the highest version holds it, and only a running store raises its version. A store
+that merely moved to an address replaces nobody, so that shuffled addresses condemn no one.
+
+An operator's declaration is recorded, and final. The store's ranges may have gone on without writes that it holds as
+committed, so peers refuse its connections, and when it learns why it sets its data aside.
+
+## Founding once
+`init` surveys every node that it can reach through seeds and through those who named it as a seed, then claims them in
+order of store ID. Two founders who share any node cannot both finish, and cannot deadlock. Two who share none cannot be
+told from two clusters. Neither can a wiped node whose peers are all out of reach: `init` there founds a second cluster,
+which the first refuses to talk to.
