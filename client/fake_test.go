@@ -293,7 +293,7 @@ func (n *fakeNode) Stream(stream seampb.KV_StreamServer) error {
 		}
 		n.awaitThaw()
 		n.batches.Add(1)
-		out := &seampb.ResponseBatch{Draining: n.draining.Load()}
+		out := &seampb.ResponseBatch{Avoid: n.draining.Load()}
 		n.f.locked(func() {
 			for _, req := range batch.Requests {
 				if resp := n.answer(req); resp != noAnswer {

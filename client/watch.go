@@ -58,8 +58,8 @@ func (w *watch) expect() {
 func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	cn.n.c.observeClock(batch.Now)
 	cn.watch.owed, cn.watch.quiet = false, 0
-	if cn.n.shunned.Load() != batch.Draining {
-		cn.n.shunned.Store(batch.Draining)
+	if cn.n.shunned.Load() != batch.Avoid {
+		cn.n.shunned.Store(batch.Avoid)
 	}
 }
 

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// FuzzRoutes checks that no answer from a node can crash the routing.
+func FuzzRoutes(f *testing.F) {
+	members := []*seampb.Member{{Store: 1}, {Store: 2, Learner: true}, {Store: 3}}
+	seed, _ := (&seampb.RoutesResponse{
+		Routes: []*seampb.Route{
+			{Range: &seampb.Descriptor{Generation: 1, Members: members}, Leader: 1},
+			{Range: &seampb.Descriptor{Start: []byte("b"), End: []byte("m"), Generation: 2}, Leader: 4},
+			{},
+		},
+		Addresses: []*seampb.Address{{Store: 1, Addr: "a:1"}, {Store: 2}},
+	}).MarshalVT()
+	f.Add(seed, []byte("k"))
+	f.Fuzz(func(t *testing.T, data, key []byte) {
+		var resp seampb.RoutesResponse
+		if (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &resp) != nil {
+			return
+		}
+		c, _ := New(Config{Endpoints: []string{"a:1"}})
+		defer c.Close()
+		c.dial = func(context.Context, string) (link, error) { return nil, errors.New("no network") }
+		c.learn(&resp)
+		for _, options := range []readOptions{readOptionsOf(nil), readOptionsOf([]ReadOption{Recent()})} {
+			k := c.newCall(t.Context())
+			k.setRead(key, seampb.Read_GET, options)
+			if n, failure := k.pick(); (n == nil) == (failure == nil) || k.route != nil && !k.route.Range.Span().Contains(key) {
+				t.Fatalf("picked %v by %v: %v", n, k.route, failure)
+			}
+		}
+		for cut := (cutter{c: c, rest: keys.Span{Start: key}}); !cut.done; {
+			if piece := cut.next(t.Context()); piece.Empty() {
+				t.Fatalf("cut an empty piece, %v", piece)
+			}
+		}
+	})
+}
