@@ -88,14 +88,14 @@ func (r *run) insistOn(args ...string) error {
 	return await(r.ctx, settleLimit, func(ctx context.Context) error { return r.seam(ctx, nil, args...) })
 }
 
-// bulkBoundaries counts the ranges that begin after the first bulk key and before the nth.
-func (r *run) bulkBoundaries(ctx context.Context, n int) (count int, err error) {
+// bulkRanges counts the ranges that can hold nothing but the first n bulk keys.
+func (r *run) bulkRanges(ctx context.Context, n int) (count int, err error) {
 	ranges, err := r.ranges(ctx)
 	if err != nil {
 		return 0, err
 	}
 	for _, rg := range ranges {
-		if rg.Start > r.bulkKey(0) && rg.Start < r.bulkKey(n) {
+		if rg.Start >= r.bulkKey(0) && rg.End != "" && rg.End <= r.bulkKey(n) {
 			count++
 		}
 	}
@@ -157,11 +157,11 @@ func loadScript(full bool) Script {
 		<-finished
 		r.measure("%d keys written in %v, faults included", done.Load(), rounded(r.now()))
 		return errors.Join(filled, await(r.ctx, settleLimit, func(ctx context.Context) error {
-			n, err := r.bulkBoundaries(ctx, keys)
+			n, err := r.bulkRanges(ctx, keys)
 			if err != nil || n < least {
-				return errors.Join(err, fmt.Errorf("the keys split into %d ranges, and should into %d", n+1, least))
+				return errors.Join(err, fmt.Errorf("the keys split into %d ranges, and should into %d", n, least))
 			}
-			r.measure("they lie in %d ranges", n+1)
+			r.measure("they fill %d ranges", n)
 			return nil
 		}))
 	}}

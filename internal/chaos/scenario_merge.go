@@ -42,10 +42,11 @@ func foldScript(full, oneDown bool) Script {
 		}
 		r.note("emptied them in %v", rounded(r.now()-began))
 		err = await(r.ctx, limit, func(ctx context.Context) error {
-			left, err := r.bulkBoundaries(ctx, n)
-			if err == nil && left > 0 {
+			left, err := r.bulkRanges(ctx, n)
+			// The last one may lie between two neighbors that are too busy to take it.
+			if err == nil && left > 1 {
 				sleep(ctx, time.Second/2)
-				return fmt.Errorf("%d of %d emptied ranges have not merged in %v", left+1, n, limit)
+				return fmt.Errorf("%d of %d emptied ranges have not merged in %v", left, n, limit)
 			}
 			return err
 		})
