@@ -100,7 +100,7 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	check(t, e.db.Flush())
 	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables())[0][0].BackingSSTNum)
 	check(t, e.Close())
-	must(fs.UnsafeGetFileDataBuffer(damaged))[10_000] ^= 1
+	must(fs.UnsafeGetFileDataBuffer(damaged))[50_000] ^= 1 // past the first block, which any scan loads
 
 	var fatal atomic.Int32
 	e = must(Open(fs, "db", Options{Fatal: func(error) { fatal.Add(1) }}))

@@ -45,7 +45,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		CacheSize:                   e.opts.blockCacheBytes() + 2*memTable, // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
@@ -68,6 +68,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.TargetFileSizes[0] = max(memTable/16, 256<<10)
+	o.Levels[0].BlockSize = 16 << 10 // the other levels follow
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.EnsureDefaults()
