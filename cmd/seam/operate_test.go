@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -43,12 +45,21 @@ func TestRanges(t *testing.T) {
 	}
 	s.mentions("Checked 3 ranges, 9 replicas and 1 key.\nOK", "check")
 
+	page, err := http.Get(c.Node(1).URL() + "/api/cluster")
+	must(t, err)
+	defer page.Body.Close()
+	var console struct{ Nodes, Ranges []any }
+	if err := json.NewDecoder(page.Body).Decode(&console); err != nil || len(console.Nodes) != 3 || len(console.Ranges) != 3 {
+		t.Errorf("the console shows %+v, %v", console, err)
+	}
+	checkMetrics(t, c)
+}
+
+func checkMetrics(t *testing.T, c *local.Cluster) {
 	totals := map[string]float64{}
 	for _, n := range c.Nodes() {
 		metrics, err := n.Metrics(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		for name := range strings.FieldsSeq(`seam_splits_total seam_merges_total seam_snapshots_applied_total
 			seam_replicas_subsumed_total seam_snapshot_staged_bytes seam_follower_reads_total`) {
 			value, ok := metrics[name]
@@ -106,9 +117,7 @@ func TestNodesDown(t *testing.T) {
 	}
 
 	first.Resume()
-	if err := c.Node(1).Start(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Node(1).Start(t.Context()))
 	s.prints("after\n", "get", "k")
 	eventually(t, "all replicas were compared", func() bool { return s.check().Replicas == 6 })
 }
@@ -131,14 +140,11 @@ func TestDrainAndRemove(t *testing.T) {
 	s.fails(1, "no node has", "node", "remove", "nowhere:1")
 	s.fails(1, "add a node first", "node", "remove", addr)
 	s.fails(1, "is running", "node", "remove", addr, "--force")
-	if _, err := c.Add(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	_, err := c.Add(t.Context())
+	must(t, err)
 	eventually(t, "the new node was known", func() bool { return len(s.status().Nodes) == 4 })
 	s.mentions("can be shut down for good", "node", "remove", addr)
-	if err := old.Stop(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	must(t, old.Stop(t.Context()))
 	eventually(t, "the old node was forgotten", func() bool { return len(s.status().Nodes) == 3 })
 	if r := s.check(); r.Replicas != 18 || r.Keys != 1 {
 		t.Errorf("%+v", r)

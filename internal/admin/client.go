@@ -25,6 +25,8 @@ import (
 const (
 	// hedgeAfter is how long an endpoint has before the next is asked as well.
 	hedgeAfter = 200 * time.Millisecond
+	// anyWithin is how long they all have, even if the caller would wait for ever.
+	anyWithin = 10 * time.Second
 	// idleAfter is how long an unused connection stays open.
 	idleAfter = 30 * time.Second
 	// scheme has gRPC dial an address as it is given.
@@ -120,7 +122,7 @@ func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (
 // callAny returns the first answer from an endpoint. If there is none, it
 // prefers a refusal to a silence, as the more telling.
 func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
 	type answer struct {
 		result T
