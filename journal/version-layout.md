@@ -14,7 +14,7 @@ run, every answer checked, a real disk, and a sweep of all history at the end. I
 
     GOMAXPROCS=1 go test ./internal/eval -run - -bench Ledger -benchtime 80000x
 
-The machine was shared, with load averages from 10 to 100 on 32 cores, and one binary took from 10 to 20 µs a request.
+The machine was shared, with load averages from 7 to 150 on 32 cores, and one binary's figure moved by 40% within minutes.
 Runs made one after another told nothing. So variants ran at the same time, one thread each, and **only figures in one
 column may be compared**. Runs are 8 simulated seconds from a cold cache, which overstates misses. They were made before
 the stall in [engine-tuning.md](engine-tuning.md) was found, which held back some compaction in all variants.
@@ -56,7 +56,7 @@ starts a new epoch for that span only, because a merge storm does it thousands o
   let garbage grow to its whole memory limit. It is now mapped apart. The CPU is about the same (heap 14.8, 17.0, 17.6;
   mapped 15.1, 16.7, 16.3).
 - Huge pages seemed to save 30% in two runs made one after the other. Side by side there was no clear gain (15.1, 16.7, 16.3
-  with; 15.3, 15.8, 19.6 without), and they make an idle node hold some 200 MiB more. They are in `97f899a` and were removed.
+  with; 15.3, 15.8, 19.6 without), and they would make an idle node hold some 200 MiB more. They are in `97f899a` and were removed.
 
 ## The census
 
@@ -70,5 +70,5 @@ inserts take the slow path.
 
 ## What is left
 
-About 1.2 allocations a request, down from 3.2; most are the item and value that a read returns. The CPU is spread over
-inserts into the memtable, lookups that miss the cache (about 30 µs each on this machine), and flushes and compactions.
+About 1.1 allocations a request, down from 3.2; most are the item and value that a read returns. The CPU is spread over
+inserts into the memtable, lookups that miss the cache, and flushes and compactions.
