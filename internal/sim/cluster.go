@@ -22,6 +22,8 @@ type Config struct {
 	Settings settings.Settings
 	// Keys are all that requests may write, in order.
 	Keys []string
+	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
+	Still bool
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log
@@ -69,6 +71,9 @@ type Cluster struct {
 	err    error
 	// panicked means that a store's locks may be held, so it cannot be closed.
 	panicked bool
+
+	// unproven is set once some store has had to restart without its witness.
+	unproven bool
 
 	// stores holds every store that there has been, oldest first.
 	stores []*identity

@@ -40,7 +40,7 @@ var faults = []fault{
 	{"death", 1, (*storm).death},
 }
 
-func (s *storm) anyCrash() Crash { return pick(s.c, Kill, LoseWrites, PowerLoss) }
+func (s *storm) anyCrash() Crash { return pick(s.c, s.crashes...) }
 
 func (s *storm) crash(n *Node) func() {
 	if n.process == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/store"
 )
 
 // Gossip is modelled, not run: each round, a node may or may not hear the facts
@@ -43,7 +44,10 @@ func (c *Cluster) adopt(s *identity) {
 
 func (n *Node) publish() {
 	s := n.process.store
-	stats := s.Stats()
+	var stats store.Stats
+	if !n.c.config.Still {
+		stats = s.Stats()
+	}
 	n.identity.facts = placement.Store{
 		ID: s.ID(), Life: s.Life(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
 		Full: n.process.full, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,

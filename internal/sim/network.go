@@ -96,6 +96,9 @@ func (r *Rule) Release() {
 	}
 }
 
+// Repeat sends a copy of an earlier packet, past all the rules.
+func (c *Cluster) Repeat(p Packet) { c.transmit(p) }
+
 // Send implements store.Network.
 func (p *process) Send(b *wire.Batch) {
 	c := p.c
@@ -137,10 +140,9 @@ func (c *Cluster) applyRules(whole Packet) Packet {
 }
 
 func header(b *wire.Batch) *wire.Batch {
-	return &wire.Batch{
-		From: b.From, To: b.To, Bulk: b.Bulk, FromBoot: b.FromBoot, ToBoot: b.ToBoot, Sent: b.Sent, Echo: b.Echo,
-		Wall: b.Wall, Sick: b.Sick, Watching: b.Watching, Greeting: b.Greeting,
-	}
+	h := b.CloneVT()
+	h.Messages, h.Confirm, h.Confirmed, h.Transfer, h.IdGrant = nil, nil, nil, nil, nil
+	return h
 }
 
 func merge(into, part *wire.Batch) {
@@ -150,10 +152,10 @@ func merge(into, part *wire.Batch) {
 }
 
 func (p Packet) parts() (parts []Packet) {
-	b := p.Batch
+	b, empty := p.Batch, header(p.Batch)
 	add := func(present bool, part *wire.Batch) {
 		if present {
-			alone := header(b)
+			alone := empty.CloneVT()
 			merge(alone, part)
 			parts = append(parts, Packet{p.From, p.To, alone})
 		}

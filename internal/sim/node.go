@@ -92,7 +92,7 @@ func (n *Node) end(kind Crash, left *disk.Disk) {
 	n.process.stop()
 	n.process, n.disk, n.trap = nil, left, nil
 	if kind == PowerLoss {
-		n.witness = witness{}
+		n.witness, n.c.unproven = witness{}, true
 	}
 }
 
@@ -128,14 +128,14 @@ func (n *Node) Backup() *disk.Disk { return n.disk.Crash(disk.Loss{}) }
 // Restore replaces the data folder of a node that is down with a backup.
 func (n *Node) Restore(backup *disk.Disk) {
 	n.c.Logf("%s: restored from a backup", n.Name)
-	n.disk = backup.Crash(disk.Loss{})
+	n.disk, n.c.unproven = backup.Crash(disk.Loss{}), true
 }
 
 // Wipe empties the disk of a node that is down. The store that it will start
 // takes the old one's address, which makes that one Gone.
 func (n *Node) Wipe() {
 	n.c.Logf("%s: wiped", n.Name)
-	n.disk = disk.New()
+	n.disk, n.c.unproven = disk.New(), true
 }
 
 // Retire ends the node for good, and has the operator declare its store Gone.

@@ -29,9 +29,11 @@ func (c *Cluster) Rehearse(without *Node) {
 		}
 		twins[n] = twin
 	}
+	// While every disk has a witness, the others must manage without an operator (R19).
+	declared := c.unproven || kind == PowerLoss
 	for _, s := range c.stores {
 		twin := twins[s.node]
-		r.adopt(&identity{id: s.id, node: twin, gone: s.gone || twin.retired, facts: s.facts})
+		r.adopt(&identity{id: s.id, node: twin, gone: s.gone || twin.retired && declared, facts: s.facts})
 	}
 	for _, n := range r.Nodes {
 		n.Start()

@@ -18,8 +18,9 @@ import (
 // behind. A storm makes at most one disk forget or vanish, as the promises allow
 // no more until the ranges have been repaired.
 type storm struct {
-	c      *Cluster
-	faults []fault
+	c       *Cluster
+	faults  []fault
+	crashes []Crash
 	// gap is the mean time between faults, and ambushGap between ambushes.
 	gap, ambushGap, nextAmbush time.Duration
 	// focus is the odds that a fault hits the victim.
@@ -37,6 +38,7 @@ type storm struct {
 func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 	s := &storm{
 		c: c, focus: pick(c, 0.3, 0.9, 1), backups: backups,
+		crashes:   []Crash{Kill, LoseWrites, PowerLoss}[:pick(c, 2, 3, 3)],
 		gap:       pick[time.Duration](c, 200, 500, 1200, 3000) * time.Millisecond,
 		ambushGap: pick[time.Duration](c, 200, 800, 10_000) * time.Millisecond,
 	}
