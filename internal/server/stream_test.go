@@ -32,7 +32,8 @@ type fakeStore struct {
 	writes chan func()
 }
 
-func (f *fakeStore) Now() int64 { return 42 }
+func (f *fakeStore) Now() int64    { return 42 }
+func (f *fakeStore) Lagging() bool { return false }
 
 func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
 	for _, req := range reqs {
