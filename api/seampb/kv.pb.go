@@ -489,8 +489,9 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The cluster's clock when the batch was sent, in Unix nanoseconds.
 	Now int64 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	// The node may be about to stop: reads that others can answer should go to them.
-	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The node may be about to stop, or is catching up: reads that others can
+	// answer should go to them.
+	Avoid         bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,9 +540,9 @@ func (x *ResponseBatch) GetNow() int64 {
 	return 0
 }
 
-func (x *ResponseBatch) GetDraining() bool {
+func (x *ResponseBatch) GetAvoid() bool {
 	if x != nil {
-		return x.Draining
+		return x.Avoid
 	}
 	return false
 }
@@ -1919,11 +1920,11 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/seampb/kv.proto\x12\aseam.v1\"<\n" +
 	"\fRequestBatch\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\"n\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\"h\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x91\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
+	"\x05avoid\x18\x03 \x01(\bR\x05avoid\"\x91\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +

@@ -51,7 +51,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	}
 	r := new(ResponseBatch)
 	r.Now = m.Now
-	r.Draining = m.Draining
+	r.Avoid = m.Avoid
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -577,7 +577,7 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 	if this.Now != that.Now {
 		return false
 	}
-	if this.Draining != that.Draining {
+	if this.Avoid != that.Avoid {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1270,9 +1270,9 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Draining {
+	if m.Avoid {
 		i--
-		if m.Draining {
+		if m.Avoid {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2508,7 +2508,7 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.Now != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Now))
 	}
-	if m.Draining {
+	if m.Avoid {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3168,7 +3168,7 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Avoid", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3185,7 +3185,7 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Draining = bool(v != 0)
+			m.Avoid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6453,7 +6453,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Avoid", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6470,7 +6470,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Draining = bool(v != 0)
+			m.Avoid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,8 @@ const (
 	timeout = 800 * time.Millisecond
 	// idleAfter ends the heartbeats with a peer that nobody asks about.
 	idleAfter = 40 * time.Second
+	// lagLasts is how long after the last sign of it a store is taken to lag.
+	lagLasts = 1500 * time.Millisecond
 )
 
 // Health is what a store knows first-hand about another.
@@ -48,7 +50,9 @@ type Change struct {
 type Table struct {
 	self, boot uint64
 	clock      clock
-	anySick    atomic.Bool
+	// lagUntil is a reading of the monotonic clock.
+	lagUntil atomic.Int64
+	anySick  atomic.Bool
 
 	mu       sync.Mutex
 	peers    map[uint64]*peer
@@ -62,6 +66,7 @@ type peer struct {
 	id, boot  uint64
 	adoptedAt time.Duration
 	health    Health
+	lagging   bool
 	// heard is the latest reading of its clock, and echo the latest of ours that
 	// it has returned.
 	heard int64
@@ -97,6 +102,20 @@ func (t *Table) Health(store uint64) Health {
 
 // AnySick is a cheap way to learn that no peer is Sick.
 func (t *Table) AnySick() bool { return t.anySick.Load() }
+
+// NoteLag records a sign that this store is catching up after an absence.
+func (t *Table) NoteLag() { t.lagUntil.Store(int64(t.clock.source.Mono() + lagLasts)) }
+
+// Lagging reports whether a store is catching up. It is then busy and behind,
+// so a poor place for leaders and follower reads, though some of its ranges are level.
+func (t *Table) Lagging(store uint64) bool {
+	if store == t.self {
+		return int64(t.clock.source.Mono()) < t.lagUntil.Load()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peer(store).lagging
+}
 
 // Boot returns the current boot of a store, or 0.
 func (t *Table) Boot(store uint64) uint64 {
@@ -137,7 +156,7 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromBoot, b.ToBoot = t.self, p.id, t.boot, p.boot
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
-	b.Sick, b.Watching = t.sick, now < p.watchUntil
+	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	if !b.Bulk {
 		p.sentAt = now
 	}
@@ -176,7 +195,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	if b.Sent >= p.heard {
 		p.heard = b.Sent
 		if now-p.echo < timeout {
-			p.health, p.wallOffset = Healthy, b.Wall-int64(now)
+			p.health, p.lagging, p.wallOffset = Healthy, b.Lagging, b.Wall-int64(now)
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)
@@ -198,6 +217,7 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 	defer t.mu.Unlock()
 	if now-t.lastTick > 3*Interval {
 		t.graceUntil = now + timeout/2
+		t.NoteLag()
 	}
 	t.lastTick, t.sick = now, sick
 	var offsets []int64

@@ -29,6 +29,7 @@ func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 		r.learnCommitted(at)
 		return errors.New("the log already reaches that far")
 	}
+	r.noteLag()
 	for _, split := range h.Layout.Splits {
 		if split.At.GetIndex() > r.applied.index && r.holds(split.At) {
 			// This store may be one of the few that can give the right half its state (R12).

@@ -42,6 +42,7 @@ func (r *Replica) nextPlacement() placement.Step {
 		if f := l.follower(m.Replica); f != nil {
 			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
 			member.CaughtUp = member.Reachable && r.caughtUp(f)
+			facts.Settled = facts.Settled && !r.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {
 				if !f.offered && now >= f.heardAt+learnerTimeout {
 					return placement.Step{Action: placement.Remove, Store: m.Store, Repair: true, Reason: "the learner does not answer"}
@@ -144,8 +145,20 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 // shows that it was committed. Raft cannot be left to: the removed voter leaves on
 // that same proof, and without it the old members may have no majority.
 func (r *Replica) learnMembers() {
-	if newer := r.superseded(r.meta.Start, r.desc().GetGeneration()); newer.GetId() == r.rangeID {
-		r.learnCommitted(&wire.Position{Index: newer.MembersIndex, Term: newer.MembersTerm})
+	newer := r.superseded(r.meta.Start, r.desc().GetGeneration())
+	if newer.GetId() != r.rangeID {
+		return
+	}
+	switch at := (&wire.Position{Index: newer.MembersIndex, Term: newer.MembersTerm}); {
+	case !r.leads():
+		r.learnCommitted(at)
+	case at.Index > r.meta.Commit && r.holds(at) && r.host.Now() >= r.raft.leader.since+commitOverdue:
+		// Raft lets nobody tell a leader what is committed, so it starts over as a follower.
+		r.stopRaft()
+		r.meta.Commit = max(r.meta.Commit, at.Index)
+		r.host.LogBatch().SetMeta(r.log, r.meta)
+		r.publish()
+		r.Start()
 	}
 }
 

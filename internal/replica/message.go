@@ -106,6 +106,9 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 		r.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", ErrCorrupt, r.rangeID))
 		return
 	}
+	if m.RaftType() == raftpb.MsgApp && m.Commit > m.Index+caughtUpWithin {
+		r.noteLag()
+	}
 	stuck := r.admit(m)
 	r.stepRaft(m.ToRaft())
 	g := r.raft
@@ -119,6 +122,13 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 	if m.Kept > g.kept {
 		g.kept = m.Kept
 		r.truncateLog()
+	}
+}
+
+// noteLag is for a sign that the replica is far behind, which is news only of a voter.
+func (r *Replica) noteLag() {
+	if m := r.desc().Replica(r.id); m != nil && !m.Learner {
+		r.env.Peers.NoteLag()
 	}
 }
 

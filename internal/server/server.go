@@ -37,6 +37,7 @@ type Store interface {
 	Now() int64
 	Submit(reqs []*seampb.Request, to Responder)
 	Leaders() int
+	Lagging() bool
 	// Inspect fills in all but the address and the latencies.
 	Inspect(audit bool) (*seampb.InspectResponse, error)
 }
@@ -153,6 +154,11 @@ func (s *Server) Now() (now int64) {
 		now = time.Now().UnixNano()
 	}
 	return now
+}
+
+func (s *Server) lagging() (lagging bool) {
+	s.withStore(func(st Store) { lagging = st.Lagging() })
+	return lagging
 }
 
 // Addr returns the node's advertised address.

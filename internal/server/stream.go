@@ -249,7 +249,7 @@ func (st *stream) send(conn seampb.KV_StreamServer) error {
 			for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
 				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
 			}
-			batch.Now, batch.Draining = st.s.Now(), st.s.Draining()
+			batch.Now, batch.Avoid = st.s.Now(), st.s.Draining() || st.s.lagging()
 			if err := conn.Send(&batch); err != nil { // it encodes before it returns
 				return err
 			}

@@ -20,6 +20,9 @@ func (s *Store) Life() uint64 { return s.env.Life }
 // Now is the cluster's clock, in Unix nanoseconds.
 func (s *Store) Now() int64 { return s.env.Peers.Now() }
 
+// Lagging reports whether the store is catching up after an absence.
+func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
+
 // Engine is for metrics and for reclaiming space. Its data is the replicas'.
 func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
 

@@ -127,6 +127,9 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
+	if len(replicas) > 0 {
+		s.env.Peers.NoteLag()
+	}
 	for _, r := range replicas {
 		s.index.add(r)
 		if v := r.View(); v.State.HasData() {

@@ -161,6 +161,8 @@ type Batch struct {
 	Wall int64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
 	// The sender's disk is not keeping up.
 	Sick bool `protobuf:"varint,9,opt,name=sick,proto3" json:"sick,omitempty"`
+	// The sender is catching up after an absence.
+	Lagging bool `protobuf:"varint,17,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The sender depends on the receiver, which should keep sending heartbeats.
 	Watching bool `protobuf:"varint,10,opt,name=watching,proto3" json:"watching,omitempty"`
 	// This answers a batch that was dropped, and is not to be answered in turn.
@@ -263,6 +265,13 @@ func (x *Batch) GetWall() int64 {
 func (x *Batch) GetSick() bool {
 	if x != nil {
 		return x.Sick
+	}
+	return false
+}
+
+func (x *Batch) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
 	}
 	return false
 }
@@ -1345,7 +1354,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xfe\x03\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\x98\x04\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1355,7 +1364,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04sent\x18\x06 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x03R\x04echo\x12\x12\n" +
 	"\x04wall\x18\b \x01(\x10R\x04wall\x12\x12\n" +
-	"\x04sick\x18\t \x01(\bR\x04sick\x12\x1a\n" +
+	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +
+	"\alagging\x18\x11 \x01(\bR\alagging\x12\x1a\n" +
 	"\bwatching\x18\n" +
 	" \x01(\bR\bwatching\x12\x1a\n" +
 	"\bgreeting\x18\v \x01(\bR\bgreeting\x121\n" +

@@ -36,6 +36,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Echo = m.Echo
 	r.Wall = m.Wall
 	r.Sick = m.Sick
+	r.Lagging = m.Lagging
 	r.Watching = m.Watching
 	r.Greeting = m.Greeting
 	r.Confirm = m.Confirm.CloneVT()
@@ -444,6 +445,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.IdGrant.EqualVT(that.IdGrant) {
+		return false
+	}
+	if this.Lagging != that.Lagging {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -931,6 +935,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lagging {
+		i--
+		if m.Lagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IdGrant != nil {
 		size, err := m.IdGrant.MarshalToSizedBufferVT(dAtA[:i])
@@ -2108,6 +2124,9 @@ func (m *Batch) SizeVT() (n int) {
 		l = m.IdGrant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lagging {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2894,6 +2913,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5836,6 +5875,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
