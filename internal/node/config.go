@@ -7,9 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
-	"runtime/debug"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -88,7 +85,7 @@ func (c *Config) complete() error {
 	}
 	if c.Workers == 0 {
 		// The other cores go to reads, the network and the engine.
-		c.Workers = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+		c.Workers = min(max(cores/2, 1), 8)
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default
@@ -151,21 +148,4 @@ func reachableAt(listen string, bound net.Addr, ownHost func() string) string {
 	}
 	_, port, _ := net.SplitHostPort(bound.String())
 	return net.JoinHostPort(host, port)
-}
-
-// TuneRuntime fits Go's garbage collector to node.memory. It affects the whole
-// process, so only a process that is one node should call it. GOMEMLIMIT and
-// GOGC in the environment take precedence.
-func TuneRuntime(s settings.Settings) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		// With cgo the engine's cache and memtables, nearly half, are outside Go's heap.
-		limit := s.NodeMemory
-		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-			limit /= 2
-		}
-		debug.SetMemoryLimit(limit)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
 }
