@@ -53,7 +53,11 @@ func (r *Replica) tend() {
 	r.countQuorum()
 	r.collectIfObsolete()
 	r.checkHandOver()
-	if !r.serving() || !l.quorum {
+	if !r.serving() {
+		r.learnMembers()
+		return
+	}
+	if !l.quorum {
 		return
 	}
 	r.closeSplits()
