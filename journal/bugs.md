@@ -1,0 +1,59 @@
+# Bugs
+
+## Found by the simulator
+
+A seed tells the same story only on the same code. Each is kept in `internal/sim/testdata/regressions.txt`, but what holds a
+bug down is its script in `internal/sim/scenario/testdata` (the leak has none), which was seen to fail with the fix taken out. None of these
+lost data or gave a wrong answer, except that the last could have emptied one store.
+
+### A removed voter left before the others knew (seeds 6, 22151, 22393, 23313, `bug_removed_voter*`)
+
+**Symptom.** With one store lost, a range never had a leader again, though two of its three members were up.
+
+**Cause.** A move passes through four voters. The leader committed the removal of one and told it so, and it collected its
+replica, as R7 allows. The other two held the entry but not the news that it had committed. Raft changes members on apply,
+so they still needed three votes of four: one voter was lost, and one had left.
+
+**Fix.** A descriptor names the log entry that last changed its members. A replica with no leader that holds that entry takes
+the descriptor as proof that it committed. The removed voter's grave hands out that same descriptor.
+
+That was half of it. The removed voter can also hear late, help to elect a leader of the four, and then leave. Raft lets nobody
+tell a leader what is committed, so such a leader starts over as a follower.
+
+### A recovery floor that no log reached (seeds 75, 2372, 2555, 4319, `bug_floor_*`)
+
+**Symptom.** After an honest power loss on one store and the loss or rollback of another, a range had no leader for ever.
+
+**Cause.** R19 takes the furthest of the other voters' logs as a floor. That can be a leader's tail, which never committed
+and is on one disk. When that disk went, nobody could reach the floor.
+
+**Fix.** A replica that is behind its floor and has no leader asks all the voters again, and shows whom it is waiting for
+(`replica/floor.go`). If it really forgot an entry, its disk is the range's one forgetful disk, and the other holder still has it.
+
+It took three tries. The first asked again only when a voter was declared gone, and missed the rollback. The second refused to
+lower the floor until it had heard again of the newest generation that it had ever heard of, which only the lost store knew
+(seeds 1199, 10509, 11526, 12010).
+
+**Still open.** Recovery asks the voters of the newest descriptor that it can hear of. An old disk, together with a replica that
+was removed without learning of it, could finish recovering if the third of those old voters is gone and gossip brings neither
+any news of the range. This is reasoned, not seen: the simulator heals between losses.
+
+### One fast clock stopped a range's writes for an hour (seeds 176, 286, `bug_fast_clock`)
+
+**Symptom.** Long after a clock was put right, every write got `BAD_BIRTH`.
+
+**Cause.** The cluster's clock is a median, but two clocks cannot outvote each other. A leader an hour ahead raised the
+range's horizon into the future, and a write born before the horizon is refused.
+
+**Fix.** A leader that is ahead of most of its peers raises no horizon. That leaves the case in which most clocks are wrong, so
+`BAD_BIRTH` now names a birth that would do, and a client whose write is not in doubt uses it.
+
+### A snapshot's view leaked when the store closed (seed 95)
+
+A worker pinned the data and posted it to a loop that never ran again, so closing the engine failed. The transfer now owns the
+view from the moment that it is pinned.
+
+### A new store's folder was never synced (seed 10905, `bug_first_start_killed`)
+
+The first start was killed between making the folder and syncing its parent. Later starts found it there and synced nothing
+above it, so a power loss took the whole store. Every start now syncs both.
