@@ -24,6 +24,8 @@ type Config struct {
 	Keys []string
 	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
 	Still bool
+	// CheckEvery is how often every replica is looked over.
+	CheckEvery time.Duration
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log
@@ -99,7 +101,7 @@ func newCluster(config Config) *Cluster {
 	}
 	c.trace = newTrace(config.Log)
 	c.every(gossipInterval, c.gossip)
-	c.every(watchInterval, c.checkStores)
+	c.every(cmp.Or(config.CheckEvery, watchInterval), c.checkStores)
 	return c
 }
 

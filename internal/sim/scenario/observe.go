@@ -47,19 +47,43 @@ func (s *Script) lookCommand(verb string, a *args) bool {
 			s.printf("%s", line)
 		}
 	case "stats":
-		n := a.node()
-		require(n.Store() != nil, "%s is down", n.Name)
+		n := a.runningNode()
 		for stats := reflect.ValueOf(n.Store().Stats()); a.more(); {
 			name := a.word()
 			require(stats.FieldByName(name).IsValid(), "there is no statistic %q", name)
 			s.printf("%s %s=%v", n.Name, name, stats.FieldByName(name))
 		}
+	case "staged":
+		n := a.node()
+		files, _ := n.Staged()
+		s.printf("%s has %d staged files", n.Name, files)
+	case "audit":
+		problems := must(a.runningNode().Store().Audit())
+		require(len(problems) == 0, "%s", strings.Join(problems, "; "))
+	case "compare":
+		s.compare(a.runningNode())
 	case "rehearse":
 		s.Rehearse(a.node())
 	default:
 		return false
 	}
 	return true
+}
+
+// compare leaves out the replicas that refuse, as those do that wait for their peers.
+func (s *Script) compare(n *sim.Node) {
+	var calls []*sim.Call
+	for _, info := range n.Store().Replicas() {
+		if d := info.Route.Range; info.Applied > 0 {
+			calls = append(calls, n.Ask(&seampb.Request{Read: &seampb.Read{
+				Key: d.Start, End: d.End, Shape: seampb.Read_SCAN, Mode: seampb.Read_AT, Timestamp: info.Last, Confirmed: true,
+			}}))
+		}
+	}
+	for _, call := range calls {
+		call.Wait()
+	}
+	s.Judge()
 }
 
 // status returns those of the lines like "A r2 [m,-) live leader" that match.

@@ -18,9 +18,14 @@ const requestTime = patience / 4
 func (s *Script) requestCommand(verb string, a *args) {
 	switch verb {
 	case "mark":
-		s.marks[a.word()] = s.last
+		name := a.word()
+		if s.marks[name] = s.last; a.more() {
+			s.marks[name] += int64(a.duration())
+		}
 	case "wait":
 		s.report(named(a, s.calls))
+	case "pending":
+		require(named(a, s.calls).Response == nil, "it has been answered")
 	case "begin":
 		name := a.word()
 		s.calls[name] = s.send(a.word(), a)

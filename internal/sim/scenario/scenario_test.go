@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
@@ -19,6 +20,7 @@ var trace = flag.String("trace", "", "print the stores' logs, and the packets th
 // body of that directive, and of each "do" after it, is commands.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		t.Parallel()
 		var s *Script
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			switch {
@@ -38,17 +40,33 @@ func TestScripts(t *testing.T) {
 
 // start starts a script whose answers are all judged when the test ends.
 func start(t *testing.T, config sim.Config) *Script {
+	s := open(config)
+	t.Cleanup(func() { finish(t, s) })
+	return s
+}
+
+func open(config sim.Config) *Script {
 	if *trace != "" {
 		config.Log = sim.Log{To: os.Stdout, Messages: regexp.MustCompile(*trace)}
 	}
-	s := New(config)
-	t.Cleanup(func() {
-		s.Judge()
-		if s.Close(); s.Err() != nil && !t.Failed() {
-			t.Error(s.Err())
-		}
-	})
-	return s
+	return New(config)
+}
+
+func finish(t *testing.T, s *Script) {
+	s.Judge()
+	if s.Close(); s.Err() != nil && !t.Failed() {
+		t.Error(s.Err())
+	}
+}
+
+// do runs commands, and returns their output.
+func do(t *testing.T, s *Script, commands ...string) string {
+	t.Helper()
+	out, err := s.Run(strings.Join(commands, "\n"))
+	if err != nil {
+		t.Fatalf("%s%s", out, s.Named(err.Error()))
+	}
+	return out
 }
 
 func configure(t *testing.T, d *datadriven.TestData) sim.Config {

@@ -13,30 +13,42 @@
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
 //	split KEY              merge KEY              transfer KEY NODE
 //	fill FROM TO BYTES     writes every key of the span
-//	mark NAME              names the last response's timestamp; WHEN is that, or "recent"
+//	mark NAME [DURATION]   names the last response's timestamp, or one that much later;
+//	                       WHEN is such a name, or "recent"
 //	wait NAME              waits for a request that was begun
+//	pending NAME           fails if that has been answered
 //
-// Each of these lasts until "release NAME". "step NAME" lets one held thing go,
-// "discard NAME" loses the held packets, and "show NAME" lists them.
+// Each of these lasts until "release NAME...". A packet meets the rules in the
+// order in which they were made.
 //
 //	hold NAME PATTERN      keeps back packets, as sim.Packet describes them
 //	drop NAME PATTERN      loses them
+//	watch NAME PATTERN     lets them by
 //	stall NAME NODE TASK   keeps back one kind of store.Task, or "loop0", "loop1"...
 //	pause NAME NODE
 //	cut NAME A,B C         partitions both ways; "A,B > C" loses only that direction
+//
+// Meanwhile:
+//
+//	step NAME              lets the oldest held thing go
+//	discard NAME           loses the held packets
+//	pass NAME              takes no more packets, and keeps those that it has
+//	repeat NAME            sends copies of all that it has matched
+//	show NAME              prints each distinct match, or its groups if it has any
+//	count NAME             counts those
 //
 // Nodes, where HOW is kill, lose-writes or power-loss:
 //
 //	crash NODE HOW         crash-at NODE N HOW    start NODE       join
 //	backup NODE            restore NODE           wipe NODE        retire NODE
-//	leave NODE             drain NODE             skew NODE DURATION
+//	leave NODE             stay NODE              drain NODE       skew NODE DURATION
 //
 // Time passes only in a request and in these, which fail after a minute:
 //
 //	run DURATION
 //	until PATTERN          a line of the status matches
 //	until-no PATTERN       none does
-//	until-held NAME [N]    that many packets or tasks have been taken
+//	until-held NAME [N]    that many packets or tasks have matched
 //	settle                 the cluster is whole
 //	heal                   ends every fault, settles, and verifies all data
 //
@@ -44,6 +56,9 @@
 //
 //	status [PATTERN]       a line for each replica
 //	stats NODE FIELD...    of store.Stats
+//	staged NODE            counts the files in its staging folder
+//	audit NODE             fails if it has data or files with no owner
+//	compare NODE           has each of its replicas scan all that it holds, to be judged
 //	rehearse NODE          shows that the others could recover everything
 package scenario
 
@@ -72,13 +87,13 @@ type Script struct {
 	calls   map[string]*sim.Call
 	marks   map[string]int64
 	last    int64
-	holds   map[string]hold
+	holds   map[string]*hold
 	backups map[*sim.Node]*disk.Disk
 }
 
-// Config returns a configuration in which no range splits or merges unless it is told to.
+// Config returns a configuration in which no range splits, merges or moves unless it is told to.
 func Config() sim.Config {
-	config := sim.Config{Seed: 1, Settings: settings.Default()}
+	config := sim.Config{Seed: 1, Still: true, Settings: settings.Default()}
 	config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
 	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
 	for letter := 'a'; letter <= 'z'; letter++ {
@@ -92,10 +107,12 @@ func Config() sim.Config {
 
 // New starts a cluster. The caller must close it.
 func New(config sim.Config) *Script {
+	cluster := sim.New(config)
+	cluster.RunFor(2 * time.Second) // until the log is no longer held for the first snapshots
 	return &Script{
-		Cluster: sim.New(config), keys: config.Keys,
+		Cluster: cluster, keys: config.Keys,
 		calls: make(map[string]*sim.Call), marks: make(map[string]int64),
-		holds: make(map[string]hold), backups: make(map[*sim.Node]*disk.Disk),
+		holds: make(map[string]*hold), backups: make(map[*sim.Node]*disk.Disk),
 	}
 }
 
