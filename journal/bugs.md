@@ -57,3 +57,15 @@ view from the moment that it is pinned.
 
 The first start was killed between making the folder and syncing its parent. Later starts found it there and synced nothing
 above it, so a power loss took the whole store. Every start now syncs both.
+
+### An idle range forgot a follower that had lost its copy (`bug_idle_range_forgets_a_follower`)
+
+Found by a script for R19, not by the storms, whose ranges are never idle for long.
+
+A store came back from a backup that was older than one of its ranges. For the leader, that follower still matched the
+whole log, so it greeted the new boot with one heartbeat and went back to sleep. If that heartbeat was lost, or reached
+a replica that was still recovering and dropped it, nothing else ever came: an uninitialized replica knows no members to
+ask. The range stayed on two copies until its next write, and nothing said so.
+
+A leader now stays awake for a follower whose appends are not known to be accepted, as it does for one that is behind.
+A rejection that comes late no longer marks a follower so, or that range would never sleep again.

@@ -138,11 +138,12 @@ func (r *Replica) tickFollowers() {
 	l.checkAt = 0
 	r.truncateLog()
 	for _, f := range l.followers {
-		behind := f.match < l.lastIndex
+		// One that has restarted may have lost what it matched, and may not know of the range.
+		behind := f.match < l.lastIndex || !f.flowing
 		if behind && r.env.Peers.Health(f.store) == peers.Silent {
 			continue // its return will wake the range
 		}
-		if f.match == f.checkedMatch && f.match < f.checkedLast {
+		if f.match == f.checkedMatch && (f.match < f.checkedLast || f.match == l.lastIndex && !f.flowing) {
 			if f.unanswered++; f.unanswered <= 3 || f.unanswered%maxBeatSkip == 0 {
 				r.heartbeat(f.replica)
 			}
@@ -238,7 +239,7 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 			r.probeLogStart(f)
 		}
 	case m.Reject:
-		f.flowing = false
+		f.flowing = f.flowing && m.Index <= f.match // Raft ignores a late one too
 		if f.neededAt == 0 && r.logTooShort(f) {
 			f.neededAt = r.host.Now()
 			r.considerSnapshot(f)
