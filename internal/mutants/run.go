@@ -1,0 +1,176 @@
+package mutants
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Failure is a test that failed, and the start of what it said.
+type Failure struct {
+	Test
+	Message string
+}
+
+// Check returns the failures of the mutant's tests, and an error if any passes.
+func (m *Mutant) Check(tree string) (failures []Failure, err error) {
+	b, err := m.build(tree)
+	if err != nil {
+		return nil, err
+	}
+	defer b.remove()
+	if len(m.Tests) == 0 {
+		if _, err = b.compile(filepath.Dir(m.edits[0].path)); err == nil && m.Spare == "" {
+			err = errors.New("it names no test")
+		}
+	}
+	for _, t := range m.Tests {
+		failed, runErr := b.run(t)
+		if runErr == nil && len(failed) == 0 {
+			runErr = fmt.Errorf("it survived %s", t.Name)
+		} else if runErr == nil {
+			failures = append(failures, Failure{t, failed[0].Message})
+		}
+		err = errors.Join(err, runErr)
+	}
+	return failures, err
+}
+
+// Search returns all the tests of some packages that the mutant fails.
+func (m *Mutant) Search(tree string, packages []string) (failures []Failure, err error) {
+	b, err := m.build(tree)
+	if err != nil {
+		return nil, err
+	}
+	defer b.remove()
+	for _, folder := range packages {
+		failed, err := b.run(Test{Package: folder})
+		if err != nil {
+			return nil, err
+		}
+		failures = append(failures, failed...)
+	}
+	return failures, nil
+}
+
+// Control requires all the table's tests to pass on the tree as it is. Otherwise
+// their failures would show nothing.
+func Control(tree string, table []*Mutant) error {
+	b, err := new(Mutant).build(tree)
+	if err != nil {
+		return err
+	}
+	defer b.remove()
+	done := make(map[Test]bool)
+	for _, m := range table {
+		for _, t := range m.Tests {
+			if done[t] {
+				continue
+			}
+			done[t] = true
+			if failed, err := b.run(t); err != nil {
+				return err
+			} else if len(failed) > 0 {
+				return fmt.Errorf("%s fails with every guard in: %s", t.Name, failed[0].Message)
+			}
+		}
+	}
+	return nil
+}
+
+// A build is a folder with a mutant's files, and the test programs made from them.
+type build struct{ tree, dir string }
+
+func (b build) overlay() string { return filepath.Join(b.dir, "overlay.json") }
+func (b build) remove()         { _ = os.RemoveAll(b.dir) }
+
+func (m *Mutant) build(tree string) (build, error) {
+	files, err := m.apply(tree)
+	if err != nil {
+		return build{}, err
+	}
+	dir, err := os.MkdirTemp("", "seam-mutant")
+	if err != nil {
+		return build{}, err
+	}
+	b, replace := build{tree, dir}, make(map[string]string)
+	for path, text := range files {
+		replace[path] = b.file(path)
+		err = errors.Join(err, os.WriteFile(b.file(path), []byte(text), 0o600))
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
+	if err = errors.Join(err, os.WriteFile(b.overlay(), overlay, 0o600)); err != nil {
+		b.remove()
+	}
+	return b, err
+}
+
+func (b build) file(path string) string {
+	return filepath.Join(b.dir, strings.ReplaceAll(path, "/", "-"))
+}
+
+func (b build) compile(folder string) (program string, err error) {
+	program = b.file(folder + ".test")
+	if _, err := os.Stat(program); err == nil {
+		return program, nil
+	}
+	// With -trimpath, copies of the tree share the build cache.
+	out, err := command(b.tree, "go", "test", "-c", "-trimpath", "-vet=off", "-ldflags=-s", "-overlay", b.overlay(), "-o", program, "./"+folder)
+	if err != nil {
+		return "", fmt.Errorf("it does not compile: %w\n%s", err, out)
+	}
+	return program, nil
+}
+
+var (
+	failedTest = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+) .*\n\s*(?:\S+\.go:\d+:\s*)?(?:testdata/\S+\s*)?(.*)`)
+	crash      = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+)
+
+// run runs a test, or with no name all of a package's. A test that hangs or is
+// missing is an error, not a catch.
+func (b build) run(t Test) (failures []Failure, err error) {
+	program, err := b.compile(t.Package)
+	if err != nil {
+		return nil, err
+	}
+	args := []string{"-test.timeout=10m"}
+	if t.Name != "" {
+		args = append(args, "-test.failfast", "-test.run=^"+strings.ReplaceAll(t.Name, "/", "$/^")+"$")
+	}
+	out, err := command(filepath.Join(b.tree, t.Package), program, args...)
+	if strings.Contains(out, "no tests to run") || strings.Contains(out, "test timed out") {
+		return nil, fmt.Errorf("%s %s: %.200s", t.Package, t.Name, out)
+	}
+	// A parent is followed at once by its first subtest, which takes its place.
+	lines := slices.Collect(strings.Lines(out))
+	for i, line := range lines {
+		if !strings.Contains(line, "--- FAIL") {
+			continue
+		}
+		m := failedTest.FindStringSubmatch(strings.Join(lines[i:min(i+5, len(lines))], ""))
+		if m != nil && !strings.HasPrefix(m[2], "--- FAIL") {
+			failures = append(failures, Failure{Test{t.Package, m[1]}, m[2]})
+		}
+	}
+	if message := crash.FindString(out); len(failures) == 0 && message != "" {
+		return []Failure{{t, message}}, nil
+	} else if len(failures) == 0 && err != nil {
+		return nil, fmt.Errorf("%s %s: %w: %.200s", t.Package, t.Name, err, out)
+	}
+	return failures, nil
+}
+
+// command runs a program on one core, since mutants run side by side.
+func command(dir, name string, args ...string) (string, error) {
+	cmd := exec.Command(name, args...)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
