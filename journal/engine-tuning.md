@@ -10,7 +10,7 @@ rounds. A goroutine dump showed a lookup inside `Iterator.Close`: whoever drops 
 their blocks from the cache, and yields the processor every few blocks. Some lookup is nearly always open when a compaction
 ends. The more the node has to run, the longer each yield takes, and the lookup's worker serves no range meanwhile.
 
-The engine now opens an iterator of its own as each compaction ends, and closes it 100 ms later on a spare goroutine.
+The engine now opens an iterator of its own as each compaction ends, and closes it a second or two later, in the background.
 
 | three runs of each, side by side | longest step | CPU µs for a request |
 | --- | --- | --- |

@@ -25,8 +25,8 @@ const (
 // without a gap. Three rules keep that true:
 //
 //   - Whoever changes Pebble tells the cache afterwards, before returning.
-//   - A key enters only by a fill, with what a reader found in Pebble. So keys
-//     that are written once and never read take no room.
+//   - A key enters with a version that was just committed, or by a fill with the
+//     newest that a reader found in Pebble.
 //   - A fill has no effect if the cache was told of the key since the miss.
 //
 // Tombstones are applied to what it returns, as to what Pebble does.
@@ -101,7 +101,7 @@ func (c *cache) committed(hash uint64, key []byte, ts int64, version []byte) {
 	s, p := c.lock(hash, key)
 	defer s.mu.Unlock()
 	p.bucket.stamp++
-	if p.newest != nil && p.newest.timestamp() < ts {
+	if p.newest == nil || p.newest.timestamp() < ts {
 		s.push(p, key, ts, version)
 	}
 }

@@ -37,7 +37,8 @@ func TestFillLosesARaceWithAnyChange(t *testing.T) {
 			fill := c.miss("k")
 			change(c)
 			fill(1)
-			equal(t, c.read("k", never), "")
+			equal(t, c.read("k", never), map[string]string{"write": "2"}[name])
+			equal(t, c.read("k", 1), "")
 		})
 	}
 }

@@ -67,9 +67,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err := e.recount(recountAtOpen); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	if e.opts.CacheBytes >= minJanitorCache {
-		e.janitor.start(db)
-	}
+	e.janitor.start(db)
 	return e, nil
 }
 

@@ -185,7 +185,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: minJanitorCache, MemTableBytes: 16 << 20}))
+			e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 16 << 20, MemTableBytes: 16 << 20}))
 			defer func() { check(t, e.Close()) }()
 			for ts := range int64(4) {
 				fill(t, e, "k", n, 1+ts)
@@ -196,6 +196,8 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			c.remove(t, e)
 			check(t, e.Reclaim(t.Context())) // finds the engine busy
 			check(t, e.Reclaim(t.Context()))
+			e.Tidy()
+			e.Tidy()
 			if left := e.Metrics().TableBytes; left > c.leftKeys*150+4096 {
 				t.Errorf("%d keys take %d bytes", c.leftKeys, left)
 			}

@@ -2,16 +2,8 @@ package mvcc
 
 import (
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-)
-
-const (
-	// janitorDelay is far longer than a lookup takes.
-	janitorDelay = 100 * time.Millisecond
-	// An engine with a smaller cache has too little to evict to need a janitor.
-	minJanitorCache = 16 << 20
 )
 
 // janitor keeps the cleaning up after a compaction away from requests.
@@ -21,9 +13,10 @@ const (
 // busy node that is usually a lookup, which then holds up its whole worker. So
 // the janitor opens an iterator of its own, and closes it after theirs.
 type janitor struct {
-	mu      sync.Mutex
-	db      *pebble.DB // nil unless at work
-	holding sync.WaitGroup
+	mu sync.Mutex
+	db *pebble.DB // nil unless at work
+	// The iterators opened since the last Tidy, and in the time before it.
+	recent, older []*pebble.Iterator
 }
 
 func (j *janitor) start(db *pebble.DB) {
@@ -34,7 +27,8 @@ func (j *janitor) start(db *pebble.DB) {
 
 func (j *janitor) stop() {
 	j.start(nil)
-	j.holding.Wait()
+	j.tidy()
+	j.tidy()
 }
 
 // compactionEnded is called just before readers are given the new tables.
@@ -45,9 +39,20 @@ func (j *janitor) compactionEnded() {
 		return
 	}
 	if it, err := j.db.NewIter(nil); err == nil {
-		j.holding.Go(func() {
-			time.Sleep(janitorDelay)
-			_ = it.Close() // it has read nothing
-		})
+		j.recent = append(j.recent, it)
 	}
 }
+
+func (j *janitor) tidy() {
+	j.mu.Lock()
+	done := j.older
+	j.recent, j.older = nil, j.recent
+	j.mu.Unlock()
+	for _, it := range done {
+		_ = it.Close() // it has read nothing
+	}
+}
+
+// Tidy lets go of the tables that were replaced before the last call. Call it
+// about once a second, away from requests: it may take a while.
+func (e *Engine) Tidy() { e.janitor.tidy() }

@@ -34,7 +34,7 @@ func (n *Node) takeFolder() error {
 }
 
 // fitToDisk lowers the settings that could fill a small disk with logs alone. The
-// engine sets aside room for several write buffers, each a 64th of node.memory.
+// engine sets aside room for several write buffers, each a 32nd of node.memory.
 func (n *Node) fitToDisk() {
 	usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
 	if s, total := &n.cfg.Settings, int64(usage.TotalBytes); err == nil && total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes) {

@@ -91,6 +91,7 @@ func (c *control) tick() {
 			if err := s.env.Log.Maintain(); err != nil {
 				s.fail(err)
 			}
+			s.env.Engine.Tidy()
 		})
 	}
 }

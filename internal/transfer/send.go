@@ -131,7 +131,12 @@ func (s *Sender) sendChunk(t *outgoing) {
 	t.state = preparing
 	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
 	var err error
-	s.host.Go(func() { m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes) }, func() {
+	s.host.Go(func() {
+		if m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes); m.Last {
+			t.data.Close()
+			t.data = nil
+		}
+	}, func() {
 		if err != nil {
 			s.options.Fail(err)
 		}
@@ -142,7 +147,6 @@ func (s *Sender) sendChunk(t *outgoing) {
 		t.sequence++
 		s.paidUntil = max(s.paidUntil, s.host.Now()) + time.Duration(len(m.Chunk))*time.Second/time.Duration(s.options.BytesPerSecond)
 		if m.Last {
-			t.data.Close()
 			s.send(t, awaitingVerdict, m)
 		} else {
 			s.send(t, awaitingRequest, m)
@@ -194,7 +198,7 @@ func (s *Sender) abandon(t *outgoing) {
 
 func (s *Sender) end(t *outgoing, installed bool) {
 	if t.data != nil {
-		t.data.Close()
+		s.host.Go(t.data.Close, func() {}) // the last to hold old tables cleans up after them
 	}
 	s.active = slices.DeleteFunc(s.active, func(other *outgoing) bool { return other == t })
 	s.slots.release(t.Bytes)
