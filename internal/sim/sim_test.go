@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"os"
 	"regexp"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -20,14 +18,6 @@ func runSeeds(t *testing.T, seeds []uint64, twice bool) (total Counts) {
 	return total
 }
 
-func TestRandomStorms(t *testing.T) {
-	total := runSeeds(t, slices.Collect(Seeds(1, 24)), false)
-	t.Log(total)
-	if err := total.Thorough(); err != nil && !t.Failed() {
-		t.Error(err)
-	}
-}
-
 func TestSeedsReplayExactly(t *testing.T) {
 	runSeeds(t, slices.Collect(Seeds(101, 4)), true)
 }
@@ -40,23 +30,4 @@ func TestLoggingDoesNotChangeARun(t *testing.T) {
 	if !strings.Contains(story.String(), "MsgApp") {
 		t.Error("no messages were printed")
 	}
-}
-
-func TestSeedsThatOnceFailed(t *testing.T) {
-	list, err := os.ReadFile("testdata/regressions.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var seeds []uint64
-	for line := range strings.Lines(string(list)) {
-		line, _, _ = strings.Cut(line, "#")
-		for _, word := range strings.Fields(line) {
-			seed, err := strconv.ParseUint(word, 10, 64)
-			if err != nil {
-				t.Fatal(err)
-			}
-			seeds = append(seeds, seed)
-		}
-	}
-	runSeeds(t, seeds, false)
 }

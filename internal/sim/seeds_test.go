@@ -1,0 +1,40 @@
+//go:build !race
+
+// A seed runs on one goroutine, so the race detector would only slow these down.
+
+package sim
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func TestRandomStorms(t *testing.T) {
+	total := runSeeds(t, slices.Collect(Seeds(1, 24)), false)
+	t.Log(total)
+	if err := total.Thorough(); err != nil && !t.Failed() {
+		t.Error(err)
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	list, err := os.ReadFile("testdata/regressions.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var seeds []uint64
+	for line := range strings.Lines(string(list)) {
+		line, _, _ = strings.Cut(line, "#")
+		for _, word := range strings.Fields(line) {
+			seed, err := strconv.ParseUint(word, 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			seeds = append(seeds, seed)
+		}
+	}
+	runSeeds(t, seeds, false)
+}
