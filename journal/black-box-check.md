@@ -31,9 +31,16 @@ hundreds. Instead:
 
 Namespaces and nftables drop real packets, but need root and packages, and `make test` may need only Go. A proxy at each
 advertised address needs neither, but does not know who is calling. It finds out: a datagram's source port is its sender's
-listening port, and a stream's socket is found in `/proc/net/tcp` and then among a node's open files. A cut stream holds its
+listening port, and a stream's socket is looked up in the kernel and then among the nodes' open files. A cut stream holds its
 bytes and delivers them on healing, as TCP does, so nodes get very old messages too. What is lost is realism below TCP: a
 dial to a cut-off or dead node connects, and then stalls or closes. Only the proxy was built.
+
+Finding the caller went wrong twice, and both times it looked like a bug in Seam: nodes saw each other flap, and never
+recovered. The first version read `/proc/net/tcp` for each connection. That lists every socket of the machine, and took 7 ms
+when tried idle; at 75,000 lines it took 220 ms, dials timed out and were repeated, and the proxy ran to 20,000 open files.
+The second asked `sock_diag` for the one socket, but still read every node's open files for each connection, and collapsed
+the same way with seven nodes on a machine at a load of 140. Now a caller is identified only while a network fault is in
+force, and connections share one census. The same seven-node run then passed, with about 220 files open.
 
 ## Does the check itself work?
 
@@ -42,3 +49,28 @@ dial to a cut-off or dead node connects, and then stalls or closes. Only the pro
 - The workload's etcd half ran for 30 s against three nodes of etcd 3.4.23, each killed and paused in turn: 78,262
   operations, 372 of unknown outcome, no violation. With current reads secretly made serializable, the same run failed
   `linearizable` on 75 keys and `snapshot` 44 times. This was a one-off, and is not in the tests.
+- A real Seam cluster whose three disks are all rolled back fails `durable` for each lost write.
+- One scenario was wrong. `fold` required that no boundary remain in the emptied span, but when the busy neighbors on both
+  sides absorb the emptied ranges, their common boundary rightly stays there. It now counts the ranges that lie wholly in the
+  span, and allows one, as it did before.
+
+## First results
+
+All on one shared 32-core machine whose load was between 30 and 200, through the proxies, so the times are upper bounds.
+Storms on 3, 4, 5 and 7 nodes, about 40 minutes and 2.6 million operations with 22,000 merges and 5,700 subsumptions, gave no
+wrong answer, lost write or crash. One of them ran nodes built with the race detector. The scenarios at full size, once each:
+
+| scenario | result |
+| --- | --- |
+| `load` | 1,000,000 keys in 473 ranges in 106 s, with a kill, a pause and a restart of all five nodes |
+| `snapshot` | a node that missed 200,000 keys was whole in 3.5 s, by 16 snapshots |
+| `fold` | 2,000 emptied ranges merged in 9.3 s |
+| `fold-one-down` | in 12.2 s; the node was whole 4.1 s after its start, by 2 snapshots that subsumed 1,999 replicas, and answered 426 scans of the span exactly and refused 2,003 |
+| `failover` | all of 2,000 ranges took a write 0.9-1.1 s after a kill, and 1.0-2.4 s after a freeze (three of each) |
+| `restart` | 0.6 s for two of three, 0.5 s for a rebooted cluster |
+| `forgetful`, all three | nothing answered for 30 s; writes 0.8-1.7 s after B's return |
+| `merge-pause`, twice | **The 100 ms limit is not shown.** The longest write during 200 merges took 200 ms and 748 ms, and between merges 214 ms and 135 ms; p99 was 67 and 53 ms, against 53 and 32. It needs a quiet machine. |
+
+One thing is unexplained. In one `restart`, while the second proxy was collapsing, a returned node refused reads at recent
+timestamps for over 30 s, more than 45 s after its start. 135 more runs, three to twelve at once on one core, did not
+repeat it.
