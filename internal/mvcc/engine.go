@@ -48,6 +48,9 @@ type Engine struct {
 	syncs   atomic.Uint64
 	removed removals
 	janitor janitor
+	wal     *walFS
+	// syncing counts the callers that are waiting for durability.
+	syncing atomic.Int32
 	// reshaped is set when the tree has changed since overloaded was.
 	reshaped, overloaded atomic.Bool
 }
@@ -74,7 +77,9 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
 	e.janitor.stop()
-	return errors.Join(e.db.Close(), e.err())
+	err := e.db.Close()
+	e.wal.settle()
+	return errors.Join(err, e.err())
 }
 
 // Sync makes durable everything that was committed before the call.
@@ -90,6 +95,10 @@ func (e *Engine) Sync() error {
 func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
 	if err := e.err(); err != nil {
 		return err
+	}
+	if durability.Sync {
+		e.syncing.Add(1)
+		defer e.syncing.Add(-1)
 	}
 	if err := b.Commit(durability); err != nil {
 		e.fail(err)

@@ -69,6 +69,8 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 		paths = append(paths, i.metaPath())
 	}
+	e.syncing.Add(1)
+	defer e.syncing.Add(-1)
 	// An ingest may bypass the write-ahead log, and so outlive earlier commits.
 	if err := e.Sync(); err != nil {
 		return err

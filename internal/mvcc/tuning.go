@@ -36,9 +36,11 @@ func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
+	e.wal = &walFS{FS: e.fs, e: e}
 	var failures atomic.Uint64
 	o := &pebble.Options{
-		FS:                          guardedFS{e.fs, e},
+		FS:                          e.wal,
+		Cleaner:                     noRecycling{},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
@@ -49,7 +51,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
-		WALBytesPerSync:             512 << 10,        // all commits wait while a full log is synced
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
