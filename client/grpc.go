@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/socket"
 )
 
 const (
@@ -41,7 +42,7 @@ func grpcDialer(config *tls.Config) dialer {
 	return func(ctx context.Context, addr string) (link, error) {
 		channel, err := grpc.NewClient("passthrough:///"+addr,
 			grpc.WithTransportCredentials(creds),
-			grpc.WithNoProxy(),
+			grpc.WithContextDialer(socket.Dial),
 			grpc.WithDisableRetry(),
 			grpc.WithStaticStreamWindowSize(windowBytes),
 			grpc.WithStaticConnWindowSize(windowBytes),

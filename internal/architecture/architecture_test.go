@@ -22,7 +22,7 @@ var core = strings.Fields(`keys api/seampb settings wire directory placement pee
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "api/seampb directory keys",
+	"client":  "api/seampb directory keys socket",
 	"etcdapi": "api/seampb client keys",
 	"admin":   "api/seampb directory keys",
 	"audit":   "api/seampb admin keys",

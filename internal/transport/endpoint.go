@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/seamkv/seam/internal/socket"
 )
 
 // dialTimeout covers connecting, TLS and the hellos.
@@ -179,7 +181,7 @@ func (e *Endpoint) hold(c *Conn) {
 func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	raw, err := socket.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

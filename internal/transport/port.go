@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/socket"
 )
 
 // openingTimeout is how long a new connection has to say what it is.
@@ -100,6 +101,7 @@ func (p *Port) accept() {
 
 // dispatch hands a new connection to the endpoint or to the clients' server.
 func (p *Port) dispatch(raw net.Conn) error {
+	socket.Tune(raw)
 	raw.SetDeadline(time.Now().Add(openingTimeout))
 	conn := raw
 	var state *tls.ConnectionState

@@ -1,0 +1,30 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// tcpRTOMinMicros is Linux's TCP_RTO_MIN_US, which came with 6.15.
+	tcpRTOMinMicros = 45
+	// leastTimeout is added to the measured round trip, so a long link is safe too.
+	// Linux takes nothing below two ticks, and the slowest kernels tick at 100 Hz.
+	leastTimeout = 20 * time.Millisecond
+)
+
+// Tune has a lost packet sent again after 20 ms. The default is 200, and stalls
+// everything behind that packet; see journal/scale.md. An older kernel refuses,
+// and the connection stays as it was.
+func Tune(conn net.Conn) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpRTOMinMicros, int(leastTimeout.Microseconds()))
+		})
+	}
+}

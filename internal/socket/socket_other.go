@@ -1,0 +1,8 @@
+//go:build !linux
+
+package socket
+
+import "net"
+
+// Tune does nothing: only Linux lets a connection choose its retransmission timeout.
+func Tune(net.Conn) {}
