@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/replica"
 )
 
 // The data folder holds these, and membership's two small files.
@@ -47,26 +51,35 @@ func (n *Node) fitToDisk() {
 // compactions that turn them into free space, need room to work in.
 func reserve(total uint64) uint64 { return min(total/8, 1<<30) }
 
-// checkSpace tells the store when its disk is nearly full, and when it has a
-// quarter more than the reserve again.
+// spaceLeft judges a disk: it is full below the reserve, and exhausted below half
+// of that. Each state ends only with a quarter more than that to spare.
+func spaceLeft(usage vfs.DiskUsage, was replica.Space) replica.Space {
+	below := func(limit uint64, state replica.Space) bool {
+		return usage.AvailBytes < limit || was >= state && usage.AvailBytes < limit+limit/4
+	}
+	switch limit := reserve(usage.TotalBytes); {
+	case below(limit/2, replica.Exhausted):
+		return replica.Exhausted
+	case below(limit, replica.Full):
+		return replica.Full
+	}
+	return replica.Ample
+}
+
 func (in *instance) checkSpace() {
 	usage, err := in.n.cfg.FS.GetDiskUsage(in.n.cfg.Dir)
-	if err != nil {
+	was := in.store.Space()
+	space := spaceLeft(usage, was)
+	if err != nil || space == was {
 		return
 	}
-	was, needed := in.full.Load(), reserve(usage.TotalBytes)
-	if was {
-		needed += needed / 4
-	}
-	full := usage.AvailBytes < needed
-	if full == was {
-		return
-	}
-	in.store.SetFull(full)
-	in.full.Store(full)
-	if full {
-		in.n.cfg.Logger.Warn("the disk is nearly full: refusing writes that add data", "free", usage.AvailBytes)
-	} else {
-		in.n.cfg.Logger.Info("the disk has room again", "free", usage.AvailBytes)
+	in.store.SetSpace(space)
+	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); space {
+	case replica.Exhausted:
+		log.Error("the disk is full: its replicas take no more data, and fall behind")
+	case replica.Full:
+		log.Warn("the disk is nearly full: its leaders move, or refuse writes that add data")
+	default:
+		log.Info("the disk has room again")
 	}
 }

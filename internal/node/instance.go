@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/server"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/transport"
@@ -32,7 +33,6 @@ type instance struct {
 	id      uint64
 	store   *store.Running
 	witness *witness.File
-	full    atomic.Bool
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -174,8 +174,8 @@ func (in *instance) facts() *membership.Facts {
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 	}
 	if stats.Waiting > 0 {
-		for _, replica := range in.store.Replicas() {
-			usage.WaitingFor = append(usage.WaitingFor, replica.WaitingFor...)
+		for _, info := range in.store.Replicas() {
+			usage.WaitingFor = append(usage.WaitingFor, info.WaitingFor...)
 		}
 		slices.Sort(usage.WaitingFor)
 		distinct := slices.Compact(usage.WaitingFor)
@@ -183,7 +183,7 @@ func (in *instance) facts() *membership.Facts {
 	}
 	return &membership.Facts{
 		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Life: in.store.Life(),
-		Draining: in.n.server.Draining(), Full: in.full.Load(), Usage: usage,
+		Draining: in.n.server.Draining(), Full: in.store.Space() != replica.Ample, Usage: usage,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/server"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/transport"
@@ -40,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.flag("store_up", "Whether the store is running.", running)
 	s.flag("ready", "Whether /readyz succeeds.", c.n.server.Ready() == nil)
 	s.flag("draining", "Whether the node is shedding its leaders.", c.n.server.Draining())
-	s.flag("disk_full", "Whether writes are refused for lack of disk space.", in.full.Load())
+	s.flag("disk_full", "Whether the disk is nearly full.", in.store.Space() != replica.Ample)
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
 	if usage, err := c.n.cfg.FS.GetDiskUsage(c.n.cfg.Dir); err == nil {
@@ -66,7 +67,11 @@ func (s scrape) store(st store.Stats) {
 	s.counter("replicas_subsumed_total", "Replicas retired because a snapshot covered them.", st.ReplicasSubsumed)
 	s.counter("replicas_collected_total", "Replicas deleted because their range had moved on.", st.ReplicasCollected)
 	s.counter("stuck_followers_total", "Followers that could not take a merge from the log.", st.StuckFollowers)
-	s.counter("elections_total", "Elections begun here.", st.Elections)
+	s.counter("elections_total", "Elections won here, leaders handed over included.", st.Elections)
+	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
+	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.Comparisons)
+	s.counter("disagreements_total", "Comparisons that found a difference.", st.Disagreements)
+	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Outvoted)
 	s.counter("reads_total", "Reads answered.", st.Reads)
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)

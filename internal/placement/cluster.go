@@ -22,11 +22,8 @@ type store struct {
 // staying stores are expected to keep holding replicas.
 func (s *store) staying() bool { return s.Status <= Silent && !s.Leaving }
 
-// serving stores may be given leaders.
-func (s *store) serving() bool { return s.Status == Live && !s.Draining && !s.Leaving }
-
-// open stores may be given replicas.
-func (s *store) open() bool { return s.serving() && !s.Full }
+// open stores may be given replicas and leaders.
+func (s *store) open() bool { return s.Status == Live && !s.Draining && !s.Leaving && !s.Full }
 
 func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 
@@ -39,7 +36,7 @@ type Cluster struct {
 	// spread that they offer.
 	open       []*store
 	attainable spread
-	// The means are over serving stores; rangeLoad is over their leaders.
+	// The means are over open stores; rangeLoad is over their leaders.
 	meanLeaders, meanLoad, rangeLoad float64
 }
 
@@ -54,7 +51,7 @@ func NewCluster(facts []Store) *Cluster {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
 	})
 	var staying []*store
-	var serving, leaders, load float64
+	var leaders, load float64
 	for i := range stores {
 		s := &stores[i]
 		if i > 0 {
@@ -66,12 +63,11 @@ func NewCluster(facts []Store) *Cluster {
 		}
 		if s.open() {
 			c.open = append(c.open, s)
-		}
-		if s.serving() {
-			serving, leaders, load = serving+1, leaders+float64(s.Leaders), load+s.Load
+			leaders, load = leaders+float64(s.Leaders), load+s.Load
 		}
 	}
-	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/max(serving, 1), load/max(serving, 1), load/max(leaders, 1)
+	open := float64(max(len(c.open), 1))
+	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/open, load/open, load/max(leaders, 1)
 	c.attainable = newSpread(len(split(c.open, zoneOf)), len(split(c.open, machineOf)))
 	assignShares(staying)
 	c.ring = newRing(staying)

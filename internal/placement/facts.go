@@ -4,6 +4,8 @@
 // one made from the same facts.
 package placement
 
+import "time"
+
 // Replication is the number of voters that a range should have.
 const Replication = 3
 
@@ -33,7 +35,8 @@ type Store struct {
 	Draining bool
 	// Leaving stores are being decommissioned, and shed their replicas too.
 	Leaving bool
-	// Full stores are short of disk.
+	// Full stores are short of disk. They take no leaders and no new replicas, and
+	// lose those that they can no longer keep up to date.
 	Full              bool
 	Replicas, Leaders int
 	// Load is the requests a second served by the ranges that it leads.
@@ -47,6 +50,10 @@ type Member struct {
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
+	// StalledFor is how long a learner has made no progress.
+	StalledFor time.Duration
+	// Outvoted replicas hold wrong data.
+	Outvoted bool
 }
 
 // Range is what a leader knows about its range.
@@ -61,6 +68,8 @@ type Range struct {
 	Left, Right []uint64
 	// Align is the stores that the range must move to in order to merge.
 	Align []uint64
+	// Failed is the stores whose learners were lately given up on.
+	Failed []uint64
 	// Settled is false while the range is about to merge or has just changed.
 	// Only a settled range is moved for balance.
 	Settled bool

@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // The gains mean what they do in balance.go.
 const (
 	leaderGain = 0.07
@@ -18,6 +20,19 @@ func (p *plan) ready(s *store) bool {
 	return s != p.leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
 }
 
+// unfitToLead says why the leader should hand over at once, or "".
+func (p *plan) unfitToLead() string {
+	switch m, _ := p.member(p.leader); {
+	case m.Outvoted:
+		return "the leader's data is wrong"
+	case p.leader.Draining, p.leader.Leaving:
+		return "the store is draining"
+	case p.leader.Full && len(p.voters) <= Replication && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
+		return "the store is full"
+	}
+	return ""
+}
+
 // handOver transfers leadership to any voter that is ready for it.
 func (p *plan) handOver(reason string) Step {
 	var draw lottery
@@ -26,7 +41,7 @@ func (p *plan) handOver(reason string) Step {
 			continue
 		}
 		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
-		if p.misaligned(s) || s.Status != Live {
+		if p.misaligned(s) || s.Status != Live || s.Full {
 			weight /= 1e6
 		}
 		draw.enter(s, weight, p.rnd.Float64())
@@ -39,7 +54,7 @@ func (p *plan) handOver(reason string) Step {
 func (p *plan) balanceLeaders() Step {
 	from, load := p.leader, p.r.Load
 	for _, to := range p.voters {
-		if !to.serving() || !p.ready(to) {
+		if !to.open() || !p.ready(to) {
 			continue
 		}
 		if gap, ok := p.relieves(to); ok && p.chance(loadGain*gap/from.Load) {
@@ -72,7 +87,7 @@ func (p *plan) shedLoad() Step {
 		return Step{}
 	}
 	for _, s := range p.voters {
-		if _, ok := p.relieves(s); ok && s.serving() {
+		if _, ok := p.relieves(s); ok && s.open() {
 			return Step{}
 		}
 	}

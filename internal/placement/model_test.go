@@ -200,11 +200,11 @@ func replicas(s Store) float64 { return float64(s.Replicas) }
 func leaders(s Store) float64  { return float64(s.Leaders) }
 func load(s Store) float64     { return s.Load }
 
-// extent returns the least, mean and greatest of a measure over the serving stores.
+// extent returns the least, mean and greatest of a measure over the open stores.
 func (m *model) extent(measure func(Store) float64) (least, mean, most float64) {
 	least, n := math.Inf(1), 0.0
 	for _, s := range m.stores {
-		if (&store{Store: s}).serving() {
+		if (&store{Store: s}).open() {
 			v := measure(s)
 			least, mean, most, n = min(least, v), mean+v, max(most, v), n+1
 		}
@@ -276,6 +276,7 @@ func apply(r *Range, step Step) error {
 		if step.Store == r.Leader {
 			return fmt.Errorf("the leader is removed")
 		}
+		before -= oneIf(r.Members[i].Outvoted) // it was no copy
 		r.Members = slices.Delete(r.Members, i, i+1)
 	case Transfer:
 		if m := r.Members[i]; m.Learner || !m.Reachable || !m.CaughtUp || m.Store == r.Leader {

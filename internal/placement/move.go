@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
+)
+
+// A learner that gets nowhere is given up on, and sooner if a repair waits for it.
+const (
+	learnerPatience = 20 * time.Second
+	repairPatience  = 4 * time.Second
 )
 
 // finishMove takes a range with a learner or too many voters towards three voters.
-// It waits for a Live learner without end: only the leader has a clock to give up by.
 func (p *plan) finishMove(needsRepair bool) Step {
 	if len(p.voters) > Replication {
 		return p.trim()
@@ -21,6 +27,8 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		switch {
 		case p.doomed(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
+		case m.StalledFor >= learnerPatience, m.StalledFor >= repairPatience && needsRepair:
+			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is in the way of a merge"}
 		case m.Reachable && m.CaughtUp:
@@ -38,7 +46,7 @@ func (p *plan) trim() Step {
 	var best [6]int
 	for i, s := range p.voters {
 		rest := slices.Delete(slices.Clone(p.voters), i, i+1)
-		if !p.quorum(rest) {
+		if !p.quorum(rest) || s == p.leader && p.healthy() == 0 { // the leader would find no successor
 			continue
 		}
 		rank := p.dispensable(s, rest)
@@ -95,16 +103,33 @@ func oneIf(b bool) int {
 // fraction maps a hash to [0, 1).
 func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 
-// repair adds a replica to a range that has too few that will last.
+// repair adds a replica to a range that has too few that will last. Any store will
+// do before one that has just failed it, even at the cost of spread.
 func (p *plan) repair() Step {
+	kept := slices.DeleteFunc(slices.Clone(p.voters), p.doomed)
 	step := p.align()
+	if step.Action == Stay || slices.Contains(p.r.Failed, step.Store) {
+		untried := slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return slices.Contains(p.r.Failed, s.ID) })
+		step = p.addBeside(kept, untried, 0)
+	}
 	if step.Action == Stay {
-		step = p.addBeside(slices.DeleteFunc(slices.Clone(p.voters), p.doomed), p.c.open, 0)
+		step = p.addBeside(kept, p.c.open, 0)
 	}
-	if step.Action != Stay {
-		step.Repair, step.Reason = true, "the range is short of replicas"
+	if step.Action == Stay {
+		return p.dropOutvoted()
 	}
+	step.Repair, step.Reason = true, "the range is short of replicas"
 	return step
+}
+
+// dropOutvoted frees an outvoted replica's store for its successor, when there is no other.
+func (p *plan) dropOutvoted() Step {
+	for _, m := range p.r.Members {
+		if m.Outvoted && m.Store != p.r.Leader && count(p.voters, p.reachable) == Replication {
+			return Step{Action: Remove, Store: m.Store, Repair: true, Reason: "its data is wrong"}
+		}
+	}
+	return Step{}
 }
 
 // align adds one of the stores that the range must move to.

@@ -26,8 +26,8 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 	if p.leader == nil || !p.quorum(p.voters) {
 		return Step{}
 	}
-	if p.leader.Draining || p.leader.Leaving {
-		if step := p.handOver("the store is draining"); step.Action != Stay {
+	if why := p.unfitToLead(); why != "" {
+		if step := p.handOver(why); step.Action != Stay {
 			step.Repair = true
 			return step
 		}
@@ -95,7 +95,8 @@ func (p *plan) reachable(s *store) bool {
 // doomed stores must lose their replicas. Hearing from a store outweighs gossip
 // that it is Dead, but not a decision that it is Gone.
 func (p *plan) doomed(s *store) bool {
-	return s.Status == Gone || s.Leaving || s.Status == Dead && !p.reachable(s)
+	m, _ := p.member(s)
+	return s.Status == Gone || s.Leaving || m.Outvoted || (s.Status == Dead || s.Full) && !p.reachable(s)
 }
 
 func (p *plan) healthy() int { return len(p.voters) - count(p.voters, p.doomed) }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 // parseStores reads stores such as "a1 b2:dead,full": zone a and machine 1, and
@@ -26,13 +27,15 @@ func parseStores(text string) (stores []Store) {
 }
 
 // parseRange reads members such as "1 2? 4L". The first leads; L marks a
-// learner, ? one that is unreachable, and < one that is behind.
+// learner, ? one that is unreachable, < one that is behind, each . five seconds
+// without progress, and X one that is outvoted.
 func parseRange(text string) (r Range) {
 	for _, field := range strings.Fields(text) {
-		id, _ := strconv.ParseUint(strings.TrimRight(field, "L?<"), 10, 64)
+		id, _ := strconv.ParseUint(strings.TrimRight(field, "L?<.X"), 10, 64)
 		r.Members = append(r.Members, Member{
 			Store: id, Learner: strings.Contains(field, "L"),
-			Reachable: !strings.Contains(field, "?"), CaughtUp: !strings.ContainsAny(field, "?<"),
+			Reachable: !strings.Contains(field, "?"), CaughtUp: !strings.ContainsAny(field, "?<."),
+			StalledFor: time.Duration(strings.Count(field, ".")) * 5 * time.Second, Outvoted: strings.Contains(field, "X"),
 		})
 	}
 	r.Leader = r.Members[0].Store
@@ -71,6 +74,19 @@ func TestNext(t *testing.T) {
 		{"healthy", "a1 b2 c3 a4", "1 2 3", nil, ""},
 		{"spreads to a new zone", "a1 b2 b3:silent c4", "1 2 3?", nil, "A4! P4 R3"},
 		{"spreads to a new machine", "a1 a2 a2 a3", "1 2 3?", nil, "A4! P4 R3"},
+
+		{"waits for a slow learner", "a1 b2 c3 c4", "1 2 3 4L.", nil, ""},
+		{"but not for ever", "a1 b2 c3 c4", "1 2 3 4L....", nil, "R4"},
+		{"nor long in a repair", "a1 b2 c3:dead c4", "1 2 3? 4L.", nil, "R4! A4! P4! R3!"},
+		{"outvoted is replaced", "a1 b2 c3 c4", "1 2 3X", nil, "A4! P4! R3!"},
+		{"outvoted is rebuilt in place", "a1 b2 c3", "1 2 3X", nil, "R3! A3! P3!"},
+		{"but not at the cost of a majority", "a1 b2 c3", "1 2? 3X", nil, ""},
+		{"outvoted leader", "a1 b2 c3", "1X 2 3?", nil, "T2!"},
+		{"all four are leaving", "a1:leaving a1:leaving b2:leaving c3:leaving a4:silent", "1 3 4 2", nil, "R2!"},
+		{"full leader", "a1:full b2:full c3", "1 2 3", nil, "T3!"},
+		{"all full", "a1:full b2:full c3:full", "1 2 3", nil, ""},
+		{"full keeps its replica", "a1 b2 c3:full c4", "1 2 3", nil, ""},
+		{"unless it falls behind", "a1 b2 c3:full c4", "1 2 3?", nil, "A4! P4! R3!"},
 
 		{"silent keeps its replica", "a1 b2 c3:silent c4", "1 2 3?", nil, ""},
 		{"so does one not heard of", "a1 b2 c3", "1 2 9?", nil, ""},

@@ -164,6 +164,8 @@ func (r *Replica) applyChange(c *wire.Change) {
 		r.applyMemberChange(c)
 	case c.Horizons != nil:
 		r.applyHorizons(c.Horizons)
+	case c.Outvoted != 0:
+		r.applyOutvoted(c)
 	case c.GrantIds != nil:
 		r.applyGrant(c.GrantIds)
 	}

@@ -14,6 +14,8 @@ const (
 	// followerPatience is how long a follower holds a read that it is too far
 	// behind for. It is short because another replica can answer.
 	followerPatience = 30 * time.Millisecond
+	// cutOffPatience is the same for any call, at a replica that is cut off.
+	cutOffPatience = 100 * time.Millisecond
 	// maxWaiting bounds each of a replica's lists of calls.
 	maxWaiting = 16 << 10
 )
@@ -78,6 +80,8 @@ func (r *Replica) Handle(c Call) {
 		r.describe(c)
 	case !r.serving() || !r.raft.leader.quorum:
 		r.park(c, "no majority is reachable")
+	case r.outvoted():
+		r.park(c, "this replica's data is wrong, and another is to lead")
 	case r.state == Frozen:
 		r.park(c, "it is being merged")
 	case request.Read != nil:
@@ -104,6 +108,8 @@ func (r *Replica) park(c Call, why string) {
 	limit := patience
 	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !r.serving() {
 		limit = followerPatience
+	} else if r.cutOff() {
+		limit = cutOffPatience
 	}
 	switch {
 	case r.due(c.since + limit):
@@ -113,6 +119,15 @@ func (r *Replica) park(c Call, why string) {
 	default:
 		r.parked = append(r.parked, c)
 	}
+}
+
+// cutOff reports whether the replica is out of touch with a majority, which may
+// well have a leader of its own.
+func (r *Replica) cutOff() bool {
+	if r.leads() {
+		return !r.raft.leader.quorum
+	}
+	return r.raft != nil && r.layout != nil && r.raft.lead == 0 && len(r.reachableVoters()) < r.majority()
 }
 
 // unpark gives every waiting call another try.
@@ -126,8 +141,12 @@ func (r *Replica) unpark() {
 
 func (r *Replica) expireCalls() {
 	r.unpark()
+	timeout := proposalTimeout
+	if len(r.proposed) > 0 && !(r.leads() && r.raft.leader.quorum && r.healthy()) {
+		timeout = patience // another replica may well be able to say what became of them
+	}
 	r.proposed = slices.DeleteFunc(r.proposed, func(p proposal) bool {
-		expired := r.due(p.at + proposalTimeout)
+		expired := r.due(p.at + timeout)
 		if expired {
 			r.giveUp(p)
 		}

@@ -14,6 +14,8 @@ const (
 	// The log is held for a snapshot in flight, and a little after (R17).
 	holdInFlight = 5 * time.Minute
 	holdAfter    = 2 * time.Second
+	// hopelessAfter is how many snapshots may fail before offering more is no progress.
+	hopelessAfter = 2
 )
 
 // catchUp is a follower's need of a snapshot.
@@ -24,7 +26,9 @@ type catchUp struct {
 	stuck      uint64
 	stuckSince time.Duration
 	// offered is set from OfferSnapshot until SnapshotEnded.
-	offered   bool
+	offered bool
+	// failures counts the snapshots in a row that were not installed.
+	failures  int
 	hold      uint64
 	holdUntil time.Duration
 }
@@ -32,7 +36,7 @@ type catchUp struct {
 // needsSnapshotSince returns 0 for a follower that the log can serve.
 func (r *Replica) needsSnapshotSince(f *follower) time.Duration {
 	switch {
-	case !r.splitSettled():
+	case !r.splitSettled(), r.outvoted():
 		return 0
 	case f.neededAt != 0:
 		return f.neededAt
@@ -88,9 +92,11 @@ func (r *Replica) SnapshotEnded(store uint64, installed bool) {
 	now := r.host.Now()
 	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
 	if installed {
-		f.holdUntil, f.heardAt = now+holdAfter, now
+		f.holdUntil, f.advancedAt, f.failures = now+holdAfter, now, 0
 		r.heartbeat(f.replica)
 		r.tendIn(5 * time.Millisecond)
+	} else if f.failures++; f.failures >= hopelessAfter {
+		r.tendIn(0)
 	}
 	r.watchFollowers()
 }

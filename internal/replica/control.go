@@ -18,6 +18,8 @@ func (r *Replica) control(c *wire.Control) {
 		r.reportFrozen(c.Origin)
 	case c.Frozen != nil:
 		r.takeFrozenReport(c.Origin, c.Frozen)
+	case c.DigestQuestion != nil:
+		r.answerDigest(c.Origin, c.DigestQuestion)
 	case r.serving():
 		r.controlLeader(c)
 	}
@@ -37,6 +39,8 @@ func (r *Replica) controlLeader(c *wire.Control) {
 		r.takeFreezeRefusal(c.FreezeRefused)
 	case c.Thaw != nil:
 		r.proposeThaw(c.Origin, c.Thaw)
+	case c.DigestAnswer != nil:
+		r.takeDigest(c.Origin, c.DigestAnswer)
 	case c.IdsWanted != 0:
 		r.propose(encodeEntry(changeTag, &wire.Change{GrantIds: &wire.IDRequest{Store: c.Origin, Boot: c.IdsWanted}}))
 	}

@@ -42,6 +42,7 @@ type election struct {
 func (r *Replica) tickElection() {
 	g := r.raft
 	if g.lead != 0 && !r.trustsLeader() {
+		r.env.Counters.Failovers.Add(1)
 		r.forgetLeader()
 	}
 	if g.lead != 0 {
@@ -110,7 +111,7 @@ func (r *Replica) forgetLeader() {
 func (r *Replica) stagger() time.Duration {
 	voters := r.reachableVoters()
 	wait := time.Duration(r.host.Rand().Int64N(int64(campaignStagger / 3)))
-	if self, _ := r.env.Cluster().Store(r.env.Store); self.Draining || self.Leaving {
+	if self, _ := r.env.Cluster().Store(r.env.Store); self.Draining || self.Leaving || r.outvoted() || r.env.Space() != Ample {
 		return wait + 2*campaignRetry
 	}
 	if i := slices.Index(voters, r.env.Store); i >= 0 {

@@ -48,7 +48,8 @@ type View struct {
 
 	horizon    int64
 	tombstones mvcc.Tombstones
-	// trusted is false until the replica has all that it may have forgotten.
+	// trusted is false until the replica has all that it may have forgotten,
+	// and once it is outvoted.
 	trusted bool
 	// serving is set on a leader that has applied an entry of its own term.
 	serving bool
@@ -113,7 +114,7 @@ func (r *Replica) newView() *View {
 	}
 	if g := r.raft; g != nil {
 		v.Leader = r.storeOf(g.lead)
-		v.trusted = !r.behindFloor()
+		v.trusted = !r.behindFloor() && !r.outvoted()
 		v.serving = r.serving()
 		if g.floorReview != nil {
 			v.WaitingFor = g.floorReview.missing

@@ -29,7 +29,10 @@ type upkeep struct {
 	// swept is the horizon of the last whole sweep.
 	swept         int64
 	checkpointing bool
-	snapshots     uint32
+	// compareAt is when the replicas are next compared, if this one leads then.
+	compareAt time.Duration
+	digesting bool
+	snapshots uint32
 }
 
 func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.counting }

@@ -31,13 +31,16 @@ type Env struct {
 	Counters  Counters
 	// MergePace spreads a storm of merges out, for the sake of other traffic.
 	MergePace *rate.Limiter
-	// Full is set while the disk has no room for more data.
-	Full atomic.Bool
+
+	space atomic.Int32
+	// comparedUntil is when the comparisons begun so far will have been within their rate.
+	comparedUntil atomic.Int64
 }
 
 // Counters count events since the store started.
 type Counters struct {
 	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
+	Failovers, Comparisons, Disagreements, Outvoted        atomic.Uint64
 	Reads, FollowerReads, Writes, Refused                  atomic.Uint64
 }
 

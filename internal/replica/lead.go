@@ -42,8 +42,9 @@ type leader struct {
 
 type follower struct {
 	replica, store uint64
-	heardAt        time.Duration
 	match          uint64
+	// advancedAt is when it was last seen to get anywhere.
+	advancedAt time.Duration
 	// told and toldKept are the commit index and the log's floor, as last sent.
 	told, toldKept uint64
 	// flowing is set while its appends are being accepted.
@@ -73,7 +74,7 @@ func (r *Replica) trackMembers() {
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != r.id && l.follower(m.Replica) == nil {
-			l.followers = append(l.followers, &follower{replica: m.Replica, store: m.Store, heardAt: r.host.Now()})
+			l.followers = append(l.followers, &follower{replica: m.Replica, store: m.Store, advancedAt: r.host.Now()})
 		}
 	}
 	r.countQuorum()
@@ -140,7 +141,7 @@ func (r *Replica) tickFollowers() {
 	for _, f := range l.followers {
 		// One that has restarted may have lost what it matched, and may not know of the range.
 		behind := f.match < l.lastIndex || !f.flowing
-		if behind && r.env.Peers.Health(f.store) == peers.Silent {
+		if behind && r.leavesBehind(f) {
 			continue // its return will wake the range
 		}
 		if f.match == f.checkedMatch && (f.match < f.checkedLast || f.match == l.lastIndex && !f.flowing) {
@@ -155,6 +156,16 @@ func (r *Replica) tickFollowers() {
 			r.watchFollowers()
 		}
 	}
+}
+
+// leavesBehind reports whether to stop trying to bring a follower up to date. One
+// whose disk is stalled or exhausted is pressed only if there is no majority without it.
+func (r *Replica) leavesBehind(f *follower) bool {
+	if health := r.env.Peers.Health(f.store); health != peers.Sick {
+		return health == peers.Silent
+	}
+	healthy := slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) != peers.Healthy })
+	return len(healthy) >= r.majority()
 }
 
 func (r *Replica) heartbeat(replica uint64) {
@@ -228,7 +239,7 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 	if f == nil || m.Index > l.lastIndex {
 		return
 	}
-	f.heardAt, f.unanswered = r.host.Now(), 0
+	f.unanswered = 0
 	r.noteStuck(f, m.Stuck)
 	m.Context = nil
 	r.stepRaft(m.ToRaft())
@@ -245,7 +256,9 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 			r.considerSnapshot(f)
 		}
 	default:
-		f.match, f.flowing = max(f.match, m.Index), true
+		if f.flowing = true; m.Index > f.match {
+			f.match, f.advancedAt = m.Index, r.host.Now()
+		}
 		if f.match+1 >= r.log.FirstIndex() {
 			f.neededAt = 0
 		}

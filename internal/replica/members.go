@@ -15,8 +15,8 @@ import (
 const (
 	// handOverTimeout bounds the pause of writes if a new leader fails to take over.
 	handOverTimeout = 400 * time.Millisecond
-	// learnerTimeout is how long a learner may ignore its leader.
-	learnerTimeout = 20 * time.Second
+	// maxFailed is how many failed learners a leader remembers.
+	maxFailed = 4
 	// caughtUpWithin is how many entries a follower may lack and still count as caught up.
 	caughtUpWithin = 64
 	// unsettledFor keeps a range that has just moved or merged from being moved for balance.
@@ -27,7 +27,7 @@ const (
 func (r *Replica) nextPlacement() placement.Step {
 	l, desc, now := r.raft.leader, r.desc(), r.host.Now()
 	facts := placement.Range{
-		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(),
+		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
 		Left:    Voters(r.env.Directory.Before(desc.Start).GetRange()),
 		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt && !r.host.SnapshotsBackedUp(),
 	}
@@ -38,21 +38,31 @@ func (r *Replica) nextPlacement() placement.Step {
 		facts.Align = l.talks.align
 	}
 	for _, m := range desc.Members {
-		member := placement.Member{Store: m.Store, Learner: m.Learner, Reachable: true, CaughtUp: true}
+		member := placement.Member{Store: m.Store, Learner: m.Learner, Reachable: true, CaughtUp: true, Outvoted: m.Replica == r.layout.Outvoted}
 		if f := l.follower(m.Replica); f != nil {
 			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
 			member.CaughtUp = member.Reachable && r.caughtUp(f)
 			facts.Settled = facts.Settled && !r.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {
-				if !f.offered && now >= f.heardAt+learnerTimeout {
-					return placement.Step{Action: placement.Remove, Store: m.Store, Repair: true, Reason: "the learner does not answer"}
-				}
+				member.StalledFor = r.stalledFor(f)
 				r.tendIn(followerCheck)
 			}
 		}
 		facts.Members = append(facts.Members, member)
 	}
 	return placement.Next(r.env.Cluster(), facts, r.host.Rand())
+}
+
+// stalledFor is how long a learner has got nowhere. Waiting for a snapshot does
+// not count, unless they keep failing; and one under way is never cut short.
+func (r *Replica) stalledFor(f *follower) time.Duration {
+	if !f.offered {
+		return r.host.Now() - f.advancedAt
+	}
+	if f.failures < hopelessAfter {
+		f.advancedAt = r.host.Now()
+	}
+	return 0
 }
 
 func (r *Replica) caughtUp(f *follower) bool {
@@ -81,7 +91,11 @@ func (r *Replica) takeStep(step placement.Step) bool {
 		return false
 	}
 	r.changeProposed(r.noteProposed())
-	r.raft.leader.settledAt = r.host.Now() + unsettledFor
+	l := r.raft.leader
+	l.settledAt = r.host.Now() + unsettledFor
+	if step.Action == placement.Remove && r.desc().OnStore(step.Store).Learner {
+		l.failed = append(l.failed[max(0, len(l.failed)+1-maxFailed):], step.Store)
+	}
 	r.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "reason", step.Reason)
 	return true
 }
@@ -98,7 +112,7 @@ func (r *Replica) confChange(c *wire.MemberChange) *raftpb.ConfChangeV2 {
 	m := r.desc().OnStore(c.Store)
 	id := m.GetReplica()
 	switch {
-	case !r.steady():
+	case r.reshaping():
 		return nil
 	case c.Kind == wire.MemberChange_ADD_LEARNER && m == nil:
 		kind, id = raftpb.ConfChangeAddLearnerNode, r.desc().NextReplica
@@ -128,6 +142,9 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	case wire.MemberChange_PROMOTE:
 		desc.OnStore(change.Store).Learner = false
 	case wire.MemberChange_REMOVE:
+		if desc.OnStore(change.Store).Replica == r.layout.Outvoted {
+			r.layout.Outvoted = 0
+		}
 		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m.Store == change.Store })
 	}
 	r.raft.node.ApplyConfChange(conf)

@@ -37,10 +37,13 @@ func mergeable(left, right *seampb.Descriptor) bool {
 		})
 }
 
-// steady reports whether no split or merge is open.
-func (r *Replica) steady() bool {
-	return r.layout.Merge == nil && r.layout.Frozen == nil && len(r.layout.Splits) == 0
+// reshaping reports whether a split or a merge is open.
+func (r *Replica) reshaping() bool {
+	return r.layout.Merge != nil || r.layout.Frozen != nil || len(r.layout.Splits) > 0
 }
+
+// steady reports whether the range is free to merge.
+func (r *Replica) steady() bool { return !r.reshaping() && r.layout.Outvoted == 0 }
 
 func (r *Replica) applyBegin(c *wire.Change) {
 	if c.Generation == r.desc().Generation && r.steady() && mergeable(r.desc(), c.Begin) {

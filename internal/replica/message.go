@@ -99,7 +99,7 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 		r.stepRaft(m.ToRaft()) // the answer deposes the sender
 		return
 	}
-	if r.shuns(r.storeOf(m.From)) {
+	if r.shuns(r.storeOf(m.From)) || !r.makeRoom(m) {
 		return
 	}
 	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > r.log.LastIndex() {

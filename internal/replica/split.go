@@ -38,7 +38,7 @@ const (
 
 func (r *Replica) maySplit(c *wire.Change) bool {
 	desc := r.desc()
-	return c.Generation == desc.Generation && r.layout.Merge == nil &&
+	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Outvoted == 0 &&
 		desc.Span().Contains(c.Split.Key) && !bytes.Equal(c.Split.Key, desc.Start)
 }
 

@@ -24,10 +24,16 @@ type chores struct {
 	handingOver uint64
 	handOverBy  time.Duration
 
-	splits map[uint64]splitChore
-	search splitSearch
-	talks  talks
-	drive  mergeDrive
+	// full is whether a majority's disks were, at the last look.
+	full bool
+	// failed are the stores of the learners that were last given up on.
+	failed []uint64
+
+	comparison *comparison
+	splits     map[uint64]splitChore
+	search     splitSearch
+	talks      talks
+	drive      mergeDrive
 }
 
 func (r *Replica) tendIn(d time.Duration) {
@@ -51,6 +57,7 @@ func (r *Replica) tend() {
 	l.tendAt = r.host.Now() + tendInterval
 	r.wakeAt(l.tendAt)
 	r.countQuorum()
+	l.full = r.majorityFull()
 	r.collectIfObsolete()
 	r.checkHandOver()
 	if !r.serving() {
@@ -72,9 +79,11 @@ func (r *Replica) tend() {
 	hasLearner := len(Voters(r.desc())) < len(r.desc().Members)
 	switch {
 	case step.Repair && r.takeStep(step):
-	case !hasLearner && r.tendSplit():
+	case step.Repair && r.reshaping(): // one split after another would keep it waiting
+	case !hasLearner && r.layout.Outvoted == 0 && r.tendSplit():
 	case r.takeStep(step):
 	case r.raiseHorizons():
+	case r.compare():
 	case r.steady():
 		r.seekMerge()
 	}

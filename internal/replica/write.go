@@ -28,13 +28,12 @@ type proposal struct {
 func (r *Replica) handleWrite(c Call) {
 	w := c.Request.Write
 	kind := w.Mutation.Kind
-	deletes := kind == seampb.Mutation_DELETE_SPAN || kind == seampb.Mutation_DELETE && w.Mutation.Otherwise == nil
 	switch {
 	case len(r.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		r.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case kind == seampb.Mutation_DELETE_SPAN && r.data.Tombstones.Len() >= maxTombstones:
 		r.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
-	case !deletes && r.env.Full.Load():
+	case (r.env.Space() != Ample || r.raft.leader.full) && addsData(w):
 		r.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case r.raft.leader.handingOver != 0:
 		r.park(c, "leadership is being handed over")

@@ -38,6 +38,7 @@ type Store interface {
 	Submit(reqs []*seampb.Request, to Responder)
 	Leaders() int
 	Lagging() bool
+	Hung() bool
 	// Inspect fills in all but the address and the latencies.
 	Inspect(audit bool) (*seampb.InspectResponse, error)
 }
@@ -161,11 +162,17 @@ func (s *Server) lagging() (lagging bool) {
 	return lagging
 }
 
+func (s *Server) hung() (hung bool) {
+	s.withStore(func(st Store) { hung = st.Hung() })
+	return hung
+}
+
 // Addr returns the node's advertised address.
 func (s *Server) Addr() string { return s.cfg.Addr }
 
 var (
 	errNoStore   = status.Error(codes.Unavailable, "the node's store is not running")
+	errHung      = status.Error(codes.Unavailable, "the node's disk does not answer")
 	errNoCluster = status.Error(codes.FailedPrecondition, `the node is in no cluster yet: run "seam init", or check --join`)
 	errNotAdmin  = status.Error(codes.PermissionDenied, "this needs an admin certificate")
 )

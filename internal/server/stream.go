@@ -238,6 +238,9 @@ func (st *stream) send(conn seampb.KV_StreamServer) error {
 		case <-conn.Context().Done():
 			return conn.Context().Err()
 		}
+		if st.s.hung() {
+			return errHung // the client then sends elsewhere what the store is sitting on
+		}
 		st.mu.Lock()
 		taken, st.queue = st.queue, taken[:0]
 		pinged, ending, answered := st.pinged, st.ending, st.inFlight == 0

@@ -11,6 +11,7 @@ type Settings struct {
 	RangeMergeAfter time.Duration // range.merge-after
 	RangeSplitLoad  int64         // range.split-load, requests a second
 	RangeColdLoad   int64         // range.cold-load, requests a second
+	RangeCheckEvery time.Duration // range.check-every
 	LogMaxEntries   int64         // log.max-entries
 	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
 	HistoryKeep     time.Duration // history.keep
@@ -29,6 +30,7 @@ func Default() Settings {
 		RangeMergeAfter: time.Minute,
 		RangeSplitLoad:  20_000,
 		RangeColdLoad:   250,
+		RangeCheckEvery: time.Hour,
 		LogMaxEntries:   50_000,
 		LogMaxBytes:     2 << 30,
 		HistoryKeep:     2 * time.Minute,

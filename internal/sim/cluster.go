@@ -60,6 +60,9 @@ type Log struct {
 
 // Cluster is a simulated cluster and its clients. It is for one goroutine.
 type Cluster struct {
+	// corrupted is set once replicas have been given a reason to disagree.
+	corrupted bool
+
 	Pace  Pace
 	Nodes []*Node
 

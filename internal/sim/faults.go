@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/store"
 )
 
@@ -162,9 +163,9 @@ func (s *storm) stallWorker(n *Node) func() {
 	return n.Hold(func(w Work) bool { return w.Loop == loop }).Release
 }
 
-func (*storm) fullDisk(n *Node) func() {
-	n.setFull(true)
-	return func() { n.setFull(false) }
+func (s *storm) fullDisk(n *Node) func() {
+	n.SetSpace(pick(s.c, replica.Full, replica.Exhausted))
+	return func() { n.SetSpace(replica.Ample) }
 }
 
 func (s *storm) clockJump(n *Node) func() {

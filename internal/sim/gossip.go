@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/store"
 )
 
@@ -50,7 +51,7 @@ func (n *Node) publish() {
 	}
 	n.identity.facts = placement.Store{
 		ID: s.ID(), Life: s.Life(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
-		Full: n.process.full, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
+		Full: n.Store().Space() != replica.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
 	}
 }
 

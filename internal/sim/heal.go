@@ -53,14 +53,7 @@ func (n *Node) heal() {
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start
 	n.Disarm()
 	n.Start()
-	n.setFull(false)
-}
-
-func (n *Node) setFull(full bool) {
-	n.act(func(p *process) {
-		p.full = full
-		p.store.SetFull(full)
-	})
+	n.SetSpace(replica.Ample)
 }
 
 // Settle runs the cluster until it is whole, and fails if it does not get there.
@@ -221,7 +214,7 @@ func (c *Cluster) Judge() {
 	}
 }
 
-// compareReplicas has every replica scan all that it holds, for the oracle. It
+// compareReplicas has every replica scan all that it holds now, for the oracle. It
 // starts again if the ranges change meanwhile.
 func (c *Cluster) compareReplicas() {
 	var err error
@@ -242,7 +235,7 @@ func (c *Cluster) scanReplicas() error {
 			n := c.byID[m.Store].node
 			calls = append(calls, n.Ask(&seampb.Request{Read: &seampb.Read{
 				Key: d.Start, End: d.End, Shape: seampb.Read_SCAN,
-				Mode: seampb.Read_AT, Timestamp: n.Replica(d.Id).GetLast(), Confirmed: true,
+				Mode: seampb.Read_AT, Timestamp: max(n.Store().Now(), n.Replica(d.Id).GetLast()), Confirmed: true,
 			}}))
 		}
 	}

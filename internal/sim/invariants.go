@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -101,8 +102,13 @@ func (c *Cluster) checkStore(n *Node) error {
 		}
 	}
 
+	stats := n.Store().Stats()
+	if stats.Disagreements > 0 && !c.corrupted {
+		return errors.New("a range's replicas compared their data, and disagree")
+	}
+
 	// One snapshot may exceed the budget, or its range could never be sent.
-	budget, staged := c.config.Settings.SnapshotBudget, n.Store().Stats().StagedBytes
+	budget, staged := c.config.Settings.SnapshotBudget, stats.StagedBytes
 	c.counts.PeakStaged = max(c.counts.PeakStaged, staged)
 	if files, bytes := n.Staged(); bytes > budget+int64(files)*tableOverhead && files > filesOfOneSnapshot {
 		return fmt.Errorf("%d bytes are staged in %d files, with a budget of %d (R13)", bytes, files, budget)

@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/sim/disk"
 	"github.com/seamkv/seam/internal/store"
 )
@@ -120,6 +125,24 @@ func (n *Node) FailEngineSync(kind Crash) {
 func (n *Node) Disarm() {
 	n.disk.Set(nil)
 	n.trap = nil
+}
+
+// SetSpace tells the running store how much room its disk has.
+func (n *Node) SetSpace(space replica.Space) { n.act(func(p *process) { p.store.SetSpace(space) }) }
+
+// Corrupt changes the newest value of a key behind the store's back, as a bad
+// memory chip might have before any checksum was taken.
+func (n *Node) Corrupt(key []byte) error {
+	n.c.Logf("%s: %s is corrupted", n.Name, key)
+	n.c.corrupted = true
+	b := n.Store().Engine().NewBatch()
+	v, err := b.Get(key, math.MaxInt64, mvcc.Tombstones{})
+	if err != nil {
+		return err
+	}
+	v.Value = fmt.Appendf(nil, "%s%s", v.Value, n.Name)
+	b.Put(key, v)
+	return errors.Join(b.Commit(), n.Store().Engine().Sync())
 }
 
 // Backup returns a copy of the node's data folder.

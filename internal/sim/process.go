@@ -36,7 +36,6 @@ type process struct {
 	// failure may be set by the state engine's goroutines.
 	failure atomic.Pointer[error]
 	dying   bool
-	full    bool
 
 	// due is when each loop will next run.
 	due   map[int]time.Duration

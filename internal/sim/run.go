@@ -67,6 +67,7 @@ func randomConfig(seed uint64) Config {
 	s.RangeMergeAfter = pick(c, 0, 300*time.Millisecond, 3*time.Second)
 	s.RangeSplitLoad = pick[int64](c, 50, s.RangeSplitLoad, s.RangeSplitLoad)
 	s.RangeColdLoad = min(s.RangeColdLoad, s.RangeSplitLoad/4)
+	s.RangeCheckEvery = time.Second
 	s.LogMaxEntries = pick[int64](c, 4, 16, 64, 1000)
 	s.LogMaxBytes = pick[int64](c, 64<<10, 1<<20)
 	s.HistoryKeep = pick(c, 500*time.Millisecond, 2*time.Second, 10*time.Second)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,7 @@ type control struct {
 	now, tickAt time.Duration
 	ticks       int
 	maintaining atomic.Bool
+	hung        atomic.Bool
 	sender      *transfer.Sender
 	receiver    *transfer.Receiver
 }
@@ -102,12 +104,18 @@ func (c *control) sick() bool {
 		return at != 0 && c.now-at > limit
 	}
 	s := c.store
-	sick := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall)
-	for _, w := range s.workers {
-		sick = sick || stalled(&w.busySince, engineStall)
+	sick, limit := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall), engineStall
+	if sick {
+		limit = logStall
 	}
-	return sick
+	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(&w.busySince, limit) })
+	c.hung.Store(hung)
+	return sick || hung || s.env.Space() == replica.Exhausted
 }
+
+// Hung reports whether a worker is stuck, and with it the requests that it holds.
+// Their senders had better try elsewhere.
+func (s *Store) Hung() bool { return s.control.hung.Load() }
 
 func (c *control) lost(store uint64) {
 	c.sender.Lost(store)

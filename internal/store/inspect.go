@@ -26,8 +26,11 @@ func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 // Engine is for metrics and for reclaiming space. Its data is the replicas'.
 func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
 
-// SetFull has the store's leaders refuse writes that add data.
-func (s *Store) SetFull(full bool) { s.env.Full.Store(full) }
+// SetSpace tells the store how much room its disk has.
+func (s *Store) SetSpace(space replica.Space) { s.env.SetSpace(space) }
+
+// Space returns what SetSpace was last told.
+func (s *Store) Space() replica.Space { return s.env.Space() }
 
 // Replicas describes every replica that is not destroyed.
 func (s *Store) Replicas() []*seampb.ReplicaInfo {
@@ -44,6 +47,10 @@ func (s *Store) Replicas() []*seampb.ReplicaInfo {
 type Stats struct {
 	// These are counted once, by the range's leader.
 	Splits, Merges, MergeAborts, StuckFollowers, Elections, Writes uint64
+	Comparisons, Disagreements                                     uint64
+	// Failovers counts the leaders that its followers gave up on, and Outvoted its
+	// replicas that were found to hold wrong data.
+	Failovers, Outvoted uint64
 
 	SnapshotsSent, SnapshotsApplied, SnapshotsRefused uint64
 	ReplicasSubsumed, ReplicasCollected               uint64
@@ -62,6 +69,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		Splits: c.Splits.Load(), Merges: c.Merges.Load(), MergeAborts: c.MergeAborts.Load(),
 		StuckFollowers: c.StuckFollowers.Load(), Elections: c.Elections.Load(), Writes: c.Writes.Load(),
+		Comparisons: c.Comparisons.Load(), Disagreements: c.Disagreements.Load(), Failovers: c.Failovers.Load(), Outvoted: c.Outvoted.Load(),
 		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),

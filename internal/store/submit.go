@@ -73,8 +73,8 @@ func (s *Store) route(calls []replica.Call) {
 
 // holderFor returns nil if it has answered the call.
 func (s *Store) holderFor(c replica.Call) *replica.Replica {
-	if s.stopped.Load() {
-		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has stopped")
+	if s.stopped.Load() || s.Hung() {
+		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has stopped, or waits for its disk")
 		return nil
 	}
 	r := s.index.holder(c.Request.Key())

@@ -139,7 +139,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -656,9 +656,12 @@ type Control struct {
 	// To the left range's leader: the freeze will not be proposed.
 	FreezeRefused *Attempt `protobuf:"bytes,12,opt,name=freeze_refused,json=freezeRefused,proto3" json:"freeze_refused,omitempty"`
 	// To the first range's leader: grant range IDs to this boot of the origin.
-	IdsWanted     uint64 `protobuf:"fixed64,13,opt,name=ids_wanted,json=idsWanted,proto3" json:"ids_wanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdsWanted uint64 `protobuf:"fixed64,13,opt,name=ids_wanted,json=idsWanted,proto3" json:"ids_wanted,omitempty"`
+	// From the leader to each replica, and its answer.
+	DigestQuestion *Digest `protobuf:"bytes,20,opt,name=digest_question,json=digestQuestion,proto3" json:"digest_question,omitempty"`
+	DigestAnswer   *Digest `protobuf:"bytes,21,opt,name=digest_answer,json=digestAnswer,proto3" json:"digest_answer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -782,6 +785,81 @@ func (x *Control) GetIdsWanted() uint64 {
 	return 0
 }
 
+func (x *Control) GetDigestQuestion() *Digest {
+	if x != nil {
+		return x.DigestQuestion
+	}
+	return nil
+}
+
+func (x *Control) GetDigestAnswer() *Digest {
+	if x != nil {
+		return x.DigestAnswer
+	}
+	return nil
+}
+
+// Digest is a hash of one generation of a range, as it was at a timestamp.
+type Digest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	At            int64                  `protobuf:"fixed64,2,opt,name=at,proto3" json:"at,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Digest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Digest) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Digest) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // MergeTerms is one side's facts about a merge under discussion.
 type MergeTerms struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +876,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +888,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +901,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -872,7 +950,7 @@ type RecoveryQuestion struct {
 
 func (x *RecoveryQuestion) Reset() {
 	*x = RecoveryQuestion{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +962,7 @@ func (x *RecoveryQuestion) String() string {
 func (*RecoveryQuestion) ProtoMessage() {}
 
 func (x *RecoveryQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +975,7 @@ func (x *RecoveryQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuestion.ProtoReflect.Descriptor instead.
 func (*RecoveryQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryQuestion) GetNonce() uint64 {
@@ -932,7 +1010,7 @@ type RecoveryAnswer struct {
 
 func (x *RecoveryAnswer) Reset() {
 	*x = RecoveryAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1022,7 @@ func (x *RecoveryAnswer) String() string {
 func (*RecoveryAnswer) ProtoMessage() {}
 
 func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1035,7 @@ func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryAnswer.ProtoReflect.Descriptor instead.
 func (*RecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryAnswer) GetNonce() uint64 {
@@ -1014,7 +1092,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1104,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1117,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Confirm) GetRound() uint64 {
@@ -1067,7 +1145,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1157,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1170,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Confirmed) GetRound() uint64 {
@@ -1127,7 +1205,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1217,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1230,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1219,7 +1297,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1309,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1322,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1301,7 +1379,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1391,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1404,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1411,7 +1489,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"\xa8\x05\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\"\xa2\x06\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12K\n" +
@@ -1427,7 +1505,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\v2\x15.seam.wire.v1.AttemptR\x06frozen\x12<\n" +
 	"\x0efreeze_refused\x18\f \x01(\v2\x15.seam.wire.v1.AttemptR\rfreezeRefused\x12\x1d\n" +
 	"\n" +
-	"ids_wanted\x18\r \x01(\x06R\tidsWanted\"\x9e\x01\n" +
+	"ids_wanted\x18\r \x01(\x06R\tidsWanted\x12=\n" +
+	"\x0fdigest_question\x18\x14 \x01(\v2\x14.seam.wire.v1.DigestR\x0edigestQuestion\x129\n" +
+	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\"J\n" +
+	"\x06Digest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x9e\x01\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -1495,7 +1581,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
@@ -1504,54 +1590,57 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Entry)(nil),             // 4: seam.wire.v1.Entry
 	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
 	(*Control)(nil),           // 6: seam.wire.v1.Control
-	(*MergeTerms)(nil),        // 7: seam.wire.v1.MergeTerms
-	(*RecoveryQuestion)(nil),  // 8: seam.wire.v1.RecoveryQuestion
-	(*RecoveryAnswer)(nil),    // 9: seam.wire.v1.RecoveryAnswer
-	(*Confirm)(nil),           // 10: seam.wire.v1.Confirm
-	(*Confirmed)(nil),         // 11: seam.wire.v1.Confirmed
-	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
-	(*seampb.Route)(nil),      // 15: seam.v1.Route
-	(*Attempt)(nil),           // 16: seam.wire.v1.Attempt
-	(*Position)(nil),          // 17: seam.wire.v1.Position
-	(*seampb.Descriptor)(nil), // 18: seam.v1.Descriptor
-	(*Layout)(nil),            // 19: seam.wire.v1.Layout
-	(*Progress)(nil),          // 20: seam.wire.v1.Progress
+	(*Digest)(nil),            // 7: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
+	(*RecoveryQuestion)(nil),  // 9: seam.wire.v1.RecoveryQuestion
+	(*RecoveryAnswer)(nil),    // 10: seam.wire.v1.RecoveryAnswer
+	(*Confirm)(nil),           // 11: seam.wire.v1.Confirm
+	(*Confirmed)(nil),         // 12: seam.wire.v1.Confirmed
+	(*Transfer)(nil),          // 13: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 14: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 15: seam.wire.v1.IDGrant
+	(*seampb.Route)(nil),      // 16: seam.v1.Route
+	(*Attempt)(nil),           // 17: seam.wire.v1.Attempt
+	(*Position)(nil),          // 18: seam.wire.v1.Position
+	(*seampb.Descriptor)(nil), // 19: seam.v1.Descriptor
+	(*Layout)(nil),            // 20: seam.wire.v1.Layout
+	(*Progress)(nil),          // 21: seam.wire.v1.Progress
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	10, // 1: seam.wire.v1.Batch.confirm:type_name -> seam.wire.v1.Confirm
-	11, // 2: seam.wire.v1.Batch.confirmed:type_name -> seam.wire.v1.Confirmed
-	12, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	14, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	11, // 1: seam.wire.v1.Batch.confirm:type_name -> seam.wire.v1.Confirm
+	12, // 2: seam.wire.v1.Batch.confirmed:type_name -> seam.wire.v1.Confirmed
+	13, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	15, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
 	0,  // 5: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
 	4,  // 6: seam.wire.v1.Message.entries:type_name -> seam.wire.v1.Entry
 	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
 	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	15, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	8,  // 10: seam.wire.v1.Control.recovery_question:type_name -> seam.wire.v1.RecoveryQuestion
-	9,  // 11: seam.wire.v1.Control.recovery_answer:type_name -> seam.wire.v1.RecoveryAnswer
-	7,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	7,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	16, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	16, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	16, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	15, // 19: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	17, // 20: seam.wire.v1.RecoveryAnswer.last:type_name -> seam.wire.v1.Position
-	17, // 21: seam.wire.v1.RecoveryAnswer.match:type_name -> seam.wire.v1.Position
-	18, // 22: seam.wire.v1.RecoveryAnswer.range:type_name -> seam.v1.Descriptor
-	1,  // 23: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	13, // 24: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	19, // 25: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
-	20, // 26: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	9,  // 10: seam.wire.v1.Control.recovery_question:type_name -> seam.wire.v1.RecoveryQuestion
+	10, // 11: seam.wire.v1.Control.recovery_answer:type_name -> seam.wire.v1.RecoveryAnswer
+	8,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	8,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	17, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	17, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	17, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	17, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	17, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	16, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	18, // 22: seam.wire.v1.RecoveryAnswer.last:type_name -> seam.wire.v1.Position
+	18, // 23: seam.wire.v1.RecoveryAnswer.match:type_name -> seam.wire.v1.Position
+	19, // 24: seam.wire.v1.RecoveryAnswer.range:type_name -> seam.v1.Descriptor
+	1,  // 25: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	14, // 26: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	20, // 27: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
+	21, // 28: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1566,7 +1655,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

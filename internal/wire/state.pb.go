@@ -202,7 +202,9 @@ type Layout struct {
 	// Set in the right range of a merge.
 	Frozen *Freeze `protobuf:"bytes,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Only in the first range, which no merge can remove.
-	NextRangeId   uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	NextRangeId uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	// A replica whose data differs from the others', until it is removed.
+	Outvoted      uint64 `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Layout) GetFrozen() *Freeze {
 func (x *Layout) GetNextRangeId() uint64 {
 	if x != nil {
 		return x.NextRangeId
+	}
+	return 0
+}
+
+func (x *Layout) GetOutvoted() uint64 {
+	if x != nil {
+		return x.Outvoted
 	}
 	return 0
 }
@@ -758,17 +767,19 @@ type Change struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Split      *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
 	// The right half of an open split.
-	SettleSplit   uint64             `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
-	CloseSplit    uint64             `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
-	Begin         *seampb.Descriptor `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
-	Freeze        *Attempt           `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Commit        *Commit            `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Abort         *Attempt           `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
-	Thaw          *Attempt           `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
-	CloseMerge    *Attempt           `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
-	Members       *MemberChange      `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
-	Horizons      *Horizons          `protobuf:"bytes,12,opt,name=horizons,proto3" json:"horizons,omitempty"`
-	GrantIds      *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
+	SettleSplit uint64             `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
+	CloseSplit  uint64             `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
+	Begin       *seampb.Descriptor `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	Freeze      *Attempt           `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Commit      *Commit            `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Abort       *Attempt           `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
+	Thaw        *Attempt           `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
+	CloseMerge  *Attempt           `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
+	Members     *MemberChange      `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
+	Horizons    *Horizons          `protobuf:"bytes,12,opt,name=horizons,proto3" json:"horizons,omitempty"`
+	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
+	// A replica whose data differs from the others'.
+	Outvoted      uint64 `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +903,13 @@ func (x *Change) GetGrantIds() *IDRequest {
 		return x.GrantIds
 	}
 	return nil
+}
+
+func (x *Change) GetOutvoted() uint64 {
+	if x != nil {
+		return x.Outvoted
+	}
+	return 0
 }
 
 type Split struct {
@@ -1191,14 +1209,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xfd\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x99\x02\n" +
 	"\x06Layout\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12/\n" +
 	"\x06splits\x18\x03 \x03(\v2\x17.seam.wire.v1.OpenSplitR\x06splits\x12-\n" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
-	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\"\xdf\x02\n" +
+	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
+	"\boutvoted\x18\a \x01(\x04R\boutvoted\"\xdf\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1236,7 +1255,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"L\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\"\xcf\x04\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\"\xeb\x04\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1255,7 +1274,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"closeMerge\x124\n" +
 	"\amembers\x18\v \x01(\v2\x1a.seam.wire.v1.MemberChangeR\amembers\x122\n" +
 	"\bhorizons\x18\f \x01(\v2\x16.seam.wire.v1.HorizonsR\bhorizons\x124\n" +
-	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\"N\n" +
+	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
+	"\boutvoted\x18\x0e \x01(\x04R\boutvoted\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +

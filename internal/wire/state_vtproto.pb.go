@@ -67,6 +67,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.Merge = m.Merge.CloneVT()
 	r.Frozen = m.Frozen.CloneVT()
 	r.NextRangeId = m.NextRangeId
+	r.Outvoted = m.Outvoted
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
 			r.Range = vtpb.CloneVT()
@@ -269,6 +270,7 @@ func (m *Change) CloneVT() *Change {
 	r.Members = m.Members.CloneVT()
 	r.Horizons = m.Horizons.CloneVT()
 	r.GrantIds = m.GrantIds.CloneVT()
+	r.Outvoted = m.Outvoted
 	if rhs := m.Begin; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
 			r.Begin = vtpb.CloneVT()
@@ -477,6 +479,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 		return false
 	}
 	if this.NextRangeId != that.NextRangeId {
+		return false
+	}
+	if this.Outvoted != that.Outvoted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -754,6 +759,9 @@ func (this *Change) EqualVT(that *Change) bool {
 	if !this.GrantIds.EqualVT(that.GrantIds) {
 		return false
 	}
+	if this.Outvoted != that.Outvoted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1008,6 +1016,11 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outvoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outvoted))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.NextRangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRangeId))
@@ -1562,6 +1575,11 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Outvoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outvoted))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.GrantIds != nil {
 		size, err := m.GrantIds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2022,6 +2040,9 @@ func (m *Layout) SizeVT() (n int) {
 	if m.NextRangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRangeId))
 	}
+	if m.Outvoted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outvoted))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2261,6 +2282,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.GrantIds != nil {
 		l = m.GrantIds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Outvoted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outvoted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2765,6 +2789,25 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRangeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			m.Outvoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outvoted |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4177,6 +4220,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			m.Outvoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outvoted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5114,6 +5176,25 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRangeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			m.Outvoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outvoted |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6526,6 +6607,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			m.Outvoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outvoted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package scenario
 import (
 	"slices"
 
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/sim"
 )
 
@@ -57,6 +58,12 @@ func (s *Script) nodeCommand(verb string, a *args) bool {
 		a.node().Leaving = false
 	case "drain":
 		a.node().Draining = true
+	case "space":
+		n, spaces := a.node(), map[string]replica.Space{"ample": replica.Ample, "full": replica.Full, "exhausted": replica.Exhausted}
+		n.SetSpace(named(a, spaces))
+	case "corrupt":
+		err := a.node().Corrupt(a.key())
+		require(err == nil, "%w", err)
 	case "skew":
 		n := a.node()
 		n.Skew = a.duration()

@@ -42,6 +42,7 @@
 //	crash NODE HOW         crash-at NODE N HOW    start NODE       join
 //	backup NODE            restore NODE           wipe NODE        retire NODE
 //	leave NODE             stay NODE              drain NODE       skew NODE DURATION
+//	corrupt NODE KEY       space NODE ample|full|exhausted
 //
 // Time passes only in a request and in these, which fail after a minute:
 //

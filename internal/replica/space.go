@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// Space is how much room a store's disk has. It must never run out altogether,
+// because deleting data takes some too.
+type Space int32
+
+const (
+	// Ample is room enough.
+	Ample Space = iota
+	// Full stores pass their leaders to those that are not, and get no new replicas.
+	// A range takes no more data if its leader's store is full, or a majority's.
+	Full
+	// Exhausted stores are full, and also fall behind rather than store more data.
+	// They say that they are sick, and their replicas are rebuilt where there is room.
+	Exhausted
+)
+
+// SetSpace may be called from anywhere.
+func (e *Env) SetSpace(s Space) { e.space.Store(int32(s)) }
+
+// Space may be called from anywhere.
+func (e *Env) Space() Space { return Space(e.space.Load()) }
+
+func addsData(w *seampb.Write) bool {
+	m := w.GetMutation()
+	return m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
+}
+
+// majorityFull is what gossip says of the voters' stores.
+func (r *Replica) majorityFull() bool {
+	cluster, full := r.env.Cluster(), 0
+	for _, m := range r.desc().Members {
+		if store, _ := cluster.Store(m.Store); store.Full && !m.Learner {
+			full++
+		}
+	}
+	return full >= r.majority()
+}
+
+// makeRoom cuts an append short before any entry that an exhausted store has no
+// room for. It reports false if that leaves none: an answer would only have the
+// leader send them again at once.
+func (r *Replica) makeRoom(m *wire.Message) bool {
+	if r.env.Space() != Exhausted {
+		return true
+	}
+	first := slices.IndexFunc(m.Entries, func(e *wire.Entry) bool {
+		var writes wire.Writes
+		return len(e.Data) > 0 && e.Data[0] == writesTag && writes.UnmarshalVTUnsafe(e.Data[1:]) == nil && slices.ContainsFunc(writes.Writes, addsData)
+	})
+	if first >= 0 {
+		m.Entries = m.Entries[:first]
+	}
+	return first != 0
+}
