@@ -31,7 +31,7 @@ func main() {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.SetErrPrefix("seam-chaos:")
-	root.AddCommand(runCommand(), scenarioCommand(), recordCommand(), checkCommand())
+	root.AddCommand(runCommand(), scenarioCommand(), drillCommand(), recordCommand(), checkCommand())
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
@@ -101,21 +101,31 @@ func runCommand() *cobra.Command {
 }
 
 func scenarioCommand() *cobra.Command {
+	var small bool
+	cmd := storiesCommand("scenario", "Play fixed stories that measure merges, snapshots and failover", chaos.Scenarios, &small)
+	cmd.Flags().BoolVar(&small, "small", false, "use the sizes that go test does")
+	return cmd
+}
+
+func drillCommand() *cobra.Command {
+	return storiesCommand("drill", "Show a cluster repairing and balancing itself under a ledger's load", chaos.Drills, new(false))
+}
+
+func storiesCommand(name, short string, stories []chaos.Scenario, small *bool) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "scenario [NAME...]",
-		Short: "Play fixed stories that measure merges, snapshots and failover",
-		Long:  "Play the named scenarios on local clusters, or all of them:\n",
+		Use:   name + " [NAME...]",
+		Short: short,
+		Long:  "Play the named " + name + "s on local clusters, or all of them:\n",
 		Args:  cobra.OnlyValidArgs,
 	}
-	for _, s := range chaos.Scenarios {
-		cmd.Long += fmt.Sprintf("\n  %-17s %s", s.Name, s.About)
+	for _, s := range stories {
+		cmd.Long += fmt.Sprintf("\n  %-18s %s", s.Name, s.About)
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	p := newLocalPlayer(cmd)
-	small := cmd.Flags().Bool("small", false, "use the sizes that go test does")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var errs []error
-		for _, s := range chaos.Scenarios {
+		for _, s := range stories {
 			if cmd.Context().Err() == nil && (len(names) == 0 || slices.Contains(names, s.Name)) {
 				errs = append(errs, p.play(cmd.Context(), s.Name, s.Script(!*small)))
 			}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ type link struct {
 	cut   bool
 	delay time.Duration // the most; each packet takes from half to all of it
 	loss  float64
+	// garble is bytes of which one is changed, wherever a stream carries them.
+	garble string
 }
 
 func (l link) latency() time.Duration { return l.delay/2 + rand.N(l.delay/2+1) }
@@ -227,6 +230,9 @@ func (n *network) pump(ctx context.Context, src, dst net.Conn, ends func() (from
 		due, luck := c.sent.Add(l.latency()), rand.Float64()
 		if luck < l.loss {
 			due = due.Add(retransmission)
+		}
+		if i := bytes.Index(c.data, []byte(l.garble)); i >= 0 && l.garble != "" {
+			c.data[i]++
 		}
 		time.Sleep(time.Until(due))
 		if _, err := dst.Write(c.data); err != nil || len(c.data) == 0 || luck < l.loss/20 {

@@ -57,6 +57,14 @@ type Script struct {
 	settings  []string
 	endpoints []string
 	metrics   []string
+	// zones and machines, unless 0, are how many of each the nodes take turns at.
+	zones, machines int
+	// cores, unless 0, is each node's GOMAXPROCS.
+	cores int
+	// direct nodes have no proxies, and so no faults of the network.
+	direct bool
+	// build, if set, makes the program that the nodes run, in the given folder.
+	build func(ctx context.Context, dir string) (binary string, err error)
 
 	demands checker.Demands
 	play    func(r *run) error
@@ -82,6 +90,8 @@ type run struct {
 	// What repeat has started goes on while the script is playing.
 	playing    context.Context
 	background sync.WaitGroup
+	// cleanups run once the nodes are dead.
+	cleanups []func()
 }
 
 // Run plays a script, saves the history and judges it. An error means that
@@ -197,21 +207,37 @@ func (r *run) connect(script Script) (err error) {
 }
 
 func (r *run) launch(script Script) (err error) {
+	r.network = newNetwork()
+	cfg := local.Config{
+		Binary:   r.cfg.Binary,
+		Dir:      filepath.Join(r.cfg.Dir, "cluster"),
+		Nodes:    script.nodes,
+		Zones:    script.zones,
+		Certs:    r.cfg.Certs,
+		Settings: override(script.settings, r.cfg.Settings),
+		Prepare: func(n *local.Node, cmd *exec.Cmd) {
+			// In a node built with the race detector, a race is then an unexpected exit.
+			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))
+			if script.cores > 0 {
+				cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", script.cores))
+			}
+			if script.machines > 0 {
+				cmd.Args = append(cmd.Args, "--machine", fmt.Sprint("machine", n.Index%script.machines+1))
+			}
+		},
+		OnCrash: func(n *local.Node, err error) { fmt.Fprintf(r.log, "%v exited by itself; see %s\n", n, n.Log) },
+	}
+	if !script.direct {
+		cfg.Advertise = func(n *local.Node) (string, error) { return r.network.attach(n.Listen, n.PID) }
+	}
+	if script.build != nil {
+		if cfg.Binary, err = script.build(r.ctx, r.cfg.Dir); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
 	defer cancel()
-	r.network = newNetwork()
-	r.cluster, err = local.Start(ctx, local.Config{
-		Binary:    r.cfg.Binary,
-		Dir:       filepath.Join(r.cfg.Dir, "cluster"),
-		Nodes:     script.nodes,
-		Certs:     r.cfg.Certs,
-		Settings:  override(script.settings, r.cfg.Settings),
-		Advertise: func(n *local.Node) (string, error) { return r.network.attach(n.Listen, n.PID) },
-		// In a node built with the race detector, a race is then an unexpected exit.
-		Prepare: func(_ *local.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1") },
-		OnCrash: func(n *local.Node, err error) { fmt.Fprintf(r.log, "%v exited by itself; see %s\n", n, n.Log) },
-	})
-	if err != nil {
+	if r.cluster, err = local.Start(ctx, cfg); err != nil {
 		return err
 	}
 	r.endpoints = r.cluster.Endpoints()
@@ -239,6 +265,9 @@ func (r *run) close() {
 	}
 	if r.network != nil {
 		r.network.close()
+	}
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		cleanup()
 	}
 }
 

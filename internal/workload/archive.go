@@ -75,9 +75,9 @@ func (a *archive) check(ctx context.Context, i int64) (int64, error) {
 }
 
 // run archives each span in its turn, until the traffic ends.
-func (a *archive) run(ctx context.Context) {
+func (a *archive) run(ctx, sending context.Context) {
 	r := a.r
-	traffic, cancel := context.WithDeadline(ctx, r.began.Add(a.start+r.Duration))
+	traffic, cancel := context.WithDeadline(sending, r.began.Add(a.start+r.Duration))
 	defer cancel()
 	var all sync.WaitGroup
 	defer all.Wait()

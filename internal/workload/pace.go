@@ -52,21 +52,31 @@ func (r *run) drive(ctx context.Context, report *Report) {
 		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),
 		every(time.Second, func() { r.census.take(ctx) }),
 	}
+	sending, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	go func() {
+		select {
+		case <-r.Stop:
+			stopSending()
+		case <-sending.Done():
+		}
+	}()
 	var work sync.WaitGroup
 	for _, l := range lanes {
 		work.Go(func() {
 			if r.Rate == 0 {
-				l.closedLoop(ctx)
+				l.closedLoop(sending)
 			} else {
-				l.openLoop(ctx, start, r.Rate/float64(len(lanes)))
+				l.openLoop(sending, start, r.Rate/float64(len(lanes)))
 			}
 			l.pending.Wait()
 		})
 	}
 	if r.Archive {
-		work.Go(func() { r.archive.run(ctx) })
+		work.Go(func() { r.archive.run(ctx, sending) })
 	}
 	work.Wait()
+	report.Seconds = min(r.Duration, r.now()-start).Seconds()
 	for _, stop := range stops {
 		stop()
 	}

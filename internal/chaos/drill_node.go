@@ -1,0 +1,170 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/local"
+)
+
+// failoverLimit is how soon writes must resume after a fault that nobody announced.
+const failoverLimit = 5 * time.Second
+
+func rollingDrill() Script {
+	return Script{nodes: 3, direct: true, settings: []string{"range.merge-after=2s", "range.min-bytes=8KiB"}, play: func(r *run) error {
+		return r.underLedger(withArchival(r.ledgerOf(200), 2*time.Minute), func(t *traffic) error {
+			for _, n := range slices.Repeat(r.cluster.Nodes(), 2) {
+				if err := r.awaitBalance(); err != nil {
+					return err
+				}
+				began, led := r.now(), r.metric(n, leadersGauge)
+				err := n.Stop(r.ctx)
+				took := rounded(r.now() - began)
+				if err := errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.cluster.WaitReplicated(r.ctx), sleep(r.ctx, 2*time.Second)); err != nil {
+					return err
+				}
+				r.measure("%v handed off %d leaders and exited in %v; %s", n, led, took, t.since(began))
+			}
+			return nil
+		})
+	}}
+}
+
+// sleepersDrill counts elections, which failoverScript only times.
+func sleepersDrill() Script {
+	const n = 4000
+	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
+		if err := r.carve(n, 100); err != nil {
+			return err
+		}
+		return r.underLedger(r.ledgerOf(10), func(t *traffic) error {
+			nodes := r.cluster.Nodes()
+			return inOrder(
+				func() error {
+					return r.loseLeaders(t, nodes[0], "killed", func() error { r.kill(nodes[0]); return nil })
+				},
+				func() error { return r.comeBack(t, nodes[0], func() error { return r.start(nodes[0]) }) },
+				func() error {
+					return r.loseLeaders(t, nodes[1], "frozen", func() error { nodes[1].Pause(); return nil })
+				},
+				func() error { return r.comeBack(t, nodes[1], func() error { nodes[1].Resume(); return nil }) },
+			)
+		})
+	}}
+}
+
+// loseLeaders harms a node of a balanced cluster. The others must take over its
+// ranges, with about one election each.
+func (r *run) loseLeaders(t *traffic, victim *local.Node, how string, harm func() error) error {
+	if err := errors.Join(r.awaitBalance(), sleep(r.ctx, 10*time.Second)); err != nil {
+		return err
+	}
+	rest := others(r.cluster.Nodes(), victim)
+	led, kept := r.metric(victim, leadersGauge), r.total(rest, leadersGauge)
+	won, began := r.growth(rest, elections), r.now()
+	if err := harm(); err != nil {
+		return err
+	}
+	took, err := r.timed(r.reaches(rest, leadersGauge, max(led+kept, r.metric(rest[0], "seam_cluster_ranges"))))
+	sleep(r.ctx, 3*time.Second)
+	r.measure("%v %s: its %d ranges had new leaders after %v, and there were %d elections; %s", victim, how, led, took, won(), t.since(began))
+	return errors.Join(err, expect(took <= failoverLimit, "the failover took more than %v", failoverLimit),
+		expect(won() <= led+led/4+5, "there was a storm of elections"))
+}
+
+// comeBack undoes the harm. The node may be handed leaders, but must not make the others hold elections.
+func (r *run) comeBack(t *traffic, victim *local.Node, mend func() error) error {
+	rest := others(r.cluster.Nodes(), victim)
+	won, began, ranges := r.growth(rest, elections), r.now(), r.total(rest, leadersGauge)
+	doubts := r.growth(rest, failovers)
+	err := errors.Join(mend(), sleep(r.ctx, 5*time.Second))
+	r.measure("%v is back: in 5s the others gave up on %d leaders and won %d elections, and it leads %d ranges; %s",
+		victim, doubts(), won(), r.metric(victim, leadersGauge), t.since(began))
+	return errors.Join(err, expect(doubts() == 0 && won() <= ranges/50+5, "the return disturbed the leaders"))
+}
+
+func oneWayDrill() Script {
+	return Script{nodes: 3, settings: []string{neverMerge}, play: func(r *run) error {
+		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
+			cut := func(victim *local.Node, how string, hit func(from, to int) bool) error {
+				return errors.Join(
+					r.loseLeaders(t, victim, how, func() error { r.setLinks(link{cut: true}, hit); return nil }),
+					r.comeBack(t, victim, func() error { r.network.set(nil); return nil }))
+			}
+			return errors.Join(
+				cut(r.cluster.Node(0), "cannot send", func(from, _ int) bool { return from == 0 }),
+				cut(r.cluster.Node(1), "cannot receive", func(_, to int) bool { return to == 1 }))
+		})
+	}}
+}
+
+// overloadDrill finds the peak with a closed loop, and then offers three times
+// that whatever becomes of it. Each node runs Go on one core, so that a driver
+// on the same machine can outrun three of them.
+func overloadDrill() Script {
+	const memory = 512 << 20
+	settings := []string{neverMerge, fmt.Sprintf("node.memory=%dMiB", memory>>20)}
+	return Script{nodes: 3, direct: true, cores: 1, settings: settings, play: func(r *run) error {
+		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(48)
+		cfg.Accounts, cfg.Rate, cfg.Duration, cfg.Timeout = 100_000, 0, 20*time.Second, time.Second
+		peak, err := r.startLedger(cfg)
+		if err != nil {
+			return err
+		}
+		if err := peak.wait(); err != nil {
+			return err
+		}
+		cfg.Rate = 3 * peak.report.OpsPerSecond
+		flood, err := r.startLedger(cfg)
+		if err != nil {
+			return err
+		}
+		var resident atomic.Int64
+		r.repeat(time.Second, func() {
+			resident.Store(max(resident.Load(), int64(slices.Max(r.metrics(nodes, "process_resident_memory_bytes")))))
+		})
+		doubts := r.growth(nodes, failovers)
+		err = flood.wait()
+		if flood.report == nil {
+			return err
+		}
+		share := flood.report.OpsPerSecond / peak.report.OpsPerSecond
+		r.measure("at %.0f ops/s offered, %.0f%% of the peak was served in time; a node took %d MiB at most; %d failovers; the driver's lag had p99 %.0f ms",
+			cfg.Rate, 100*share, resident.Load()>>20, doubts(), flood.report.SendLag.P99)
+		return errors.Join(err, expect(share >= 0.7, "useful throughput fell below 70%% of the peak"),
+			expect(resident.Load() <= memory, "a node exceeded node.memory"), expect(doubts() == 0, "Raft was starved"))
+	}}
+}
+
+func clockDrill() Script {
+	settings := []string{"range.merge-after=2s", "range.min-bytes=8KiB"}
+	return Script{nodes: 3, direct: true, build: buildWithSkew, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
+		return r.underLedger(withArchival(r.ledgerOf(30), 2*time.Minute), func(t *traffic) error {
+			r.startWorkload()
+			const h = time.Hour
+			for _, skews := range [][3]time.Duration{{h}, {}, {0, -h}, {h, -h}, {}, {-h, -h}, {}, {h, h}, {}} {
+				began := r.now()
+				err := inParallel(len(skews), 1, func(i int) error { return setSkew(r.cluster.Node(i), skews[i]) })
+				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), r.seesSkews(skews)); err != nil {
+					return err
+				}
+				r.measure("clocks off by %v: %s", skews, t.since(began))
+			}
+			return nil
+		})
+	}}
+}
+
+// seesSkews makes sure that the fault is real, by the dates on the nodes' HTTP responses.
+func (r *run) seesSkews(skews [3]time.Duration) error {
+	return inParallel(len(skews), 1, func(i int) error {
+		ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
+		defer cancel()
+		date, err := r.meters[i].date(ctx)
+		return errors.Join(err, expect((time.Until(date)-skews[i]).Abs() < time.Minute, "node %d says that it is %v", i+1, date))
+	})
+}
