@@ -26,7 +26,9 @@ type leader struct {
 	term  uint64
 	since time.Duration
 	// lastIndex includes entries proposed since the last Advance.
-	lastIndex      uint64
+	lastIndex uint64
+	// The newest entry of writes is at newestIndex, and would raise last to newestProposed.
+	newestIndex    uint64
 	newestProposed int64
 	// quorum is whether a majority of the voters' stores answer.
 	quorum    bool

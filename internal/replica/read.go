@@ -188,7 +188,10 @@ func (r *Replica) advanceTo(to int64) {
 	if r.state != Live || to > now+confirmedMargin {
 		return
 	}
-	if to > max(r.data.Last, l.newestProposed) {
+	// An entry comes to nothing if a split or a Freeze gets in before it, so only
+	// one that is yet to be applied can be counted on.
+	coming := to <= l.newestProposed && r.applied.index < l.newestIndex
+	if to > r.data.Last && !coming {
 		r.proposeWrites(&wire.Writes{Proposed: max(now, to)})
 	}
 	r.hurryNotices(l.lastIndex)

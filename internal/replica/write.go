@@ -79,7 +79,7 @@ func (r *Replica) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	index, ok = r.propose(encodeEntry(writesTag, writes))
 	if ok {
 		l := r.raft.leader
-		l.newestProposed = max(l.newestProposed, writes.Proposed)
+		l.newestProposed, l.newestIndex = writes.Proposed, index
 	}
 	return index, ok
 }
