@@ -188,7 +188,7 @@ func (r *Replica) Publish() {
 			r.become(r.settledState())
 		}
 		if r.data.Horizon != v.horizon {
-			r.restrict()
+			r.restrictHistory()
 		} else {
 			r.publish()
 		}

@@ -55,8 +55,8 @@ type View struct {
 	serving bool
 	// frozenDurably is set once the freeze would survive a power cut.
 	frozenDurably bool
-	// epoch counts restrictions, so a background job can tell that its pinned
-	// data is no longer the replica's.
+	// epoch counts changes of state and bounds, so a background job can tell that
+	// its pinned data is no longer the replica's.
 	epoch     uint64
 	snapshots uint32
 }
@@ -90,10 +90,20 @@ func (r *Replica) publish() {
 // restrict is publish for a view that allows less. When it returns, no reader
 // is between checking the old view and pinning the data.
 func (r *Replica) restrict() {
-	v := r.newView()
+	var epoch uint64
 	if old := r.View(); old != nil {
-		v.epoch = old.epoch + 1
+		epoch = old.epoch + 1
 	}
+	r.restrictIn(epoch)
+}
+
+// restrictHistory is restrict for a higher horizon alone. It leaves background
+// jobs be: they may well take longer than the horizon takes to rise again.
+func (r *Replica) restrictHistory() { r.restrictIn(r.View().epoch) }
+
+func (r *Replica) restrictIn(epoch uint64) {
+	v := r.newView()
+	v.epoch = epoch
 	r.gate.mu.Lock()
 	r.gate.view.Store(v)
 	r.gate.mu.Unlock()
@@ -136,8 +146,7 @@ func (r *Replica) pin() (*mvcc.View, bool) {
 	return data, err == nil
 }
 
-// whileUnchanged runs a background job's write, unless the gate has been
-// restricted since the job's epoch.
+// whileUnchanged runs a background job's write, unless the job's epoch has ended.
 func (g *gate) whileUnchanged(epoch uint64, write func() error) (bool, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()

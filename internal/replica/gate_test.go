@@ -136,8 +136,9 @@ func TestBackgroundWriteStopsAtARestriction(t *testing.T) {
 		r, _ := liveReplica(t)
 		epoch := r.View().epoch
 		restrict(r)
-		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote {
-			t.Errorf("%s: a sweep could still delete", name)
+		// What was garbage at a lower horizon still is.
+		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote != (name == "horizon") {
+			t.Errorf("%s: a sweep could still delete: %t", name, wrote)
 		}
 	}
 }
