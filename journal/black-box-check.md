@@ -58,7 +58,7 @@ force, and connections share one census. The same seven-node run then passed, wi
 
 All on one shared 32-core machine whose load was between 30 and 200, through the proxies, so the times are upper bounds.
 Storms on 3, 4, 5 and 7 nodes, about 40 minutes and 2.6 million operations with 22,000 merges and 5,700 subsumptions, gave no
-wrong answer, lost write or crash. One of them ran nodes built with the race detector. The scenarios at full size, once each:
+wrong answer, lost write or crash. One of them ran nodes built with the race detector. The scenarios at full size:
 
 | scenario | result |
 | --- | --- |
@@ -69,7 +69,7 @@ wrong answer, lost write or crash. One of them ran nodes built with the race det
 | `failover` | all of 2,000 ranges took a write 0.9-1.1 s after a kill, and 1.0-2.4 s after a freeze (three of each) |
 | `restart` | 0.6 s for two of three, 0.5 s for a rebooted cluster |
 | `forgetful`, all three | nothing answered for 30 s; writes 0.8-1.7 s after B's return |
-| `merge-pause`, twice | **The 100 ms limit is not shown.** The longest write during 200 merges took 200 ms and 748 ms, and between merges 214 ms and 135 ms; p99 was 67 and 53 ms, against 53 and 32. It needs a quiet machine. |
+| `merge-pause`, three times | **The 100 ms limit is not shown.** The longest write during 200 merges took 200, 748 and 105 ms, and between merges 214, 135 and 64 ms; p99 was 67, 53 and 9 ms, against 53, 32 and 10. It needs a quiet machine. |
 
 One thing is unexplained. In one `restart`, while the second proxy was collapsing, a returned node refused reads at recent
 timestamps for over 30 s, more than 45 s after its start. 135 more runs, three to twelve at once on one core, did not
