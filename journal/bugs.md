@@ -3,8 +3,8 @@
 ## Found by the simulator
 
 A seed tells the same story only on the same code. Each is kept in `internal/sim/testdata/regressions.txt`, but what holds a
-bug down is its script in `internal/sim/scenario/testdata` (the leak has none), which was seen to fail with the fix taken out. None of these
-lost data or gave a wrong answer, except that the last could have emptied one store.
+bug down is its script in `internal/sim/scenario/testdata` (where one is named), which was seen to fail with the fix taken out. None of these
+lost data or gave a wrong answer, but two could have: the old disk's, and the unsynced folder.
 
 ### A removed voter left before the others knew (seeds 6, 22151, 22393, 23313, `bug_removed_voter*`)
 
@@ -34,9 +34,33 @@ It took three tries. The first asked again only when a voter was declared gone, 
 lower the floor until it had heard again of the newest generation that it had ever heard of, which only the lost store knew
 (seeds 1199, 10509, 11526, 12010).
 
-**Still open.** Recovery asks the voters of the newest descriptor that it can hear of. An old disk, together with a replica that
-was removed without learning of it, could finish recovering if the third of those old voters is gone and gossip brings neither
-any news of the range. This is reasoned, not seen: the simulator heals between losses.
+### An old disk recovered with nobody to vouch for it (seed 50154, `bug_all_witnesses_gone`)
+
+**Symptom.** A restored store failed on the first heartbeat, for having lost entries that it acknowledged. It could as well
+have voted with them forgotten.
+
+**Cause.** Recovery asks the voters of the newest descriptor that it can hear of, and excuses those that are gone. The backup
+named two stores that had both left since, and the store was cut off from the directory. So it asked nobody.
+
+**Fix.** At least one other voter must answer. If all really are gone, the range has no majority anyway.
+
+**Still open**, reasoned and not seen. A backup from when a range had *one* voter names nobody to ask, so it serves alone until
+the directory corrects it. And an old disk can be vouched for by a replica that is as out of date, if the third of their old
+voters is gone and neither has had any news of the range.
+
+### A stale leader refused a new member its vote (seed 52391, `bug_stale_leader_refuses_votes`)
+
+**Symptom.** A range with two of three members up had no working leader for ever.
+
+**Cause.** A leader that reaches a majority of its voters' stores answers a pre-vote with a heartbeat. This one had missed a
+later term and a move. It counted a removed member's store, and had no heartbeat for the new member, of which it had never heard.
+
+**Fix.** A pre-vote from a replica that is already in a later term is never put off.
+
+### A late rejection kept a learner from being promoted (seed 32442)
+
+A rejection that arrived after the acknowledgement marked the learner as not accepting appends. Raft ignored it and sent nothing
+more, so on an idle range the mark stayed. The same line was fixed in 30b0d99 before this seed was traced.
 
 ### One fast clock stopped a range's writes for an hour (seeds 176, 286, `bug_fast_clock`)
 

@@ -165,6 +165,8 @@ func (r *Replica) stepVoteRequest(m *wire.Message) {
 	}
 	if m.RaftType() == raftpb.MsgPreVote {
 		switch {
+		case g.lead != 0 && m.Term > r.meta.Term+1:
+			// The sender has seen a later term, and may be too new a member to be told of this one.
 		case g.leader != nil && g.leader.quorum && r.healthy():
 			r.heartbeat(m.From)
 			return

@@ -123,6 +123,11 @@ func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 	missing := slices.DeleteFunc(slices.Clone(witnesses), func(store uint64) bool {
 		return rec.answers[store] != nil || r.gone(store)
 	})
+	// If all of them are gone, the descriptor is likely older than their leaving,
+	// and the range lives on elsewhere. If not, it has no majority anyway.
+	if !slices.ContainsFunc(witnesses, func(store uint64) bool { return !r.gone(store) }) {
+		missing = witnesses
+	}
 	if !slices.Equal(missing, rec.missing) {
 		rec.missing = missing
 		r.publish()
