@@ -1,7 +1,7 @@
 TOOLS := bin/tools
 GOTEST := go test -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench sim lint generate
+.PHONY: build demo test test-race test-system test-bench sim mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -41,6 +41,12 @@ test-bench: $(TOOLS)/buf
 SIM ?= -seeds 1000
 sim:
 	go run ./cmd/seam-sim $(SIM)
+
+# Takes out each guard of the rules in turn, in a copy of the last commit, and
+# requires a test to fail. For a few: make mutants MUTANTS="-only R8".
+mutants:
+	@copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && git archive HEAD | tar -x -C "$$copy" && \
+		cd "$$copy" && go run -trimpath ./cmd/seam-mutants $(MUTANTS)
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -129,9 +128,28 @@ func (b build) compile(folder string) (program string, err error) {
 }
 
 var (
-	failedTest = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+) .*\n\s*(?:\S+\.go:\d+:\s*)?(?:testdata/\S+\s*)?(.*)`)
-	crash      = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+	failedTest = regexp.MustCompile(`--- FAIL: (\S+) .*\n`)
+	// gists pick the most telling line of a failure: a crash, a check of the
+	// simulator, or whatever the test said first.
+	crash = regexp.MustCompile(`(?m)^((?:panic|fatal error): .*)`)
+	gists = []*regexp.Regexp{
+		crash,
+		regexp.MustCompile(`at [\d.hm]+s: (.*)`),
+		regexp.MustCompile(`\.go:\d+:\s*(.*)`),
+	}
 )
+
+func gist(output string) string {
+	if strings.Contains(output, "expected:\n") {
+		return "the transcript differs"
+	}
+	for _, pattern := range gists {
+		if match := pattern.FindStringSubmatch(output); match != nil {
+			return match[1]
+		}
+	}
+	return ""
+}
 
 // run runs a test, or with no name all of a package's. A test that hangs or is
 // missing is an error, not a catch.
@@ -148,23 +166,19 @@ func (b build) run(t Test) (failures []Failure, err error) {
 	if strings.Contains(out, "no tests to run") || strings.Contains(out, "test timed out") {
 		return nil, fmt.Errorf("%s %s: %.200s", t.Package, t.Name, out)
 	}
-	// A parent is followed at once by its first subtest, which takes its place.
-	lines := slices.Collect(strings.Lines(out))
-	for i, line := range lines {
-		if !strings.Contains(line, "--- FAIL") {
-			continue
-		}
-		m := failedTest.FindStringSubmatch(strings.Join(lines[i:min(i+5, len(lines))], ""))
-		if m != nil && !strings.HasPrefix(m[2], "--- FAIL") {
-			failures = append(failures, Failure{Test{t.Package, m[1]}, m[2]})
+	reports := failedTest.Split(out, -1)[1:]
+	for i, match := range failedTest.FindAllStringSubmatch(out, -1) {
+		if message := gist(reports[i]); message != "" { // otherwise only its subtests failed
+			failures = append(failures, Failure{Test{t.Package, match[1]}, message})
 		}
 	}
-	if message := crash.FindString(out); len(failures) == 0 && message != "" {
-		return []Failure{{t, message}}, nil
-	} else if len(failures) == 0 && err != nil {
-		return nil, fmt.Errorf("%s %s: %w: %.200s", t.Package, t.Name, err, out)
+	switch {
+	case err == nil || len(failures) > 0:
+		return failures, nil
+	case crash.MatchString(out):
+		return []Failure{{t, gist(out)}}, nil
 	}
-	return failures, nil
+	return nil, fmt.Errorf("%s %s: %w: %.200s", t.Package, t.Name, err, out)
 }
 
 // command runs a program on one core, since mutants run side by side.

@@ -29,18 +29,19 @@ type idleHost struct {
 	onPost func()
 }
 
-func (h *idleHost) Now() time.Duration             { return time.Second }
-func (h *idleHost) Mono() time.Duration            { return time.Second }
-func (h *idleHost) Wall() int64                    { return int64(time.Hour) }
-func (h *idleHost) Rand() *rand.Rand               { return rand.New(rand.NewPCG(1, 1)) }
-func (h *idleHost) LogBatch() *raftlog.Batch       { return h.batch }
-func (h *idleHost) Post(func())                    { h.onPost() }
-func (h *idleHost) AfterLog(fn func())             { fn() }
-func (*idleHost) AfterSync(func())                 {}
-func (*idleHost) AfterCheckpoint(func())           {}
-func (*idleHost) Schedule(*Replica)                {}
-func (*idleHost) SetTimer(*Replica, time.Duration) {}
-func (*idleHost) Local(uint64) *Replica            { return nil }
+func (h *idleHost) Now() time.Duration               { return time.Second }
+func (h *idleHost) Mono() time.Duration              { return time.Second }
+func (h *idleHost) Wall() int64                      { return int64(time.Hour) }
+func (h *idleHost) Rand() *rand.Rand                 { return rand.New(rand.NewPCG(1, 1)) }
+func (h *idleHost) LogBatch() *raftlog.Batch         { return h.batch }
+func (h *idleHost) Post(func())                      { h.onPost() }
+func (h *idleHost) AfterLog(fn func())               { fn() }
+func (*idleHost) SendAfterLog(uint64, *wire.Message) {}
+func (*idleHost) AfterSync(func())                   {}
+func (*idleHost) AfterCheckpoint(func())             {}
+func (*idleHost) Schedule(*Replica)                  {}
+func (*idleHost) SetTimer(*Replica, time.Duration)   {}
+func (*idleHost) Local(uint64) *Replica              { return nil }
 
 // liveReplica returns a follower of the range that holds every key.
 func liveReplica(t *testing.T) (*Replica, *idleHost) {

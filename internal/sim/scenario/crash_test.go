@@ -38,7 +38,7 @@ func TestCrashAtEveryDiskOperationOfASmallInstall(t *testing.T) {
 }
 
 func TestCrashAtEveryDiskOperationOfAnIngestedInstall(t *testing.T) {
-	crashEverywhere(t, []string{"C"}, missedMerges(400), "release lag")
+	crashEverywhere(t, []string{"C"}, missedMerges(2000), "release lag")
 }
 
 // missedMerges leaves C in need of a snapshot that subsumes two replicas, and

@@ -85,11 +85,11 @@ func (s *Script) newHold(verb string, a *args) *hold {
 			if h.passing {
 				return false
 			}
-			match := pattern.FindStringSubmatch(p.String())
-			if match != nil {
-				h.note(p, match)
+			matches := pattern.FindAllStringSubmatch(p.String(), -1)
+			if matches != nil {
+				h.note(p, matches)
 			}
-			return match != nil && verb != "watch"
+			return matches != nil && verb != "watch"
 		})
 		h.release = h.rule.Release
 	case "stall":
@@ -110,13 +110,13 @@ func (s *Script) newHold(verb string, a *args) *hold {
 	return h
 }
 
-func (h *hold) note(p sim.Packet, match []string) {
+func (h *hold) note(p sim.Packet, matches [][]string) {
 	p.Batch = p.Batch.CloneVT()
 	h.seen = append(h.seen, p)
-	if len(match) > 1 {
-		match = match[1:]
-	}
-	if text := strings.Join(strings.Fields(strings.Join(match, " ")), " "); !slices.Contains(h.texts, text) {
-		h.texts = append(h.texts, text)
+	for _, match := range matches {
+		groups := match[min(1, len(match)-1):]
+		if text := strings.Join(strings.Fields(strings.Join(groups, " ")), " "); !slices.Contains(h.texts, text) {
+			h.texts = append(h.texts, text)
+		}
 	}
 }

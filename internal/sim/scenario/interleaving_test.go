@@ -22,7 +22,7 @@ func TestReadsDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 		// It covers only the start of the old right range, and the rest is cleared.
 		"merged and split": "merge g\n split i",
 		// It is large enough to be ingested.
-		"merged and ingested": "merge g\n split i\n fill a e 100",
+		"merged and ingested": "merge g\n split i\n fill a c 1000",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,3 +1,7 @@
+//go:build !race
+
+// It runs on one goroutine, so the race detector would only slow it down.
+
 package scenario
 
 import (
@@ -30,7 +34,7 @@ func TestStagedBytesWith8000Ranges(t *testing.T) {
 	for i := range manyRanges {
 		config.Keys = append(config.Keys, fmt.Sprintf("k%04d", i))
 	}
-	config.Settings.LogMaxEntries, config.Settings.SnapshotBudget, config.Settings.NodeMemory = 4, stagingBudget, 4<<20
+	config.Settings.LogMaxEntries, config.Settings.SnapshotBudget, config.Settings.NodeMemory = 4, stagingBudget, 2<<20
 	s := start(t, config)
 	do(t, s, "transfer k0000 A", "crash C kill")
 	makeRanges(t, s, config.Keys)
@@ -89,6 +93,8 @@ func (b *saboteur) strike(p sim.Packet) bool {
 	case t.Kind == wire.Transfer_CHUNK && t.Last && b.offers[t.Id].Batch != nil && b.spoiled < largeRanges/2:
 		b.spoiled++
 		return b.spoil(p, b.offers[t.Id])
+	case t.Kind == wire.Transfer_CANCEL:
+		return true
 	case t.Kind == wire.Transfer_REFUSED:
 		for _, fate := range refusals {
 			if strings.Contains(t.Reason, fate) {
@@ -103,7 +109,8 @@ func (b *saboteur) strike(p sim.Packet) bool {
 func (b *saboteur) spoil(last, offer sim.Packet) (drop bool) {
 	s := b.s
 	switch {
-	case b.spoiled == 10: // cut off
+	case b.met["crash"] > 0 && b.met["cut"] == 0: // cut off, with no crash to tidy up
+		b.met["cut"]++
 		return true
 	case b.spoiled%20 == 11: // superseded by the next leader's
 		successor := s.Nodes[0]
