@@ -16,12 +16,25 @@ const (
 	jumpGain = 0.05
 	// gatherChance is how likely a scattered range is to take its next step.
 	gatherChance = 0.5
+
+	// A store starts no move for balance with this many snapshots waiting. The
+	// room between the two is kept for its busier ranges.
+	quietBacklog, busyBacklog = 12, 48
+	maxUrgency                = 10
 )
 
 // replicaTolerance is the gap between two stores that is not worth a move.
 func replicaTolerance(s *store) float64 { return max(1.5, 0.08*s.share) }
 
 func (p *plan) chance(probability float64) bool { return p.rnd.Float64() < probability }
+
+// urgency is how many times busier the range is than the mean of those that its
+// store leads, and at least 1. Where a store sheds ranges the busy ones go first,
+// as they are the ones that grow and split.
+func (p *plan) urgency() float64 {
+	mean := max(p.leader.Load/float64(max(p.leader.Leaders, 1)), 1)
+	return min(max(p.r.Load/mean, 1), maxUrgency)
+}
 
 // balance looks for a step that evens out a healthy range's stores.
 func (p *plan) balance() Step {
@@ -31,7 +44,14 @@ func (p *plan) balance() Step {
 	if slices.ContainsFunc(p.voters, func(s *store) bool { return s.place == offRing || !p.reachable(s) }) {
 		return Step{}
 	}
-	if p.shouldGather() {
+	gathering := p.shouldGather()
+	if to := p.newest(); gathering && p.stray(p.leader) && p.leader.Leaders > to.Leaders && to.open() && p.ready(to) {
+		return Step{Action: Transfer, Store: to.ID, Reason: "to send the other replicas from where they are going"}
+	}
+	if p.r.Backlog >= busyBacklog || p.r.Backlog >= quietBacklog && p.urgency() == 1 {
+		return Step{}
+	}
+	if gathering {
 		return p.gather()
 	}
 	i := p.rnd.IntN(Replication)
@@ -125,7 +145,7 @@ func (p *plan) jump() *store {
 	}
 	target := max(to.excess(), to.regionExcess)
 	gap := excess - target
-	if gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) || !p.chance(jumpGain*gap/max(replicas, 1)) {
+	if gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) || !p.chance(p.urgency()*jumpGain*gap/max(replicas, 1)) {
 		return nil
 	}
 	return to

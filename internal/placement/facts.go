@@ -73,6 +73,8 @@ type Range struct {
 	// Settled is false while the range is about to merge or has just changed.
 	// Only a settled range is moved for balance.
 	Settled bool
+	// Backlog is how many snapshots the leader's store has yet to send.
+	Backlog int
 }
 
 // Action is a kind of step.

@@ -82,9 +82,8 @@ type Host interface {
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
-	// SnapshotsBackedUp reports whether so many are waiting that no range should
-	// move just for balance.
-	SnapshotsBackedUp() bool
+	// SnapshotBacklog is how many offered snapshots have not ended yet.
+	SnapshotBacklog() int
 	// NextRangeID returns an unused ID, or false while more are being fetched.
 	NextRangeID() (uint64, bool)
 	// GrantIDs delivers a block of IDs to the store that asked.

@@ -29,7 +29,8 @@ func (r *Replica) nextPlacement() placement.Step {
 	facts := placement.Range{
 		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
 		Left:    Voters(r.env.Directory.Before(desc.Start).GetRange()),
-		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt && !r.host.SnapshotsBackedUp(),
+		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt,
+		Backlog: r.host.SnapshotBacklog(),
 	}
 	if len(desc.End) > 0 {
 		facts.Right = Voters(r.env.Directory.Lookup(desc.End).GetRange())

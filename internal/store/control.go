@@ -20,8 +20,6 @@ const (
 	// A store is sick, and loses its leaders, once something has taken this long.
 	logStall    = 1500 * time.Millisecond
 	engineStall = 4 * time.Second
-	// backedUp is the count of queued snapshots at which balancing pauses.
-	backedUp = 32
 )
 
 // control is the loop for what belongs to no range: heartbeats, snapshot
@@ -162,4 +160,4 @@ func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	c.Post(func() { c.sender.Offer(offer) })
 }
 
-func (w *worker) SnapshotsBackedUp() bool { return w.store.control.sender.Backlog.Load() >= backedUp }
+func (w *worker) SnapshotBacklog() int { return int(w.store.control.sender.Backlog.Load()) }
