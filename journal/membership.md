@@ -40,7 +40,8 @@ That size still has to be shown with real processes.
 R19 stops waiting for a store that is gone, so a wrong "gone" matters. If "a new store took its address" were recorded
 and gossiped, putting an old disk back would leave the running store condemned. It is worked out afresh in each view
 instead: of the stores at one address the highest version holds it, and only a running store raises its version. A store
-that merely moved to an address replaces nobody, so that shuffled addresses condemn no one.
+that merely moved to an address replaces nobody, so that shuffled addresses condemn no one. Nor does one that this run of
+the node has never seen alive, since the saved records may come from an old copy of the disk ([the bug](bugs.md)).
 
 An operator's declaration is recorded, and final. The store's ranges may have gone on without writes that it holds as
 committed, so peers refuse its connections, and when it learns why it sets its data aside.

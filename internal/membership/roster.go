@@ -36,6 +36,8 @@ type entry struct {
 	position uint64
 	// silentSince is zero while the store is live.
 	silentSince time.Time
+	// met is set once the store has been live since this node started.
+	met bool
 }
 
 // urgency says how soon a change must spread.
@@ -147,22 +149,28 @@ func (v *View) Member(store uint64) (Member, bool) {
 	return v.Members[i], true
 }
 
+func (r *roster) live(e *entry) bool {
+	return e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}]
+}
+
 // view judges every store as of now.
 //
 // Being replaced at an address is worked out afresh each time, never recorded:
 // only a running store raises its version, so it wins in the end, even when it is
-// an old disk that has come back.
+// an old disk that has come back. And only a store that this run has met replaces
+// another: the saved records may be from an old copy of the disk.
 func (r *roster) view(now time.Time) *View {
 	holders := make(map[string]int64, len(r.entries))
 	for _, e := range r.entries {
-		if f := e.Facts; f != nil && !f.Moved {
+		e.met = e.met || r.live(e)
+		if f := e.Facts; f != nil && !f.Moved && e.met {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
 	v := &View{Members: make([]Member, 0, len(r.entries))}
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
-		if e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}] {
+		if r.live(e) {
 			e.silentSince = time.Time{}
 		} else if e.silentSince.IsZero() {
 			e.silentSince = now

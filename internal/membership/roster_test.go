@@ -45,12 +45,25 @@ func TestOnlyANewStoreReplacesAnother(t *testing.T) {
 	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
 
 	r.merge(facts(4, "b", 3))
+	r.alive[place{4, "b"}] = true
+	expectStatus(t, r.view(time.Now()), 2, placement.Gone)
+	delete(r.alive, place{4, "b"})
 	expectStatus(t, r.view(time.Now()), 2, placement.Gone)
 
 	r.merge(facts(2, "b", 4)) // the old disk is put back
 	r.merge(facts(4, "b", 3)) // and the rumor comes again
-	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
+	r.alive[place{2, "b"}] = true
+	expectStatus(t, r.view(time.Now()), 2, placement.Live)
 	expectStatus(t, r.view(time.Now()), 4, placement.Gone)
+}
+
+// The records on a restored disk are as old as the rest of it. Store 2 may have had
+// its address back since, and may alone hold what this disk has forgotten (R19).
+func TestSavedRecordsAloneReplaceNobody(t *testing.T) {
+	r := newRoster(place{1, "a"}, time.Minute)
+	r.merge(facts(2, "b", 1))
+	r.merge(facts(4, "b", 3))
+	expectStatus(t, r.view(time.Now()), 2, placement.Silent)
 }
 
 func TestRecordsMergeInAnyOrder(t *testing.T) {
