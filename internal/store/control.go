@@ -41,7 +41,7 @@ type control struct {
 func newControl(s *Store, firstTransfer uint64) *control {
 	c := &control{store: s}
 	c.sender = transfer.NewSender(c, transfer.SenderOptions{
-		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, 512<<10)),
+		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, s.env.Settings.SnapshotRate, 512<<10)),
 		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.fail, Logger: s.env.Logger,
 	})
 	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})

@@ -120,7 +120,8 @@ func (s *Sender) Step(from uint64, m *wire.Transfer) {
 		s.Sent.Add(1)
 		s.end(t, true)
 	case m.Kind == wire.Transfer_NEXT && t.state == awaitingRequest && m.Sequence == t.sequence:
-		t.state, t.deadline = awaitingRate, s.paidUntil
+		// The rate gives way rather than have the receiver give up.
+		t.state, t.deadline = awaitingRate, min(s.paidUntil, s.host.Now()+stallTimeout/2)
 		if t.Bytes <= largeBytes {
 			t.deadline = 0
 		}
