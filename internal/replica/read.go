@@ -136,6 +136,9 @@ func (g *Reading) Finish() error {
 	return eval.Scan(g.pinned, g.View.Span(), g.Response.Timestamp, g.Call.Request.Read, g.Response)
 }
 
+// Discard takes the place of Finish for a slow read that will not be answered.
+func (g *Reading) Discard() { g.pinned.Close() }
+
 func (r *Replica) handleCurrentRead(c Call) {
 	if c.ofRange != r.rangeID || c.term != r.meta.Term {
 		c.ofRange, c.term, c.index = r.rangeID, r.meta.Term, r.meta.Commit

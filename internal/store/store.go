@@ -40,6 +40,7 @@ type Store struct {
 	index   index
 
 	confirmer confirmer
+	scans     scanQueue
 	syncer    syncer
 	ids       idPool
 	// Scans of whole ranges are queued, the ones that a decision awaits apart.

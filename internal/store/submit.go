@@ -84,16 +84,6 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 	return r
 }
 
-func (s *Store) scan(reading replica.Reading) {
-	s.runtime.Go(TaskRead, func() {
-		if err := reading.Finish(); err != nil {
-			s.failCall(reading.Call, err)
-		} else {
-			s.confirm(s.conclude(reading, nil))
-		}
-	})
-}
-
 // conclude answers a read, or adds it to those that must be confirmed first.
 func (s *Store) conclude(reading replica.Reading, current []replica.Reading) []replica.Reading {
 	if reading.Call.Request.Read.Mode == seampb.Read_CURRENT {
