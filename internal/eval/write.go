@@ -35,7 +35,7 @@ type attempt struct {
 	nonce  uint64 // what its version is marked with
 }
 
-func (a *attempt) deletesSpan() bool { return a.w.Mutation.Kind == seampb.Mutation_DELETE_SPAN }
+func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }
 
 // evaluate applies a write that is known not to have been applied.
 func (a *attempt) evaluate(out *seampb.Response) error {

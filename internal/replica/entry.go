@@ -53,7 +53,7 @@ func DecodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
 		return nil, nil
 	}
 	change := &wire.Change{}
-	if data[0] != changeTag || change.UnmarshalVT(data[1:]) != nil {
+	if data[0] != changeTag || change.UnmarshalVT(data[1:]) != nil || !change.WellFormed() {
 		return nil, fmt.Errorf("%w: undecodable log entry", ErrCorrupt)
 	}
 	return change, nil

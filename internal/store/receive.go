@@ -97,7 +97,7 @@ func (w *worker) deliver(deliveries []delivery) {
 		if d.store != store || d.boot != boot {
 			store, boot = d.store, w.store.env.Peers.Boot(d.store)
 		}
-		if d.boot == boot && d.Range != 0 && (d.Kind == wire.Message_CONTROL) == (d.Control != nil) {
+		if d.boot == boot && d.WellFormed() {
 			w.step(d.store, d.Message)
 		}
 	}

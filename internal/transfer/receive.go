@@ -73,7 +73,7 @@ func (r *Receiver) Step(from uint64, m *wire.Transfer) {
 
 func (r *Receiver) consider(t *incoming) {
 	h := t.header
-	if h.GetLayout().GetRange() == nil || h.Progress == nil || h.Layout.Range.Span().Empty() {
+	if !h.WellFormed() {
 		r.verdict(t, errMalformed)
 		return
 	}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Peers are trusted not to lie. These checks keep what no store would send, such
+// as a message with a part missing, from crashing the one that gets it.
+
+// maxNumber leaves room for any term, index or ID to count on. Raft keeps the
+// highest IDs for itself.
+const maxNumber = 1 << 62
+
+// WellFormed reports whether a store could have sent the message.
+func (m *Message) WellFormed() bool {
+	answer := m.Control.GetRecoveryAnswer()
+	return m.Range != 0 && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
+		max(m.From, m.To, m.Term, m.Index, answer.GetTerm()) < maxNumber &&
+		(m.Index > 0 || len(m.Entries) == 0) && // a range's first entry is in no log
+		!slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.Term == 0 || e.Term > m.Term })
+}
+
+// WellFormed reports whether the header describes a range that could exist.
+func (h *SnapshotHeader) WellFormed() bool {
+	layout, at := h.GetLayout(), h.GetProgress()
+	return wellFormedRange(layout.GetRange()) && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
+		(layout.Frozen == nil || layout.Frozen.wellFormed()) && (layout.Merge == nil || layout.Merge.Attempt != nil) &&
+		!slices.ContainsFunc(layout.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
+}
+
+// WellFormed reports whether the change has all that applying it needs.
+func (c *Change) WellFormed() bool {
+	return (c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
+}
+
+func (f *Freeze) wellFormed() bool { return f.GetAttempt() != nil && f.At != nil }
+
+func wellFormedRange(d *seampb.Descriptor) bool {
+	if d == nil || d.Span().Empty() || d.NextReplica >= maxNumber {
+		return false
+	}
+	hasVoter := false
+	for _, m := range d.Members {
+		if m.Replica == 0 || m.Replica >= d.NextReplica || d.Replica(m.Replica) != m || d.OnStore(m.Store) != m {
+			return false
+		}
+		hasVoter = hasVoter || !m.Learner
+	}
+	return hasVoter
+}
