@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/settings"
+)
+
+func TestWhoWantsToMerge(t *testing.T) {
+	s := settings.Default()
+	wait, long := s.RangeMergeAfter, 24*time.Hour
+	for name, c := range map[string]struct {
+		Usage
+		willing, eager bool
+	}{
+		"small and cold":           {Usage{1, long, long, long}, true, true},
+		"large and cold":           {Usage{s.RangeMinBytes, long, 0, long}, true, false},
+		"only just small":          {Usage{1, long, wait - 1, long}, true, false},
+		"only just split":          {Usage{0, wait - 1, long, long}, false, false},
+		"in a dip of its traffic":  {Usage{1, long, long, busyMemory*wait - 1}, false, false},
+		"empty, and lately busy":   {Usage{0, long, long, wait - 1}, false, false},
+		"empty, and just cold":     {Usage{0, wait, wait, wait}, true, true},
+		"with data, and just cold": {Usage{1, wait, wait, busyMemory * wait}, true, true},
+	} {
+		if why := c.Unwilling(&s); (why == "") != c.willing || c.Eager(&s) != c.eager {
+			t.Errorf("%s: unwilling because %q, and eager: %t", name, why, c.Eager(&s))
+		}
+	}
+}
+
+func TestMergedRangeHasRoomToGrow(t *testing.T) {
+	s := settings.Settings{RangeMaxBytes: 1000}
+	for _, c := range []struct {
+		left, right int64
+		fits        bool
+	}{{400, 350, true}, {400, 351, false}, {1000, 0, true}, {0, 1000, true}, {0, 1001, false}, {999, 1, false}} {
+		if why := TooLarge(&s, c.left, c.right); (why == "") != c.fits {
+			t.Errorf("%d and %d: %q", c.left, c.right, why)
+		}
+	}
+}
+
+func TestSmallerRangeMovesIfItCan(t *testing.T) {
+	const silent, draining, leaving, full, unknown = 5, 6, 7, 8, 9
+	c := NewCluster([]Store{
+		{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4},
+		{ID: silent, Status: Silent}, {ID: draining, Draining: true}, {ID: leaving, Leaving: true}, {ID: full, Full: true},
+	})
+	side := func(bytes int64, stores ...uint64) Side { return Side{stores, bytes} }
+	expect := func(want Mover, left, right Side) {
+		t.Helper()
+		if got := ChooseMover(c, left, right); got != want {
+			t.Errorf("%v and %v: got mover %d, want %d", left, right, got, want)
+		}
+	}
+	expect(Neither, side(1, 1, 2, silent), side(2, silent, 2, 1))
+	expect(LeftMoves, side(1, 1, 2, 3), side(2, 1, 2, 4))
+	expect(RightMoves, side(2, 1, 2, 3), side(1, 1, 2, 4))
+	expect(RightMoves, side(1, 1, 2, 3), side(2, 1, 2)) // no range gives up a replica to merge
+	for bad := uint64(silent); bad <= unknown; bad++ {
+		expect(RightMoves, side(1, 1, 2, 3), side(2, 1, 2, bad))
+		expect(LeftMoves, side(2, 1, 2, bad), side(1, 1, 2, 3))
+	}
+	expect(Blocked, side(1, 1, 2, silent), side(2, 1, 2, full))
+}
