@@ -50,7 +50,8 @@ func TestStagedBytesWith8000Ranges(t *testing.T) {
 		peak = max(peak, staged)
 		if files > 1 && saboteur.met["crash"] == 0 {
 			saboteur.met["crash"]++
-			c.Crash(sim.Kill)
+			clear(saboteur.offers)
+			c.Crash(sim.LoseWrites)
 			c.Start()
 		}
 		if s.Now() >= nextLook {
