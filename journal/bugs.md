@@ -48,6 +48,12 @@ named two stores that had both left since, and the store was cut off from the di
 the directory corrects it. And an old disk can be vouched for by a replica that is as out of date, if the third of their old
 voters is gone and neither has had any news of the range.
 
+### A recovery answer meant for an earlier replica (seed 61737)
+
+A restored store asked about an old replica, collected it, and was introduced to the range's present one, all in one boot. The
+nonce was the boot's ID, so the new replica took a late answer to the old question. That answer had no record of what it had
+acknowledged, so it stayed in the leader's term, and failed the store on the next heartbeat. The nonce now names the replica too.
+
 ### A stale leader refused a new member its vote (seed 52391, `bug_stale_leader_refuses_votes`)
 
 **Symptom.** A range with two of three members up had no working leader for ever.

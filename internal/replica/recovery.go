@@ -64,9 +64,13 @@ func (r *Replica) tickRecovery() {
 	r.askMissing(rec)
 }
 
+// nonce ties an answer to this boot and this replica. One meant for an earlier
+// replica of the range says nothing of what this one has acknowledged.
+func (r *Replica) nonce() uint64 { return r.env.Boot + r.id }
+
 func (r *Replica) askMissing(rec *recovery) {
 	for _, store := range rec.missing {
-		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.env.Boot, Replica: r.id}})
+		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.nonce(), Replica: r.id}})
 	}
 }
 
@@ -75,7 +79,7 @@ func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) 
 	if r.raft != nil {
 		rec = r.raft.floorReview
 	}
-	if rec == nil || answer.Nonce != r.env.Boot {
+	if rec == nil || answer.Nonce != r.nonce() {
 		return
 	}
 	rec.answers[store] = answer
