@@ -2,9 +2,12 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -46,8 +49,7 @@ func floor(addr, dir string, duration time.Duration) error {
 		_, readErr := io.ReadFull(c, message)
 		return errors.Join(writeErr, readErr)
 	}
-	var trips, syncs, totals []time.Duration
-	for began := time.Now(); len(totals) == 0 || time.Since(began) < duration; time.Sleep(5 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < duration; time.Sleep(50 * time.Millisecond) {
 		t0 := time.Now()
 		first := roundTrip()
 		t1 := time.Now()
@@ -57,10 +59,28 @@ func floor(addr, dir string, duration time.Duration) error {
 		if err := errors.Join(first, writeErr, syncErr, roundTrip()); err != nil {
 			return err
 		}
-		trips, syncs, totals = append(trips, t1.Sub(t0)), append(syncs, t2.Sub(t1)), append(totals, time.Since(t0))
+		fmt.Println(t1.Sub(t0).Microseconds(), t2.Sub(t1).Microseconds(), time.Since(t0).Microseconds())
 	}
-	summarize("round trip", trips)
-	summarize("fsync", syncs)
-	summarize("two round trips and an fsync", totals)
+	return nil
+}
+
+func pool(files []string) error {
+	var columns [3][]time.Duration
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		for i, field := range strings.Fields(string(text)) {
+			micros, err := strconv.Atoi(field)
+			if err != nil {
+				return fmt.Errorf("%s: %w", file, err)
+			}
+			columns[i%3] = append(columns[i%3], time.Duration(micros)*time.Microsecond)
+		}
+	}
+	summarize("round trip", columns[0])
+	summarize("fsync", columns[1])
+	summarize("two round trips and an fsync", columns[2])
 	return nil
 }
