@@ -1,0 +1,26 @@
+# Do the tests have teeth?
+
+A passing storm says little about a guard that matters in one schedule out of millions. So each guard of R1 to R19, and the
+sync before an acknowledgement, is taken out in turn, and a named test must fail. [docs/testing.md](../docs/testing.md) has the table.
+
+**Named tests, not a search.** Storms would need no names, but which seed reaches a schedule changes with every edit to the
+core, and a miss shows only after thousands. A script reaches its schedule in milliseconds, so a mutant costs little more than
+compiling it: 128 take 3 minutes on 12 cores of a shared machine.
+
+**The first run.** The scripts had been written with the 121 mutants of that time in view, and all passed. Still, 16 were not caught:
+
+- Five had no test yet. Four of those check a change's generation, which no schedule can make stale, as a leader has one change in
+  flight. They are now tested directly.
+- Eight scripts missed the schedule that they described. One released a Commit only after the install had begun, so the follower
+  never admitted it. One wrote too little for a log segment to be freed. In the 8,000 ranges, a snapshot that was cut off was ended by
+  its sender's cancellation, so the receiver's timeout never ran. Nothing but the mutants would have shown this.
+- One was named a second test that could not see it, and one mutant was itself too mild: its extra write was never synced.
+- One guard is a spare: Pebble syncs an ingest itself.
+
+**What the simulator cannot see.** It has one thread, so the gate's lock, and the lock that makes a step exclusive, can be taken
+out with no effect on it. They have small tests that stop a reader inside the gate.
+
+**A bug.** A script for R19 did not settle with every guard in: see "An idle range forgot a follower" in [bugs.md](bugs.md).
+
+**Other seeds.** A transcript that depends on chance would change with any tuning. Run on 100 seeds, four scripts did, and were
+mended to force what they had left to luck.
