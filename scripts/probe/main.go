@@ -36,7 +36,7 @@ func run(args []string) error {
 	case len(args) >= 2 && args[0] == "spread":
 		return spread(args[1:])
 	}
-	return errors.New("usage: echo ADDR | floor ADDR DIR DURATION | pool FILE... | spread ADDR...")
+	return errors.New("usage: echo ADDR | pool FILE... | spread ADDR... | floor ADDR DIR DURATION")
 }
 
 func summarize(name string, samples []time.Duration) {
