@@ -64,7 +64,7 @@ type world struct {
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &world{T: t, rnd: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), model: model{}}

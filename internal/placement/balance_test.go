@@ -72,7 +72,7 @@ func TestUnequalZonesComeToRest(t *testing.T) {
 	m.addStores(3, 1)
 	m.expectGoal("four stores in one zone", func() bool {
 		return m.stores[0].Replicas < 165 && m.stores[1].Replicas == 600 && m.even(leaders, 0.2)
-	}, 90, 450*1.1)
+	}, 90, 450+27) // the most that 12 seeds took
 }
 
 func TestSilentStoreKeepsItsReplicasUntilDead(t *testing.T) {

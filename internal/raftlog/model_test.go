@@ -104,6 +104,7 @@ type model struct {
 
 const (
 	modelDir    = "data/log"
+	lendingDir  = "lent"
 	modelRanges = 8
 )
 
@@ -156,8 +157,12 @@ func (m *model) crash() *vfs.MemFS {
 		default:
 			file, err := after.OpenReadWrite(path, writeCategory)
 			must(m.t, err)
+			if missing != nil {
+				_, err = file.Write(m.syncedContent(path))
+				must(m.t, err)
+			}
 			for at := 0; at < len(now); at += 512 {
-				if missing != nil || survives() {
+				if survives() {
 					_, err = file.WriteAt(now[at:min(at+512, len(now))], int64(at))
 					must(m.t, err)
 				}
@@ -165,10 +170,27 @@ func (m *model) crash() *vfs.MemFS {
 			must(m.t, file.Sync())
 		}
 	}
-	dir, err := after.OpenDir(modelDir)
+	m.syncDir(after, modelDir)
+	return after
+}
+
+// syncedContent returns what is durable of a file whose name is not, by lending
+// it a name that is.
+func (m *model) syncedContent(path string) []byte {
+	lent := m.disk.PathJoin(lendingDir, "file")
+	must(m.t, m.disk.Link(path, lent))
+	m.syncDir(m.disk, lendingDir)
+	data, err := m.disk.CrashClone(vfs.CrashCloneCfg{}).UnsafeGetFileDataBuffer(lent)
+	must(m.t, err)
+	must(m.t, m.disk.Remove(lent))
+	m.syncDir(m.disk, lendingDir)
+	return data
+}
+
+func (m *model) syncDir(disk *vfs.MemFS, path string) {
+	dir, err := disk.OpenDir(path)
 	must(m.t, err)
 	must(m.t, dir.Sync())
-	return after
 }
 
 // recovered opens a crashed disk, which must hold one of the possible worlds.
@@ -321,7 +343,10 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1}
-			m.restart(vfs.NewCrashableMem(), world{})
+			disk := vfs.NewCrashableMem()
+			must(t, disk.MkdirAll(lendingDir, 0o755))
+			m.syncDir(disk, "")
+			m.restart(disk, world{})
 			for range 2500 {
 				m.step()
 			}
