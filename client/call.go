@@ -222,7 +222,10 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	if n.local {
 		return k.req.CloneVT(), nil, nil
 	}
-	return nil, n.send(k), nil
+	if failure = n.send(k); failure == errHeld {
+		k.inFlight, k.last, failure = false, errHeld, nil
+	}
+	return nil, failure, nil
 }
 
 // Respond takes the local node's answer. It runs inside the store, so a retry

@@ -59,6 +59,7 @@ type conn struct {
 	full    [][]byte // closed batches
 	batch   []byte   // the open one
 	queued  int      // bytes in both
+	windows windows
 	watch   watch
 }
 
@@ -78,7 +79,9 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.tag++
-	k.req.Tag = cn.tag
+	kind := kindOf(&k.req)
+	k.req.Tag = cn.tag*kinds + kind
+	window := &cn.windows[kind]
 	size := k.req.SizeVT()
 	switch {
 	case size > maxRequestBytes:
@@ -88,6 +91,10 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 		}
 	case cn.closed != nil:
 		return cn.closed
+	case window.room() <= 0:
+		window.held = append(window.held, k)
+		cn.watch.expect()
+		return errHeld
 	case cn.queued+size > maxQueueBytes:
 		return errQueueFull
 	case cn.queued == 0:
@@ -101,7 +108,8 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	_, _ = k.req.MarshalToSizedBufferVT(b) // cannot fail: the size is right
 	cn.batch = b
 	cn.queued += size
-	cn.pending[cn.tag] = k
+	cn.pending[k.req.Tag] = k
+	window.owed++
 	cn.watch.expect()
 	return nil
 }
@@ -191,9 +199,12 @@ func (cn *conn) read() error {
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
+			cn.windows[resp.Tag%kinds].answered()
 		}
+		released := cn.windows.release()
 		cn.mu.Unlock()
 		cn.watch.delivering.Store(true)
+		attemptAll(released)
 		for i, k := range calls {
 			if k != nil {
 				k.answered(batch.Responses[i])
@@ -240,6 +251,7 @@ func (cn *conn) takeAll() (calls []*call) {
 	}
 	clear(cn.pending)
 	cn.full, cn.batch, cn.queued = nil, nil, 0
+	cn.windows.reset()
 	return calls
 }
 

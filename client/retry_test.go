@@ -364,6 +364,39 @@ func TestOverload(t *testing.T) {
 	}
 }
 
+func TestExcessIsHeldBackAndNeverInDoubt(t *testing.T) {
+	f := newFake(t, 1)
+	c := f.warm(Config{})
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		if req.Write != nil {
+			return noAnswer
+		}
+		return nil
+	})
+	const writes = 2 * minWindow
+	failures := make(chan error, writes)
+	for range writes {
+		c.Go(t.Context(), OpPut(key, value), func(_ Result, err error) { failures <- err })
+	}
+	if _, err := c.Get(testContext(t), key); err != nil {
+		t.Errorf("a read was held up by writes: %v", err)
+	}
+	sent := len(f.sightings()) - 1
+	if sent < minWindow || sent > minWindow+10 {
+		t.Errorf("%d writes were sent, with a window of %d", sent, minWindow)
+	}
+	c.Close()
+	inDoubt := 0
+	for range writes {
+		if errors.Is(<-failures, ErrUnknownOutcome) {
+			inDoubt++
+		}
+	}
+	if inDoubt != sent {
+		t.Errorf("%d writes are in doubt, and %d were sent", inDoubt, sent)
+	}
+}
+
 func TestFollowerReadsChooseTheirReplica(t *testing.T) {
 	f := newFake(t, 3)
 	f.warm(Config{})

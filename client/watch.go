@@ -81,6 +81,7 @@ func (w *watch) takePing() bool {
 // check runs on the watch's timer.
 func (cn *conn) check() {
 	cn.mu.Lock()
+	refused := cn.windows.age(cn.n.c.mono(), cn.watch.roundTrip)
 	calls, failure, reason := cn.inspect()
 	cn.mu.Unlock()
 	if reason == errSilent {
@@ -90,6 +91,7 @@ func (cn *conn) check() {
 		cn.close(reason)
 	}
 	failAll(calls, failure)
+	failAll(refused, errHeld)
 }
 
 // inspect runs under mu. It returns calls to fail, or a reason to close.
@@ -102,6 +104,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		return nil, nil, errIdle
 	case !w.owed && len(cn.pending) == 0:
 		w.awake = false
+		cn.windows.reset()
 		w.timer.Reset(idleTimeout)
 		return nil, nil, nil
 	}
@@ -117,6 +120,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	late := cn.open && overdue >= lateAfter
 	if late {
 		cn.n.shunned.Store(true)
+		cn.windows[otherKind].letGo() // most of these can be answered elsewhere
 	}
 	switch silent := overdue > minPatience+w.earned; {
 	case silent && cn.open:
