@@ -84,6 +84,7 @@ func addLedgerFlags(f *pflag.FlagSet, c *workload.Config) {
 	f.Float64Var(&c.Rate, "rate", c.Rate, "requests a second; 0 is a closed loop")
 	f.IntVar(&c.Concurrency, "concurrency", c.Concurrency, "requests that this driver keeps in flight in a closed loop")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "how long to send traffic")
+	f.DurationVar(&c.Settle, "settle", c.Settle, "how long to wait after loading, for a new cluster to balance")
 	f.DurationVar(&c.Timeout, "request-timeout", c.Timeout, "how long a request is retried")
 	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
 	f.Float64Var(&c.House, "house", c.House, "the fraction of writes that add to the one house account")

@@ -41,11 +41,11 @@ func (p *plan) balance() Step {
 	if step := p.balanceLeaders(); step.Action != Stay {
 		return step
 	}
-	if slices.ContainsFunc(p.voters, func(s *store) bool { return s.place == offRing || !p.reachable(s) }) {
+	if slices.ContainsFunc(p.voters, p.unsteady) {
 		return Step{}
 	}
 	gathering := p.shouldGather()
-	if to := p.newest(); gathering && p.stray(p.leader) && p.leader.Leaders > to.Leaders && to.open() && p.ready(to) {
+	if to := p.newest(); gathering && p.stray(p.leader) && p.leader.Leaders > to.Leaders && p.fit(to) {
 		return Step{Action: Transfer, Store: to.ID, Reason: "to send the other replicas from where they are going"}
 	}
 	if p.r.Backlog >= busyBacklog || p.r.Backlog >= quietBacklog && p.urgency() == 1 {
@@ -68,6 +68,13 @@ func (p *plan) balance() Step {
 		return p.shedLoad()
 	}
 	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+}
+
+// unsteady voters are waited for before anything moves. One that lags because it
+// has too many replicas is not: only their moving can help it.
+func (p *plan) unsteady(s *store) bool {
+	m, _ := p.member(s)
+	return s.place == offRing || !p.reachable(s) || m.Lagging && s.excess() <= replicaTolerance(s)
 }
 
 // flows decides whether this range's replica is part of the flow across a gap.

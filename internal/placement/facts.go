@@ -50,6 +50,8 @@ type Member struct {
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
+	// Lagging is about its whole store, which is catching up or overwhelmed.
+	Lagging bool
 	// StalledFor is how long a learner has made no progress.
 	StalledFor time.Duration
 	// Outvoted replicas hold wrong data.

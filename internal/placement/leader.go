@@ -33,6 +33,12 @@ func (p *plan) unfitToLead() string {
 	return ""
 }
 
+// fit reports whether s, a voter, is worth handing over to when there is no need.
+func (p *plan) fit(s *store) bool {
+	m, _ := p.member(s)
+	return s.open() && p.ready(s) && !m.Lagging
+}
+
 // handOver transfers leadership to any voter that is ready for it.
 func (p *plan) handOver(reason string) Step {
 	var draw lottery
@@ -54,7 +60,7 @@ func (p *plan) handOver(reason string) Step {
 func (p *plan) balanceLeaders() Step {
 	from, load := p.leader, p.r.Load
 	for _, to := range p.voters {
-		if !to.open() || !p.ready(to) {
+		if !p.fit(to) {
 			continue
 		}
 		if gap, ok := p.relieves(to); ok && p.chance(loadGain*gap/from.Load) {

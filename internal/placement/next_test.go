@@ -227,3 +227,40 @@ func BenchmarkNextAtRest(b *testing.B) {
 		Next(c, r, rnd)
 	}
 }
+
+// Seen at 300 servers: the three founders lagged under their surplus, and so kept it.
+func TestLaggingStoreShedsReplicasAndTakesNoLeader(t *testing.T) {
+	stores := parseStores("a1 b2 c3 a4 b5 c6")
+	for i := range Replication {
+		stores[i].Replicas = 100
+	}
+	stores[0].Leaders = 100
+	c, r, rnd := NewCluster(stores), parseRange("1 2 3"), rand.New(rand.NewPCG(1, 1))
+	r.Settled, r.Members[1].Lagging, r.Members[2].Lagging = true, true, true
+	steps := map[Action]int{}
+	for range 1000 {
+		steps[Next(c, r, rnd).Action]++
+	}
+	if steps[AddLearner] == 0 || steps[Transfer] > 0 {
+		t.Errorf("%d moves and %d transfers, want only moves", steps[AddLearner], steps[Transfer])
+	}
+}
+
+func TestBusyRangesMoveThroughABacklog(t *testing.T) {
+	stores := parseStores("a1 b2 c3 a4 b5 c6")
+	for i := range Replication {
+		stores[i].Replicas, stores[i].Leaders, stores[i].Load = 300, 100, 1000
+	}
+	c, rnd := NewCluster(stores), rand.New(rand.NewPCG(1, 1))
+	moves := func(load float64, backlog int) (n int) {
+		r := parseRange("1 2 3")
+		r.Settled, r.Load, r.Backlog = true, load, backlog
+		for range 1000 {
+			n += oneIf(Next(c, r, rnd).Action == AddLearner)
+		}
+		return n
+	}
+	if quiet, busy, late := moves(0, quietBacklog), moves(100, quietBacklog), moves(100, busyBacklog); quiet > 0 || busy == 0 || late > 0 {
+		t.Errorf("a quiet range moved %d times, a busy one %d, and %d behind a long backlog", quiet, busy, late)
+	}
+}

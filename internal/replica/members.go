@@ -43,7 +43,7 @@ func (r *Replica) nextPlacement() placement.Step {
 		if f := l.follower(m.Replica); f != nil {
 			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
 			member.CaughtUp = member.Reachable && r.caughtUp(f)
-			facts.Settled = facts.Settled && !r.env.Peers.Lagging(m.Store)
+			member.Lagging = r.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {
 				member.StalledFor = r.stalledFor(f)
 				r.tendIn(followerCheck)

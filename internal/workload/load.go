@@ -165,7 +165,7 @@ func (r *run) enrol(ctx context.Context) error {
 func (r *run) rendezvous(ctx context.Context) error {
 	r.monitor.begin(Waiting, int64(r.Shards), nil)
 	r.timeline.sample(r.now())
-	sleep(ctx, r.MinAge)
+	sleep(ctx, max(r.MinAge, r.Settle))
 	ready := Request{Kind: Put, Key: r.layout.named("started/", r.layout.shard), Value: []byte("yes")}
 	err := r.persist(ctx, func(ctx context.Context) error {
 		_, err := r.call(ctx, ready)

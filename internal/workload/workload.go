@@ -43,6 +43,8 @@ type Config struct {
 	Rate        float64
 	Concurrency int
 	Duration    time.Duration
+	// Settle is a pause between loading and the traffic, in which a new cluster can balance.
+	Settle time.Duration
 	// Stop, if it is closed, ends the traffic before Duration has passed.
 	Stop <-chan struct{}
 	// Timeout is how long after its scheduled time a request fails.
