@@ -142,3 +142,34 @@ func TestDiskThatFillsOrFailsAndRecovers(t *testing.T) {
 		t.Error("the store was replaced")
 	}
 }
+
+// The copy names no other voter to ask, and no other node at all (R19).
+func TestCopyFromWhenTheNodeWasAloneGivesNoOldAnswer(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.Join = nil
+		}
+	}})
+	put := func(value string) {
+		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+	}
+	put("old")
+	c.Kill(0)
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	c.Restart(0)
+	c.Add()
+	c.Add()
+	c.WaitHealthy()
+	put("new")
+
+	c.Wipe(0)
+	must(t, os.CopyFS(c.Dir(0), os.DirFS(backup)))
+	c.Restart(0)
+	if got, err := connect(t, c.Endpoints()[:1], nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+		t.Fatalf("got %q, %v", got.Value, err)
+	}
+	c.WaitHealthy()
+}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -94,6 +95,9 @@ func (c *Cluster) Store(id uint64) (Store, bool) {
 
 // Len is the number of stores, whatever their status.
 func (c *Cluster) Len() int { return len(c.byID) }
+
+// IDs returns those of all the stores, in order.
+func (c *Cluster) IDs() []uint64 { return slices.Sorted(maps.Keys(c.byID)) }
 
 func zoneOf(s *store) int    { return s.zone }
 func machineOf(s *store) int { return s.machine }

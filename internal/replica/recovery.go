@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ import (
 const (
 	recoveryResend    = 100 * time.Millisecond
 	maxRecoveryResend = 2 * time.Second
+	// aloneFor is how long a range's only voter gives a cluster to find its node.
+	aloneFor = 3 * time.Second
 )
 
 type recovery struct {
@@ -32,6 +35,7 @@ type recovery struct {
 	// missing is replaced, not changed, because views share it.
 	missing       []uint64
 	askAt, resend time.Duration
+	since         time.Duration
 }
 
 // needsRecovery is false only if the replica began, or was vouched for, in the store's present life.
@@ -47,6 +51,7 @@ func newRecovery() *recovery {
 func (r *Replica) beginRecovery() {
 	if r.recovery == nil {
 		r.recovery = newRecovery()
+		r.recovery.since = r.host.Now()
 	}
 	r.publish()
 	r.wakeIn(0)
@@ -132,11 +137,38 @@ func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 	if !slices.ContainsFunc(witnesses, func(store uint64) bool { return !r.gone(store) }) {
 		missing = witnesses
 	}
+	alone := listed && len(witnesses) == 0
+	if alone {
+		missing = r.unheardStores(rec)
+	}
 	if !slices.Equal(missing, rec.missing) {
 		rec.missing = missing
 		r.publish()
 	}
+	if alone && r.host.Now() < rec.since+aloneFor {
+		return nil, false
+	}
 	return witnesses, listed && len(missing) == 0
+}
+
+// unheardStores is whom a range's only voter must ask. The range may have gained
+// voters in a future that the disk has forgotten, and they could be anywhere.
+// Only their descriptors count: a learner's log binds nobody.
+func (r *Replica) unheardStores(rec *recovery) []uint64 {
+	return slices.DeleteFunc(r.env.Cluster().IDs(), func(store uint64) bool {
+		return store == r.env.Store || rec.answers[store] != nil || r.gone(store)
+	})
+}
+
+// outlived stops the store if its range has changed without its only voter, which
+// proves that the disk is an old copy. Call it on a serving leader.
+func (r *Replica) outlived() bool {
+	applied := r.state == Live && len(r.changes) == 0 // or a learner may have been quicker
+	if !applied || r.majority() > 1 || r.superseded(r.meta.Start, r.desc().Generation) == nil {
+		return false
+	}
+	r.host.Fail(fmt.Errorf("%w: range %d has gone on without this copy of the disk", ErrCorrupt, r.rangeID))
+	return true
 }
 
 func (r *Replica) gone(store uint64) bool {

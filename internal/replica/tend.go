@@ -64,7 +64,7 @@ func (r *Replica) tend() {
 		r.learnMembers()
 		return
 	}
-	if !l.quorum {
+	if !l.quorum || r.outlived() {
 		return
 	}
 	r.closeSplits()

@@ -80,6 +80,7 @@ func replicated(s *Store) bool {
 // stepped is three stores on the test's own goroutine and clock.
 type stepped struct {
 	t      testing.TB
+	gossip gossip
 	now    time.Duration
 	stores []*steppedStore
 	tasks  []func()
@@ -90,6 +91,7 @@ type stepped struct {
 type steppedStore struct {
 	*Store
 	c       *stepped
+	fs      vfs.FS
 	due     [4]time.Duration
 	failure error
 }
@@ -102,25 +104,39 @@ func (s *steppedStore) Fail(err error)       { s.failure = err }
 
 // newStepped returns once all three hold the first range.
 func newStepped(t testing.TB) *stepped {
-	c, g := &stepped{t: t, now: time.Second, tap: func(*wire.Batch) {}}, new(gossip)
-	for seed := range uint64(3) {
-		s, cfg := &steppedStore{c: c}, g.config(seed, network(c.send))
-		cfg.Runtime = s
-		var err error
-		if s.Store, err = Open(cfg); err != nil {
-			t.Fatal(err)
-		}
-		c.stores = append(c.stores, s)
-	}
+	c := bootstrapStepped(t)
+	c.replicate()
+	return c
+}
+
+// bootstrapStepped returns when the first store holds it, and has not yet run.
+func bootstrapStepped(t testing.TB) *stepped {
+	c := &stepped{t: t, now: time.Second, tap: func(*wire.Batch) {}}
 	t.Cleanup(c.close)
-	g.announce(c.stores[0].Store, c.stores[1].Store, c.stores[2].Store)
+	for seed := range uint64(3) {
+		c.stores = append(c.stores, c.open(seed, vfs.NewMem()))
+	}
+	c.gossip.announce(c.stores[0].Store, c.stores[1].Store, c.stores[2].Store)
 	if err := c.stores[0].Bootstrap(); err != nil {
 		t.Fatal(err)
 	}
-	if !c.runUntil(time.Minute, func() bool { return replicated(c.stores[1].Store) && replicated(c.stores[2].Store) }) {
-		t.Fatal("the first range was not replicated")
-	}
 	return c
+}
+
+func (c *stepped) open(seed uint64, fs vfs.FS) *steppedStore {
+	s, cfg := &steppedStore{c: c, fs: fs}, c.gossip.config(seed, network(c.send))
+	cfg.Runtime, cfg.FS = s, fs
+	var err error
+	if s.Store, err = Open(cfg); err != nil {
+		c.t.Fatal(err)
+	}
+	return s
+}
+
+func (c *stepped) replicate() {
+	if !c.runUntil(time.Minute, func() bool { return replicated(c.stores[1].Store) && replicated(c.stores[2].Store) }) {
+		c.t.Fatal("the first range was not replicated")
+	}
 }
 
 func (c *stepped) close() {
@@ -153,6 +169,8 @@ func (c *stepped) runTasks() {
 		task()
 	}
 }
+
+func (c *stepped) run(d time.Duration) { c.runUntil(d, func() bool { return false }) }
 
 // runUntil gives every loop that is due one round for each millisecond.
 func (c *stepped) runUntil(limit time.Duration, done func() bool) bool {

@@ -18,7 +18,7 @@ func exercise(c *stepped) {
 	} {
 		c.ask(request)
 	}
-	c.runUntil(300*time.Millisecond, func() bool { return false })
+	c.run(300 * time.Millisecond)
 }
 
 // FuzzReceive has one store send another anything at all, under a true header.
@@ -61,7 +61,7 @@ func FuzzReceive(f *testing.F) {
 		c := newStepped(t)
 		b.To = c.stores[to].ID()
 		c.stores[from].send(b)
-		c.runUntil(time.Second, func() bool { return false })
+		c.run(time.Second)
 		exercise(c)
 	})
 }

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/wire"
+)
+
+// restoreSoleVoter puts back a copy of the first store from before its range had
+// other members, and cuts it off. The range has since been written.
+func restoreSoleVoter(t *testing.T) (*stepped, *steppedStore) {
+	c, backup := bootstrapStepped(t), vfs.NewMem()
+	old := c.stores[0]
+	if _, err := vfs.Clone(old.fs, backup, "store", "store"); err != nil {
+		t.Fatal(err)
+	}
+	if c.replicate(); !c.ask(put("a", "1")) {
+		t.Fatal("the write failed")
+	}
+	old.stopped.Store(true)
+	c.runTasks()
+	if err := old.Close(); err != nil {
+		t.Fatal(err)
+	}
+	c.stores[0] = c.open(7, backup)
+	c.tap = func(b *wire.Batch) {
+		if b.From == old.ID() || b.To == old.ID() {
+			b.To = 0
+		}
+	}
+	return c, c.stores[0]
+}
+
+func (s *steppedStore) get(key string) (response *seampb.Response) {
+	s.Submit([]*seampb.Request{{Read: &seampb.Read{Key: []byte(key)}}}, responder(func(r *seampb.Response) { response = r }))
+	s.c.runUntil(time.Minute, func() bool { return response != nil })
+	return response
+}
+
+func TestSoleVoterAsksEveryStoreThatItKnowsOf(t *testing.T) {
+	c, s := restoreSoleVoter(t)
+	c.run(10 * time.Second)
+	if response := s.get("a"); response.Error == nil || len(s.Replicas()[0].WaitingFor) != 2 {
+		t.Fatalf("it answered %v, and is %v", response, s.Replicas())
+	}
+	c.tap = func(*wire.Batch) {}
+	if !c.runUntil(time.Minute, func() bool { return replicated(s.Store) }) || s.failure != nil {
+		t.Errorf("it did not catch up: %v, %v", s.Replicas(), s.failure)
+	}
+}
+
+// One that knows of no other store cannot tell its disk from a cluster of one's.
+func TestSoleVoterGoesOnAloneUntilItHearsBetter(t *testing.T) {
+	c, s := restoreSoleVoter(t)
+	c.gossip.announce(s.Store)
+	c.run(time.Second)
+	if response := s.get("a"); response.Error == nil {
+		t.Fatalf("it gave nobody time to find it: %v", response)
+	}
+	c.run(5 * time.Second)
+	if response := s.get("a"); response.Error != nil {
+		t.Fatalf("a cluster of one would never restart: %v", response)
+	}
+	s.env.Directory.Learn(c.stores[1].Replicas()[0].Route)
+	if c.run(2 * time.Second); !errors.Is(s.failure, ErrCorrupt) {
+		t.Errorf("it went on: %v", s.failure)
+	}
+}
