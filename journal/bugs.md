@@ -99,3 +99,57 @@ ask. The range stayed on two copies until its next write, and nothing said so.
 
 A leader now stays awake for a follower whose appends are not known to be accepted, as it does for one that is behind.
 A rejection that comes late no longer marks a follower so, or that range would never sleep again.
+
+## Found by reading
+
+A reader who had not written the core went through it for what the storms cannot reach. Each test named here was seen to fail
+without its fix, but for the last two, which were written with theirs.
+
+### A copy from when the node was alone served the past (`TestCopyFromWhenTheNodeWasAloneGivesNoOldAnswer`, `TestSoleVoter*`)
+
+**Symptom.** A node was backed up while it was the whole cluster, the cluster grew, and the copy was put back. A current read
+on real nodes returned a value that had been overwritten. The simulator takes its backups only once there are three voters.
+
+**Cause.** R19 asks the other voters, and that descriptor names none. So recovery was over at once, and the replica elected
+itself, confirmed its own reads, and would have acknowledged writes.
+
+**Fix.** A range's only voter asks every store that it knows of for a newer descriptor, and gives a cluster three seconds to
+find it. If it hears of one later, its store stops and is rebuilt.
+
+**Still open.** A copy that knows of no other node, and is cut off for those seconds, serves as a cluster of one until it is
+found. From inside, it is one.
+
+### Old gossip excused a voter from R19 (`TestSavedRecordsAloneReplaceNobody`)
+
+A store counts as gone while a later one holds its address, and a node starts from the records that it saved. Suppose that B
+is wiped, C is backed up, and B gets its old disk back and catches up. Once C is restored it takes B for gone, until gossip
+says otherwise. It could recover on a lagging A's word alone, and the two would lack what B and C had acknowledged. The wrong
+"gone" was reproduced; the loss is reasoned. Now only a store that this run has seen alive replaces another.
+
+### An idle range refused reads at some timestamps (`bug_advance_that_came_to_nothing`)
+
+A leader proposed no entry to raise `last` if it had already proposed a later time. But an entry raises nothing if a Freeze, or a
+split that takes its keys, gets in first. Reads up to that time then failed at every replica until something else raised `last`.
+Only an entry that is yet to be applied is now counted on.
+
+### A slow sweep never finished (`bug_sweep_slower_than_the_horizon`)
+
+Every restriction voided the sweep under way, a higher horizon included. With a short `history.keep` the horizon rises every five
+seconds until a sweep finishes. So a range whose sweep took longer kept its span deletes, was never counted, and could not split.
+What was garbage at a lower horizon still is, and the sweep now goes on.
+
+### No large snapshot arrived at a low `snapshot.rate` (`bug_snapshot_slower_than_patience`)
+
+The pause for one chunk was longer than the receiver waits. Chunks now shrink with the rate, and the pause is bounded.
+
+### Nothing bounded scans (`TestFloodOfScansIsBounded`)
+
+Requests are admitted by their size, so one client could have 32,000 scans running at once, each with a goroutine and up to a
+megabyte of answer. A few now run at a time, and those that would wait long are refused.
+
+### Malformed messages crashed their receiver (`FuzzReceive`, `wire/check_test.go`)
+
+Changing random fields of real traffic between three stores gave about a dozen different panics in 6,000 runs: a term that
+overflows, a replica ID that Raft reserves, a snapshot with no voter, and entries with a part missing, which would have crashed
+every restart too. No store sends these. They are now dropped (`wire/check.go`), and 9,900 more runs gave none. A peer that lies
+in good form is still believed.
