@@ -42,6 +42,13 @@ groups:
           summary: "The store on {{ $labels.instance }} failed, and was reopened or rebuilt from its peers."
           action: Read its log. Replace the disk if it was at fault.
 
+      - alert: SeamReplicasDisagreed
+        expr: increase(seam_disagreements_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas of a range that {{ $labels.instance }} leads held different data."
+          action: Its log names the range. One that was outvoted is rebuilt by itself; suspect that machine's memory. Run seam check.
+
       - alert: SeamReplicasWaiting
         expr: seam_replicas_waiting > 0
         for: 5m
@@ -54,7 +61,7 @@ groups:
         expr: seam_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes that add data."
+          summary: "The disk of {{ $labels.instance }} is nearly full. A range on two such disks takes no more data."
           action: Free some space, delete data, or add nodes.
 
       - alert: SeamDiskFillingUp

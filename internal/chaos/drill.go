@@ -27,7 +27,8 @@ var Drills = []Scenario{
 	{"rolling", "a rolling restart by SIGTERM fails no request", drill(rollingDrill)},
 	{"sleepers", "4,000 sleeping ranges fail over with one election each, and a return disturbs none", drill(sleepersDrill)},
 	{"one-way", "a node that is cut off in one direction loses its leaders", drill(oneWayDrill)},
-	{"overload", "three times the peak load", drill(overloadDrill)},
+	{"overload", "three times the peak load", drill(func() Script { return overloadDrill(false) })},
+	{"overload-etcd", "8,192 callers at once, through the etcd API", drill(func() Script { return overloadDrill(true) })},
 	{"disk-hung", "a node whose file system is frozen loses its leaders (needs root)", drill(hungDiskDrill)},
 	{"disk-one-full", "one small disk fills up, and the others carry on (needs root)", drill(oneFullDiskDrill)},
 	{"disk-all-full", "full disks refuse writes, take deletes, and recover (needs root)", drill(allFullDisksDrill)},
@@ -75,7 +76,7 @@ func withArchival(cfg ledger.Config, duration time.Duration) ledger.Config {
 
 // startLedger loads the accounts, and returns once the traffic has begun.
 func (r *run) startLedger(cfg ledger.Config) (_ *traffic, err error) {
-	target := ledger.Target{Endpoints: r.endpoints}
+	target := ledger.Target{Endpoints: r.endpoints, Etcd: r.ledgerViaEtcd}
 	if r.cfg.Certs != "" {
 		if target.TLS, err = certs.ClientTLS(r.cfg.Certs, certs.Admin); err != nil {
 			return nil, err

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -59,8 +60,8 @@ type Script struct {
 	metrics   []string
 	// zones and machines, unless 0, are how many of each the nodes take turns at.
 	zones, machines int
-	// cores, unless 0, is each node's GOMAXPROCS.
-	cores int
+	// cramped nodes all share the machine's last core.
+	cramped bool
 	// direct nodes have no proxies, and so no faults of the network.
 	direct bool
 	// build, if set, makes the program that the nodes run, in the given folder.
@@ -81,11 +82,12 @@ type run struct {
 	cluster *local.Cluster // nil, as network is, if the nodes are elsewhere
 	network *network
 
-	endpoints []string
-	goClients []*goAPI
-	etcd      []*etcdAPI // one for each node, as are the meters
-	meters    []*meter
-	workload  *workload
+	endpoints     []string
+	goClients     []*goAPI
+	etcd          []*etcdAPI // one for each node, as are the meters
+	meters        []*meter
+	workload      *workload
+	ledgerViaEtcd bool
 
 	// What repeat has started goes on while the script is playing.
 	playing    context.Context
@@ -218,8 +220,10 @@ func (r *run) launch(script Script) (err error) {
 		Prepare: func(n *local.Node, cmd *exec.Cmd) {
 			// In a node built with the race detector, a race is then an unexpected exit.
 			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))
-			if script.cores > 0 {
-				cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", script.cores))
+			if script.cramped {
+				cmd.Path, cmd.Err = exec.LookPath("taskset")
+				cmd.Args = append([]string{cmd.Path, "-c", fmt.Sprint(runtime.NumCPU() - 1)}, cmd.Args...)
+				cmd.Env = append(cmd.Env, "GOMAXPROCS=")
 			}
 			if script.machines > 0 {
 				cmd.Args = append(cmd.Args, "--machine", fmt.Sprint("machine", n.Index%script.machines+1))

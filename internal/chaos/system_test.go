@@ -4,6 +4,7 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -13,5 +14,15 @@ func TestLongStorms(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playStorm(t, uint64(nodes), 1500, nodes, 3*time.Minute, FaultNames()...)
 		})
+	}
+}
+
+// TestDrills plays a few that need no privileges, and no core to themselves.
+func TestDrills(t *testing.T) {
+	quick := []string{"rebuild", "scattered-one-down", "rolling", "corrupt"}
+	for _, d := range Drills {
+		if slices.Contains(quick, d.Name) {
+			t.Run(d.Name, func(t *testing.T) { play(t, 1, 500, d.Script(true)) })
+		}
 	}
 }

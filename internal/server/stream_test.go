@@ -29,12 +29,13 @@ type fakeStore struct {
 	Store
 	value  []byte
 	reads  atomic.Int64
+	hung   atomic.Bool
 	writes chan func()
 }
 
 func (f *fakeStore) Now() int64    { return 42 }
 func (f *fakeStore) Lagging() bool { return false }
-func (f *fakeStore) Hung() bool    { return false }
+func (f *fakeStore) Hung() bool    { return f.hung.Load() }
 
 func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
 	for _, req := range reqs {
@@ -297,5 +298,19 @@ func BenchmarkStream(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/request")
 		})
+	}
+}
+
+func TestStreamEndsWhenTheStoreHangs(t *testing.T) {
+	f := newFixture(t, 0)
+	stream := f.open(t.Context())
+	if err := stream.Send(batchOf(1, true)); err != nil {
+		t.Fatal(err)
+	}
+	<-f.fake.writes
+	f.fake.hung.Store(true)
+	stream.Send(&seampb.RequestBatch{})
+	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("a ping got %v", err)
 	}
 }
