@@ -63,6 +63,20 @@ later term and a move. It counted a removed member's store, and had no heartbeat
 
 **Fix.** A pre-vote from a replica that is already in a later term is never put off.
 
+### A merge that only a descriptor knew of stopped both ranges (`bug_merge_known_only_by_descriptor`)
+
+**Symptom.** With two of three members up, the left range had a leader that never committed, and the right range had none.
+It was seed 279 of e4257b0, once the second's wait at a cluster's start was taken out to see what that wait hid.
+
+**Cause.** A and B committed a merge, B lost power before it had recorded that, and A was lost. To commit the entry again, C
+had to take it, and so first freeze its right range (R8). But B's right replica knew from the directory that its range had been
+merged away, and such a replica never finishes recovering (R19).
+
+**Fix.** As for a removed voter: the descriptor names the merge's entry, and a replica that holds that entry commits it.
+
+**Still open.** The wait does hide one thing (seed 17 there). If all three stores lose power within a moment of a range's going
+from two voters to three, nobody remembers that the promotion committed, and the range needs both of the first two to return.
+
 ### A late rejection kept a learner from being promoted (seed 32442)
 
 A rejection that arrived after the acknowledgement marked the learner as not accepting appends. Raft ignored it and sent nothing

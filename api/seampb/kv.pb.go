@@ -1374,9 +1374,9 @@ type Descriptor struct {
 	Generation  uint64    `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Members     []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplica uint64    `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
-	// The entry of the range's log that last changed its members, if any has.
-	MembersIndex  uint64 `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
-	MembersTerm   uint64 `protobuf:"varint,8,opt,name=members_term,json=membersTerm,proto3" json:"members_term,omitempty"`
+	// The entry of the range's log that last changed its members or merged, if any has.
+	ChangeIndex   uint64 `protobuf:"varint,7,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	ChangeTerm    uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,16 +1453,16 @@ func (x *Descriptor) GetNextReplica() uint64 {
 	return 0
 }
 
-func (x *Descriptor) GetMembersIndex() uint64 {
+func (x *Descriptor) GetChangeIndex() uint64 {
 	if x != nil {
-		return x.MembersIndex
+		return x.ChangeIndex
 	}
 	return 0
 }
 
-func (x *Descriptor) GetMembersTerm() uint64 {
+func (x *Descriptor) GetChangeTerm() uint64 {
 	if x != nil {
-		return x.MembersTerm
+		return x.ChangeTerm
 	}
 	return 0
 }
@@ -2045,7 +2045,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\xfa\x01\n" +
+	"\aREFUSED\x10\b\"\xf6\x01\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2055,9 +2055,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\amembers\x18\x05 \x03(\v2\x0f.seam.v1.MemberR\amembers\x12!\n" +
-	"\fnext_replica\x18\x06 \x01(\x04R\vnextReplica\x12#\n" +
-	"\rmembers_index\x18\a \x01(\x04R\fmembersIndex\x12!\n" +
-	"\fmembers_term\x18\b \x01(\x04R\vmembersTerm\"f\n" +
+	"\fnext_replica\x18\x06 \x01(\x04R\vnextReplica\x12!\n" +
+	"\fchange_index\x18\a \x01(\x04R\vchangeIndex\x12\x1f\n" +
+	"\vchange_term\x18\b \x01(\x04R\n" +
+	"changeTerm\"f\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +

@@ -341,8 +341,8 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.Id = m.Id
 	r.Generation = m.Generation
 	r.NextReplica = m.NextReplica
-	r.MembersIndex = m.MembersIndex
-	r.MembersTerm = m.MembersTerm
+	r.ChangeIndex = m.ChangeIndex
+	r.ChangeTerm = m.ChangeTerm
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -968,10 +968,10 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 	if this.NextReplica != that.NextReplica {
 		return false
 	}
-	if this.MembersIndex != that.MembersIndex {
+	if this.ChangeIndex != that.ChangeIndex {
 		return false
 	}
-	if this.MembersTerm != that.MembersTerm {
+	if this.ChangeTerm != that.ChangeTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2025,13 +2025,13 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MembersTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersTerm))
+	if m.ChangeTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTerm))
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.MembersIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersIndex))
+	if m.ChangeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2830,11 +2830,11 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.NextReplica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReplica))
 	}
-	if m.MembersIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
+	if m.ChangeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
 	}
-	if m.MembersTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersTerm))
+	if m.ChangeTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5237,9 +5237,9 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
 			}
-			m.MembersIndex = 0
+			m.ChangeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5249,16 +5249,16 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MembersIndex |= uint64(b&0x7F) << shift
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembersTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTerm", wireType)
 			}
-			m.MembersTerm = 0
+			m.ChangeTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5268,7 +5268,7 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MembersTerm |= uint64(b&0x7F) << shift
+				m.ChangeTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8484,9 +8484,9 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
 			}
-			m.MembersIndex = 0
+			m.ChangeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8496,16 +8496,16 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MembersIndex |= uint64(b&0x7F) << shift
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembersTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTerm", wireType)
 			}
-			m.MembersTerm = 0
+			m.ChangeTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8515,7 +8515,7 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MembersTerm |= uint64(b&0x7F) << shift
+				m.ChangeTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

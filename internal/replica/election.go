@@ -138,7 +138,7 @@ func (r *Replica) campaign() {
 	g.campaigns++
 	r.wakeAt(g.campaignAt)
 	r.collectIfObsolete()
-	r.learnMembers()
+	r.learnChange()
 	switch voters := r.reachableVoters(); {
 	case r.behindFloor():
 		r.pokeMembers()

@@ -135,7 +135,7 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	}
 	desc := r.editLayout().Range
 	desc.Generation++
-	desc.MembersIndex, desc.MembersTerm = r.applied.index, r.applied.term
+	desc.ChangeIndex, desc.ChangeTerm = r.applied.index, r.applied.term
 	switch change.Kind {
 	case wire.MemberChange_ADD_LEARNER:
 		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true, Life: change.Life})
@@ -159,15 +159,16 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	}
 }
 
-// learnMembers commits a change of members that is in the log, if a descriptor
-// shows that it was committed. Raft cannot be left to: the removed voter leaves on
-// that same proof, and without it the old members may have no majority.
-func (r *Replica) learnMembers() {
+// learnChange commits a change of members or a merge that is in the log, if a
+// descriptor shows that it was committed. Raft cannot be left to: on that same proof
+// a removed voter leaves and a merged right range stops, and without them the entry
+// may never reach a majority again.
+func (r *Replica) learnChange() {
 	newer := r.superseded(r.meta.Start, r.desc().GetGeneration())
 	if newer.GetId() != r.rangeID {
 		return
 	}
-	switch at := (&wire.Position{Index: newer.MembersIndex, Term: newer.MembersTerm}); {
+	switch at := (&wire.Position{Index: newer.ChangeIndex, Term: newer.ChangeTerm}); {
 	case !r.leads():
 		r.learnCommitted(at)
 	case at.Index > r.meta.Commit && r.holds(at) && r.host.Now() >= r.raft.leader.since+commitOverdue:

@@ -112,6 +112,7 @@ func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) erro
 	layout := r.editLayout()
 	layout.Merge = nil
 	layout.Range.End = c.Right.End
+	layout.Range.ChangeIndex, layout.Range.ChangeTerm = r.applied.index, r.applied.term
 	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation) + 1
 	r.joinData(right)
 

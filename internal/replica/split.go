@@ -47,7 +47,7 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	layout.Range.Generation++
 	desc := layout.Range.CloneVT()
 	desc.Id, desc.Start, layout.Range.End = split.Right, split.Key, split.Key
-	desc.MembersIndex, desc.MembersTerm = 0, 0
+	desc.ChangeIndex, desc.ChangeTerm = 0, 0
 	layout.Splits = append(layout.Splits, &wire.OpenSplit{Right: desc, At: r.applied.wire()})
 	rightData := r.divideData(split.LeftBytes, desc)
 	r.meter.splitAt = r.host.Now()

@@ -61,7 +61,7 @@ func (r *Replica) tend() {
 	r.collectIfObsolete()
 	r.checkHandOver()
 	if !r.serving() {
-		r.learnMembers()
+		r.learnChange()
 		return
 	}
 	if !l.quorum || r.outlived() {

@@ -84,10 +84,20 @@ func (c *Cluster) gossip() {
 			routes, next := from.process.directory.Changes(p.view.copied[from.process], 0)
 			p.view.copied[from.process] = next
 			for _, route := range routes {
-				p.directory.Learn(route)
+				if route.Range.Id != n.hushed {
+					p.directory.Learn(route)
+				}
 			}
 		}
 	}
+}
+
+// Hush keeps gossip about one range from the node. With 0 it hears of all again.
+func (n *Node) Hush(rangeID uint64) {
+	if n.hushed != 0 && n.process != nil {
+		clear(n.process.view.copied)
+	}
+	n.hushed = rangeID
 }
 
 // hearGossip updates the process's view. One that is joining knows only itself.

@@ -52,6 +52,7 @@ func (n *Node) heal() {
 	}
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start
 	n.Disarm()
+	n.Hush(0)
 	n.Start()
 	n.SetSpace(replica.Ample)
 }

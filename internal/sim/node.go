@@ -34,6 +34,8 @@ type Node struct {
 	// slowDisk and slowLinks are added to each task, and each batch either way.
 	slowDisk, slowLinks Delay
 	holds               []*Hold
+	// hushed is the range, if any, of which gossip tells it nothing.
+	hushed uint64
 	// onCrash is told when a trap or a disk error has ended the process.
 	onCrash func()
 	trap    *trap

@@ -37,7 +37,7 @@ func (a *args) packets() *hold {
 
 func (s *Script) holdCommand(verb string, a *args) bool {
 	switch verb {
-	case "hold", "drop", "watch", "stall", "pause", "cut":
+	case "hold", "drop", "watch", "stall", "pause", "hush", "cut":
 		name := a.word()
 		require(s.holds[name] == nil, "%q is in use", name)
 		s.holds[name] = s.newHold(verb, a)
@@ -99,6 +99,10 @@ func (s *Script) newHold(verb string, a *args) *hold {
 	case "pause":
 		h.work = a.node().Pause()
 		h.release = h.work.Release
+	case "hush":
+		n := a.node()
+		n.Hush(uint64(a.number()))
+		h.release = func() { n.Hush(0) }
 	case "cut":
 		from, oneWay, to := a.nodes(), a.skip(">"), a.nodes()
 		h.release = s.Cut(from, to)

@@ -26,6 +26,7 @@
 //	watch NAME PATTERN     lets them by
 //	stall NAME NODE TASK   keeps back one kind of store.Task, or "loop0", "loop1"...
 //	pause NAME NODE
+//	hush NAME NODE N       keeps gossip about range N from it
 //	cut NAME A,B C         partitions both ways; "A,B > C" loses only that direction
 //
 // Meanwhile:
