@@ -42,6 +42,7 @@ type Engine struct {
 	cache   *cache
 	census  *census
 	fs      vfs.FS
+	dir     string
 	opts    Options
 	tuning  *pebble.Options
 	failure atomic.Pointer[error]
@@ -49,6 +50,8 @@ type Engine struct {
 	removed removals
 	janitor janitor
 	wal     *walFS
+	// writtenAtReclaim is how much had been logged at the last Reclaim.
+	writtenAtReclaim atomic.Int64
 	// syncing counts the callers that are waiting for durability.
 	syncing atomic.Int32
 	// reshaped is set when the tree has changed since overloaded was.
@@ -57,7 +60,7 @@ type Engine struct {
 
 // Open opens the engine in dir, and creates it if there is none.
 func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
-	e := &Engine{fs: fs, opts: opts.withDefaults()}
+	e := &Engine{fs: fs, dir: dir, opts: opts.withDefaults()}
 	e.tuning = e.pebbleOptions()
 	db, err := pebble.Open(dir, e.tuning)
 	if err == nil && e.err() != nil {

@@ -71,6 +71,9 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 		return err
 	}
 	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
+	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
+		return err
+	}
 	enough := max(m.Total().TablesSize/worthCompacting, memTable/256)
 	for _, r := range e.removed.take(enough, int64(m.WAL.BytesIn), memTable/8) {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
@@ -82,6 +85,18 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 		} else if err := e.db.Compact(ctx, r.lower, r.upper, false); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// shedLogs gives back the room that write-ahead logs take, once writes have all but stopped.
+func (e *Engine) shedLogs(written, logged int64) error {
+	memTable := e.opts.MemTableBytes
+	if written-e.writtenAtReclaim.Swap(written) > memTable/256 {
+		return nil
+	}
+	if reused := e.wal.dropSpare(e.dir); reused || logged > memTable/32 {
+		return e.db.Flush()
 	}
 	return nil
 }

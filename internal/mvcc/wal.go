@@ -11,12 +11,15 @@ import (
 // writeBackBytes is how much of a log may be dirty before the kernel is told to write it.
 const writeBackBytes = 512 << 10
 
-// walFS stands between Pebble and its write-ahead logs, for two reasons.
+// walFS stands between Pebble and its write-ahead logs, for three reasons.
 //
 // When a memtable fills, Pebble syncs its log and creates the next, and no commit
 // can proceed meanwhile. Here both are put off until the first write to the new
 // log, which is made by a goroutine that no commit waits for. The order on disk
 // is the same, so a crash still loses only a suffix.
+//
+// Pebble keeps five old logs at full size for ever, since writing over a file is
+// cheaper than extending one. Here one is kept, and only while the engine is busy.
 //
 // And if a log fails, Pebble panics in whichever goroutine commits next. Here the
 // Engine fails instead, and nothing more is written. No caller is misled: a commit
@@ -28,12 +31,58 @@ type walFS struct {
 	mu sync.Mutex
 	// unsynced is the last log, if Pebble has closed it and it is not yet synced.
 	unsynced vfs.File
+
+	spareMu sync.Mutex
+	// spare is the path of an old log that may be written over, if there is one.
+	spare  string
+	reused bool
+}
+
+const spareLog = "SPARE-LOG"
+
+func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// Remove keeps a log as the spare. What it holds does no harm, because every
+// record names the log that it was written to.
+func (fs *walFS) Remove(name string) error {
+	if isLog(name) {
+		fs.spareMu.Lock()
+		defer fs.spareMu.Unlock()
+		if spare := fs.PathJoin(fs.PathDir(name), spareLog); fs.spare == "" && fs.Rename(name, spare) == nil {
+			fs.spare = spare
+			return nil
+		}
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *walFS) open(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.spareMu.Lock()
+	defer fs.spareMu.Unlock()
+	spare := fs.spare
+	if fs.spare = ""; spare == "" {
+		return fs.FS.Create(name, category)
+	}
+	fs.reused = true
+	if err := fs.Rename(spare, name); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(name, category)
+}
+
+// dropSpare deletes the spare in dir, and reports whether any has been used since the last call.
+func (fs *walFS) dropSpare(dir string) (reused bool) {
+	fs.spareMu.Lock()
+	defer fs.spareMu.Unlock()
+	_ = fs.FS.Remove(fs.PathJoin(dir, spareLog)) // there may be none
+	reused, fs.reused, fs.spare = fs.reused, false, ""
+	return reused
 }
 
 func (fs *walFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *walFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !strings.HasSuffix(name, ".log") {
+	if !isLog(name) {
 		return fs.FS.Create(name, category)
 	}
 	// The stand-in has no descriptor, so Pebble does not preallocate.
@@ -84,7 +133,7 @@ func (f *walFile) create() (err error) {
 	if fs.settle(); fs.e.err() != nil {
 		return fs.e.err()
 	}
-	if f.real, err = fs.FS.Create(f.name, f.category); err != nil {
+	if f.real, err = fs.open(f.name, f.category); err != nil {
 		return err
 	}
 	dir, err := fs.OpenDir(fs.PathDir(f.name))
@@ -130,8 +179,8 @@ func (f *walFile) Close() error {
 	return f.File.Close()
 }
 
-// noRecycling deletes old logs. Pebble would keep five at full size for ever,
-// unless it takes the cleaner for one that archives them.
+// noRecycling has Pebble delete old logs, as it does only if it takes the cleaner
+// for one that archives them.
 type noRecycling struct {
 	pebble.DeleteCleaner
 	archiving // deeper, so it supplies only the mark
