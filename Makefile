@@ -1,7 +1,8 @@
 TOOLS := bin/tools
-GOTEST := go test -timeout 15m
+# No cached results: many tests build and run the program, which the cache cannot see.
+GOTEST := go test -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench sim mutants lint generate
+.PHONY: build demo test test-race test-system test-bench chaos sim mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -14,16 +15,17 @@ demo: build
 test:
 	$(GOTEST) ./...
 
-# Also needs a C compiler.
+# Also needs a C compiler. It leaves the longest runs of models to "make test".
 test-race:
-	$(GOTEST) -race ./...
+	$(GOTEST) -race -short ./...
 
-# The packages that have tests with other programs: etcdctl, Chromium, promtool.
-# On Debian and Ubuntu it installs those that are missing.
+# The tests behind the build tag "system": long storms and drills, and those with
+# etcdctl, Chromium and promtool, which it installs on Debian and Ubuntu.
+SYSTEM_FILES = $(shell grep -rl --include='*_test.go' '^//go:build system' .)
+SYSTEM_TESTS = $(shell grep -ho '^func Test[[:alnum:]]*' $(SYSTEM_FILES) | cut -c6- | paste -sd'|' -)
 test-system:
 	.ci/install-system-packages
-	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system \
-		$$(grep -rlE --include='*_test.go' '^//go:build system' . | xargs -n1 dirname | sort -u)
+	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system -run '^($(SYSTEM_TESTS))$$' $(sort $(dir $(SYSTEM_FILES)))
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
 # make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS=scenario.

@@ -64,7 +64,11 @@ type world struct {
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {
-	for seed := range uint64(24) {
+	seeds := uint64(24)
+	if testing.Short() {
+		seeds = 10
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &world{T: t, rnd: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), model: model{}}

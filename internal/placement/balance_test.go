@@ -24,6 +24,9 @@ func (m *model) expectGoal(name string, goal func() bool, seconds, moves int) {
 
 // threeStores returns a balanced cluster whose ranges all split off one leader.
 func threeStores(t *testing.T, zones, ranges int) *model {
+	if testing.Short() {
+		t.Skip("it models minutes of a whole cluster")
+	}
 	t.Parallel()
 	m := newModel(t, 1)
 	m.addStores(3, zones)
