@@ -33,6 +33,9 @@ Alternately, with the same server, on a machine with a load average of 35 to 60:
 More is served than the "peak" because a closed loop keeps the ledger's mix, while under
 overload the cheap reads nearly all get through. The writes are the fair measure.
 
+They cost nothing that showed without overload. A closed loop of 8,192 on three nodes of
+three cores, four runs each, made 195,000-284,000 ops/s with windows and 199,000-233,000 without.
+
 **A wrong guess about the drill.** It first took its peak from 1,024 requests in flight and
 gave each node a core. That "passed" at 224%, because the closed loop was bound by latency
 and the driver could not offer what it claimed. The drill now checks the driver's lag.
