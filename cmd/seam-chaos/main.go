@@ -145,12 +145,12 @@ func recordCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	p := newPlayer(cmd)
-	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`")
+	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or in a large cluster a few")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if len(*endpoints) == 0 || len(*metrics) != len(*endpoints) {
-			return errors.New("--endpoints and --http must each name every node")
+		if len(*endpoints) == 0 || len(*metrics) < len(*endpoints) {
+			return errors.New("--http must name every node, and --endpoints all or some of them")
 		}
 		return p.play(cmd.Context(), "record", chaos.Watch(*endpoints, *metrics, *duration))
 	}

@@ -74,8 +74,9 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 		after.NotRecovered = err.Error()
 	}
 	for _, m := range r.meters {
-		for _, name := range []string{splits, merges, snapshots, subsumptions, followerReads} {
-			after.Counters[name] += m.grown(ctx, name)
+		m.sample(ctx)
+		for name, growth := range m.growth {
+			after.Counters[name] += growth
 		}
 	}
 	return after

@@ -84,7 +84,7 @@ type run struct {
 
 	endpoints     []string
 	goClients     []*goAPI
-	etcd          []*etcdAPI // one for each node, as are the meters
+	etcd          []*etcdAPI // one for each endpoint
 	meters        []*meter
 	workload      *workload
 	ledgerViaEtcd bool
@@ -135,7 +135,7 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 	var finish context.CancelFunc
 	r.playing, finish = context.WithCancel(ctx)
 	for _, m := range r.meters {
-		r.repeat(250*time.Millisecond, func() { m.sample(r.playing) })
+		r.repeat(max(250, 10*time.Duration(len(r.meters)))*time.Millisecond, func() { m.sample(r.playing) })
 	}
 	unmet := script.play(r)
 	if unmet != nil {
