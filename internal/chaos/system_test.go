@@ -10,6 +10,7 @@ import (
 )
 
 func TestLongStorms(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playStorm(t, uint64(nodes), 1500, nodes, 3*time.Minute, FaultNames()...)
@@ -19,6 +20,7 @@ func TestLongStorms(t *testing.T) {
 
 // TestDrills plays a few that need no privileges, and no core to themselves.
 func TestDrills(t *testing.T) {
+	t.Parallel()
 	quick := []string{"rebuild", "scattered-one-down", "rolling", "corrupt"}
 	for _, d := range Drills {
 		if slices.Contains(quick, d.Name) {
