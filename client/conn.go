@@ -1,6 +1,8 @@
 package client
 
 import (
+"github.com/seamkv/seam/internal/xp"
+xt "time"
 	"context"
 	"errors"
 	"fmt"
@@ -159,6 +161,7 @@ func (cn *conn) handshake() error {
 
 func (cn *conn) write() {
 	var batch []byte
+var last xt.Time
 	for {
 		select {
 		case <-cn.work:
@@ -166,7 +169,8 @@ func (cn *conn) write() {
 			return
 		}
 		// Callers that are ready to run add to the batch first.
-		runtime.Gosched()
+runtime.Gosched()
+xp.Pace(&last,xp.C)
 		cn.mu.Lock()
 		full, ping := cn.full, cn.watch.takePing()
 		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0

@@ -1,6 +1,8 @@
 package transport
 
 import (
+"github.com/seamkv/seam/internal/xp"
+xt "time"
 	"bufio"
 	"encoding/binary"
 	"errors"
@@ -159,7 +161,9 @@ func (l *link) pump(c *watchedConn) {
 	defer c.Close()
 
 	var buf []byte
+var last xt.Time
 	for ; !ended.Load(); <-l.wake {
+xp.Pace(&last,xp.L)
 		if buf = l.take(buf); len(buf) == 0 {
 			continue
 		}
