@@ -1,8 +1,6 @@
 package client
 
 import (
-"github.com/seamkv/seam/internal/xp"
-xt "time"
 	"context"
 	"errors"
 	"fmt"
@@ -161,7 +159,6 @@ func (cn *conn) handshake() error {
 
 func (cn *conn) write() {
 	var batch []byte
-var last xt.Time
 	for {
 		select {
 		case <-cn.work:
@@ -169,8 +166,7 @@ var last xt.Time
 			return
 		}
 		// Callers that are ready to run add to the batch first.
-runtime.Gosched()
-xp.Pace(&last,xp.C)
+		runtime.Gosched()
 		cn.mu.Lock()
 		full, ping := cn.full, cn.watch.takePing()
 		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0

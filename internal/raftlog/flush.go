@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-"github.com/seamkv/seam/internal/xp"
-xt "time"
 	"fmt"
 	"slices"
 )
@@ -23,7 +21,6 @@ type frame struct {
 
 func (f *frame) empty() bool { return len(f.bytes) == 0 && len(f.callbacks) == 0 }
 
-var lastF xt.Time
 func reuse(b []byte) []byte {
 	if cap(b) > maxIdleBuffer {
 		return nil
@@ -81,7 +78,6 @@ func (l *Log) enqueueLocked(records []byte) uint64 {
 // callback ever runs again.
 func (l *Log) Flush() error {
 	for {
-xp.Pace(&lastF,xp.F)
 		if err := l.flushOnce(); err != nil {
 			return err
 		}

@@ -1,8 +1,6 @@
 package server
 
 import (
-"github.com/seamkv/seam/internal/xp"
-xt "time"
 	"context"
 	"errors"
 	"io"
@@ -232,7 +230,6 @@ func (o *outlet) Respond(resp *seampb.Response) {
 }
 
 func (st *stream) send(conn seampb.KV_StreamServer) error {
-var last xt.Time
 	var taken []sizedResponse
 	var batch seampb.ResponseBatch
 	for {
@@ -244,7 +241,6 @@ var last xt.Time
 		if st.s.hung() {
 			return errHung // the client then sends elsewhere what the store is sitting on
 		}
-xp.Pace(&last,xp.S)
 		st.mu.Lock()
 		taken, st.queue = st.queue, taken[:0]
 		pinged, ending, answered := st.pinged, st.ending, st.inFlight == 0

@@ -1,8 +1,6 @@
 package store
 
 import (
-"github.com/seamkv/seam/internal/xp"
-xt "time"
 	"sync"
 	"time"
 )
@@ -68,7 +66,6 @@ func (m *machine) Wake(loop int) {
 func (m *machine) runLoop(s *Store, loop int) {
 	timer, setFor := time.NewTimer(0), time.Duration(0)
 	defer timer.Stop()
-var last xt.Time
 	for {
 		select {
 		case <-m.stop:
@@ -77,7 +74,6 @@ var last xt.Time
 		case <-timer.C:
 			setFor = 0
 		}
-xp.Pace(&last,xp.W)
 		switch next := s.Run(loop); {
 		case next <= m.Mono():
 			m.Wake(loop)

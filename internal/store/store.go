@@ -1,7 +1,6 @@
 package store
 
 import (
-"github.com/seamkv/seam/internal/xp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -84,7 +83,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory := cfg.Settings.NodeMemory
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
-		CacheBytes: memory * 3 / 8, MemTableBytes: max(int64(xp.M/1000),1)<<20, Logger: s.env.Logger, Fatal: s.fail,
+		CacheBytes: memory * 3 / 8, MemTableBytes: min(memory/32, 128<<20), Logger: s.env.Logger, Fatal: s.fail,
 	})
 	if err != nil {
 		return err

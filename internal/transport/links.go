@@ -1,8 +1,6 @@
 package transport
 
 import (
-"github.com/seamkv/seam/internal/xp"
-xt "time"
 	"bufio"
 	"encoding/binary"
 	"errors"
@@ -161,9 +159,7 @@ func (l *link) pump(c *watchedConn) {
 	defer c.Close()
 
 	var buf []byte
-var last xt.Time
 	for ; !ended.Load(); <-l.wake {
-xp.Pace(&last,xp.L)
 		if buf = l.take(buf); len(buf) == 0 {
 			continue
 		}
