@@ -3,6 +3,7 @@ package mvcc
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,9 +22,9 @@ const writeBackBytes = 512 << 10
 // Pebble keeps five old logs at full size for ever, since writing over a file is
 // cheaper than extending one. Here one is kept, and only while the engine is busy.
 //
-// And if a log fails, Pebble panics in whichever goroutine commits next. Here the
-// Engine fails instead, and nothing more is written. No caller is misled: a commit
-// checks the Engine after Pebble returns.
+// And if a log or its folder fails, Pebble panics in whichever goroutine commits
+// next. Here the Engine fails instead, and no more is logged. No caller is misled:
+// a commit checks the Engine after Pebble returns.
 type walFS struct {
 	vfs.FS
 	e *Engine
@@ -36,6 +37,10 @@ type walFS struct {
 	// spare is the path of an old log that may be written over, if there is one.
 	spare  string
 	reused bool
+
+	// Each part of Pebble opens the folder for itself. The part that keeps the logs
+	// is the last to do so before the first log is created.
+	lastOpened, ofLogs atomic.Pointer[folder]
 }
 
 const spareLog = "SPARE-LOG"
@@ -85,9 +90,38 @@ func (fs *walFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	if !isLog(name) {
 		return fs.FS.Create(name, category)
 	}
+	fs.ofLogs.CompareAndSwap(nil, fs.lastOpened.Load())
 	// The stand-in has no descriptor, so Pebble does not preallocate.
 	standIn, err := vfs.NewMem().Create("log", category)
 	return &walFile{File: standIn, fs: fs, name: name, category: category}, err
+}
+
+func (fs *walFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{dir, fs}
+	fs.lastOpened.Store(f)
+	return f, nil
+}
+
+type folder struct {
+	vfs.File
+	fs *walFS
+}
+
+// Sync hides a failure only from the logs. A flush must hear of it, or it would
+// record a table that a crash can lose.
+func (f *folder) Sync() error {
+	err := f.File.Sync()
+	if err != nil {
+		f.fs.e.fail(err)
+	}
+	if f == f.fs.ofLogs.Load() {
+		return nil
+	}
+	return err
 }
 
 // swapUnsynced leaves a log to be synced later, and returns the one that was.
@@ -136,7 +170,7 @@ func (f *walFile) create() (err error) {
 	if f.real, err = fs.open(f.name, f.category); err != nil {
 		return err
 	}
-	dir, err := fs.OpenDir(fs.PathDir(f.name))
+	dir, err := fs.FS.OpenDir(fs.PathDir(f.name))
 	if err != nil {
 		return err
 	}

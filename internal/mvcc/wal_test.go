@@ -1,12 +1,15 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // Small memtables make for many logs, most of them written over older ones.
@@ -55,4 +58,28 @@ func TestIdleEngineKeepsNoLogs(t *testing.T) {
 	}
 	equal(t, size < 1<<10, true)
 	check(t, e.Close())
+}
+
+func TestFolderThatCannotBeSyncedFailsTheEngine(t *testing.T) {
+	var broken atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpFileSync && op.Path == "db" {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	check(t, must(Open(fs, "db", Options{})).Close())
+	for range 2 { // an old engine, and then a new one
+		e := must(Open(fs, "db", Options{MemTableBytes: 32 << 10}))
+		check(t, e.Sync()) // so the first log exists, and the next sync of the folder is Pebble's
+		broken.Store(true)
+		var err error
+		for b := e.NewBatch(); err == nil; err = b.Commit() {
+			b.SetMeta([]byte("k"), make([]byte, 4000))
+		}
+		broken.Store(false)
+		equal(t, errors.Is(err, errorfs.ErrInjected), true)
+		equal(t, errors.Is(e.Close(), errorfs.ErrInjected), true)
+		check(t, fs.RemoveAll("db"))
+	}
 }
