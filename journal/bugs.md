@@ -156,6 +156,17 @@ What was garbage at a lower horizon still is, and the sweep now goes on.
 
 The pause for one chunk was longer than the receiver waits. Chunks now shrink with the rate, and the pause is bounded.
 
+### A read error left a round's calls unanswered (`TestCallsAreAnsweredWhenThe*CannotBeRead`)
+
+A store that cannot read its log or its engine stops in mid-round, and answers what it holds as it closes. But the calls that
+the round had in hand were in no list any more. Each now stays where closing finds it, or is reported as unknown.
+
+### Pebble panicked if its folder could not be synced (`TestFolderThatCannotBeSyncedFailsTheEngine`)
+
+It syncs the folder as it starts a write-ahead log, inside a commit. The engine now fails instead, as it does for the log itself.
+
+**Still open.** Pebble also panics if that sync fails as it switches to a new manifest: at start-up, and seldom after.
+
 ### Nothing bounded scans (`TestFloodOfScansIsBounded`)
 
 Requests are admitted by their size, so one client could have 32,000 scans running at once, each with a goroutine and up to a

@@ -136,6 +136,9 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		}
 		r.meter.count(w.Key)
 		if err := eval.Write(b, &r.data, span, entry.Proposed, w, response); err != nil {
+			if calls != nil {
+				r.giveUp(proposal{calls: calls[i+1:]}) // Abandon answers the others
+			}
 			return err
 		}
 	}

@@ -59,7 +59,8 @@ func (r *Replica) refuse(c Call, code seampb.Error_Code, why string) {
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.
-// Call it on the worker.
+// It keeps or answers the call as its last step, so after a LogFailure the call
+// is still the caller's. Call it on the worker.
 func (r *Replica) Handle(c Call) {
 	if c.since == 0 {
 		c.since = r.host.Now()
@@ -134,8 +135,9 @@ func (r *Replica) cutOff() bool {
 func (r *Replica) unpark() {
 	calls := r.parked
 	r.parked = nil
-	for _, c := range calls {
-		r.Handle(c)
+	defer func() { r.parked = append(r.parked, calls...) }() // none, but for a LogFailure
+	for ; len(calls) > 0; calls = calls[1:] {
+		r.Handle(calls[0])
 	}
 }
 

@@ -54,6 +54,7 @@ func (r *Replica) proposeWaitingWrites() {
 		}
 		return early
 	})
+	defer func() { r.giveUp(proposal{calls: calls}) }() // none, but for a LogFailure
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
@@ -62,8 +63,8 @@ func (r *Replica) proposeWaitingWrites() {
 			size += w.SizeVT()
 		}
 		batch := calls[:len(writes.Writes)]
-		calls = calls[len(batch):]
 		index, ok := r.proposeWrites(writes)
+		calls = calls[len(batch):]
 		if !ok {
 			for _, c := range batch {
 				r.refuse(c, seampb.Error_OVERLOADED, "the log cannot take the write now")

@@ -3,6 +3,7 @@ package store
 import (
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type worker struct {
 	sleepsTil time.Duration
 	scheduled []*replica.Replica
 	active    []*replica.Replica
+	// taken is the round's calls that no replica has yet. A disk error may leave some.
+	taken []assignedCall
 
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
@@ -140,12 +143,13 @@ func (w *worker) takeInputs() {
 	w.inbox = w.spare
 	w.mu.Unlock()
 
+	w.taken = in.calls
 	for _, post := range in.posts {
 		post()
 	}
 	w.deliver(in.messages)
-	for _, c := range in.calls {
-		c.replica.Handle(c.Call)
+	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
+		w.taken[0].replica.Handle(w.taken[0].Call)
 	}
 	for _, t := range w.timers.expired(w.now) {
 		t.replica.Ring(t.at)
@@ -213,7 +217,7 @@ func (s *Store) runExclusively(steps []func() error) error {
 
 // abandon answers the calls that no replica has taken.
 func (w *worker) abandon() {
-	for _, c := range w.inbox.calls {
+	for _, c := range slices.Concat(w.taken, w.inbox.calls) {
 		w.resubmits = append(w.resubmits, c.Call)
 	}
 	for _, c := range w.resubmits {
