@@ -168,6 +168,7 @@ const (
 	failovers    = "seam_failovers_total"
 	leadersGauge = "seam_leaders"
 	replicaGauge = "seam_replicas"
+	outvotes     = "seam_replicas_outvoted_total"
 	rebuilds     = "seam_store_rebuilds_total"
 )
 

@@ -273,7 +273,9 @@ func (r *run) damageSnapshots(n *local.Node, bytes string) error {
 	r.network.set(nil)
 	whole, rebuilt := r.timed(r.rebuilt)
 	r.measure("%d snapshots were refused while some were garbled, and the node was whole %v afterwards", refused, whole)
-	return errors.Join(err, rebuilt, expect(incomplete, "a garbled snapshot was installed"))
+	// One that was installed would also keep the node from being whole, until it was outvoted.
+	installed := !incomplete || r.total(r.cluster.Nodes(), outvotes) > 0
+	return errors.Join(err, rebuilt, expect(refused > 0, "no snapshot was refused"), expect(!installed, "a garbled snapshot was installed"))
 }
 
 // damageReplica garbles a value between a leader and one follower. Without TLS
@@ -287,7 +289,7 @@ func (r *run) damageReplica(n *local.Node, keys int) error {
 	_, err := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(keys), Value: r.newLabel(333)})
 	sleep(r.ctx, time.Second)
 	r.network.set(nil)
-	found, outvoted := r.timed(r.reaches(nodes, "seam_replicas_outvoted_total", 1))
+	found, outvoted := r.timed(r.reaches(nodes, outvotes, 1))
 	err = errors.Join(err, outvoted, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	whole, rebuilt := r.timed(r.rebuilt)
 	r.measure("a replica with one wrong byte was outvoted after %v, and rebuilt in %v more", found, whole)

@@ -139,10 +139,11 @@ func overloadDrill(viaEtcd bool) Script {
 			return err
 		}
 		writes := func(rep *ledger.Report) float64 { return float64(rep.Write.Count-rep.Write.Errors) / rep.Seconds }
-		share := flood.OpsPerSecond / peak.OpsPerSecond
+		// Cheap reads can keep the total up while writes starve.
+		share, writeShare := flood.OpsPerSecond/peak.OpsPerSecond, writes(flood)/writes(peak)
 		r.measure("with %s, %.0f%% of the peak was served, and %.0f%% of its writes; a node took %d MiB at most; %d failovers; the driver's lag had p99 %.0f ms",
-			offered, 100*share, 100*writes(flood)/writes(peak), resident.Load()>>20, doubts(), flood.SendLag.P99)
-		return errors.Join(expect(share >= 0.7, "useful throughput fell below 70%% of the peak"),
+			offered, 100*share, 100*writeShare, resident.Load()>>20, doubts(), flood.SendLag.P99)
+		return errors.Join(expect(min(share, writeShare) >= 0.7, "useful throughput fell below 70%% of the peak"),
 			expect(resident.Load() <= memory, "a node exceeded node.memory"), expect(doubts() == 0, "Raft was starved"),
 			expect(flood.SendLag.P99 < 250, "the driver could not offer that much"))
 	}}

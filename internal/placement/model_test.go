@@ -276,7 +276,7 @@ func apply(r *Range, step Step) error {
 		if step.Store == r.Leader {
 			return fmt.Errorf("the leader is removed")
 		}
-		before -= oneIf(r.Members[i].Outvoted) // it was no copy
+		before -= oneIf(r.Members[i].Outvoted && before == Replication) // it was no copy
 		r.Members = slices.Delete(r.Members, i, i+1)
 	case Transfer:
 		if m := r.Members[i]; m.Learner || !m.Reachable || !m.CaughtUp || m.Store == r.Leader {
