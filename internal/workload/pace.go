@@ -17,7 +17,7 @@ const (
 	laneRate = 50_000
 	// nap is the shortest sleep. At high rates a lane wakes this often and sends
 	// what fell due meanwhile. The wait counts as latency.
-	nap = 100 * time.Microsecond
+	nap = 400 * time.Microsecond
 	// maxOpen bounds a lane's requests in flight, and so the driver's memory.
 	maxOpen = 1 << 19
 )
