@@ -164,7 +164,8 @@ func (r *run) enrol(ctx context.Context) error {
 // a follower read.
 func (r *run) rendezvous(ctx context.Context) error {
 	r.monitor.begin(Waiting, int64(r.Shards), nil)
-	r.timeline.sample(r.now())
+	began := r.now()
+	r.timeline.sample(began)
 	sleep(ctx, max(r.MinAge, r.Settle))
 	ready := Request{Kind: Put, Key: r.layout.named("started/", r.layout.shard), Value: []byte("yes")}
 	err := r.persist(ctx, func(ctx context.Context) error {
@@ -173,7 +174,12 @@ func (r *run) rendezvous(ctx context.Context) error {
 	})
 	for err == nil {
 		var items []Item
-		items, _, err = r.scan(ctx, r.layout.named("started/", 0), r.layout.named("started/", r.layout.shards))
+		var ts int64
+		items, ts, err = r.scan(ctx, r.layout.named("started/", 0), r.layout.named("started/", r.layout.shards))
+		// After a long wait, the load's last timestamp is older than the kept history.
+		if r.timeline.note(ts); r.now()-began > r.MaxAge {
+			r.timeline.sample(r.now() - r.MaxAge)
+		}
 		if r.monitor.done.Store(int64(len(items))); len(items) == r.Shards {
 			break
 		}
