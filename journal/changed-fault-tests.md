@@ -13,6 +13,22 @@ someone who did not write it. These were checked that way.
 | The engine's model test, cut from 24 seeds to 10 (07fe933) | Weaker. It has 24 again, and 10 under the race detector. |
 | The simulator waits a second after a cluster forms (eab0cef) | Weaker, and kept: it hides a short window that is still open. Taking it out also turned up an unrelated deadlock. Both are in [bugs.md](bugs.md). |
 | A storm has one rehearsal at a random time, not two (7e887bc) | Fewer for each seed; the same commit added faults aimed at changes in flight. Kept. |
+| The simulator no longer reuses request IDs in a second storm | Right: one ID on two different writes is the client's error. Only the corrected form was committed. |
+| A rehearsal after a wipe keeps the node's new store (eab0cef) | Right: a second loss is outside the promises. It still cuts all power, and reads every key without the old store. |
+| The `corrupt` drill asks only that a node is not whole while its snapshots are garbled (b618366) | **Proved nothing.** It passed with the snapshots' checksum taken out, since a node with wrong data is not whole either. It now requires a refusal and that nobody is outvoted, and fails without the checksum. |
+| The `overload` drill finds its peak with two closed loops, on one shared core (8eb6e6d) | Stricter: the peak is the better of two, and the driver must keep up. But cheap reads could meet its 70% alone, so the writes must now meet it too. In the one run since, they made 68%, and it failed. |
+| `overload-etcd` is a closed loop with a timeout of 10 s (8eb6e6d) | Weaker than `overload`, and kept: callers that wait cannot outrun a node. Tried as an open loop with 1 s, the ledger timed out while loading. The drill fails as it is, and nothing shows the etcd API at three times its peak. |
+| `schedule8` expects `UNKNOWN_OUTCOME` for a cut-off leader's write (7dd9383) | Right: the leader now gives up before it can know, and the script still requires that the write did not land. |
+| `schedule8` no longer waits for that write (5c65c6f) | Weaker: nothing showed that the copy had an uncommitted tail. It waits again, now before the partition ends, which is the same on 30 seeds. |
+| `returning_disks`, `subsumption_after_a_new_split` and `schedule5` force what they left to luck (5c65c6f) | As strict. Each is the same on 30 seeds. `schedule5` no longer counts the news that reaches C, but catches its mutant on all 30. |
+| `schedule5` and `merge_pins_the_right_range` keep news from B (416adbe) | As strict; see below. The four mutants were run again. |
+| The placement model lets a range drop an outvoted voter and keep two (7dd9383) | A new case, and the two must be reachable. It also allowed going from two to one, and no longer does. |
+| A sweep may go on after the horizon rises (de0dda8) | Right. A sweep removes only what was garbage at the horizon that it pinned, and horizons only rise. The test is exact both ways, and a rise still waits for readers. |
+| The 8,000-range test crashes harder and drops cancellations; scripts fill more (085ad9e, 5c65c6f) | Stricter. |
+| `record` samples metrics less often above 25 nodes (b78452e) | As strict: a missed sample can only lower the counts that a run must reach. |
 
-Fixing that deadlock let a replica learn of a merge from the directory, which would have carried two scripts past the states that
+The second's wait was taken out again at e12d4ca, for 1,000 seeds. Three failed in the window that it hides. A fourth found
+a new bug: a staged file stayed for good if one attempt to remove it failed.
+
+Fixing the deadlock let a replica learn of a merge from the directory, which would have carried two scripts past the states that
 they exist to test. They now keep that news from it (`hush`). Their transcripts are unchanged, and their four mutants are still caught.

@@ -106,6 +106,7 @@ func oneWayDrill() Script {
 // overloadDrill finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
+// Through the etcd API it is milder: a closed loop of many patient callers.
 func overloadDrill(viaEtcd bool) Script {
 	const memory = 512 << 20
 	settings := []string{neverMerge, fmt.Sprintf("node.memory=%dMiB", memory>>20)}
