@@ -102,6 +102,11 @@ view from the moment that it is pinned.
 The first start was killed between making the folder and syncing its parent. Later starts found it there and synced nothing
 above it, so a power loss took the whole store. Every start now syncs both.
 
+### A staged file that could not be removed stayed for good (seed 139367, `TestFileThatCannotBeRemovedFailsTheEngine`)
+
+A disk error hit the removal of a discarded snapshot, and was only logged. The file had no owner and was outside the budget until
+the next start, which might never come. It now stops the store like any other failure of the disk, and the start sweeps it up.
+
 ### An idle range forgot a follower that had lost its copy (`bug_idle_range_forgets_a_follower`)
 
 Found by a script for R19, not by the storms, whose ranges are never idle for long.

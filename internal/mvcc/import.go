@@ -162,9 +162,10 @@ func (i *Import) Discard() {
 
 func (i *Import) metaPath() string { return i.path + ".meta" }
 
+// remove fails the engine if it cannot, since only a start sweeps up what is left (R13).
 func (e *Engine) remove(path string) {
 	if err := e.fs.RemoveAll(path); err != nil {
-		e.opts.Logger.Error("removing a staged file", "err", err)
+		e.fail(fmt.Errorf("removing a staged file: %w", err))
 	}
 }
 

@@ -188,3 +188,21 @@ func TestConcurrentOwners(t *testing.T) {
 	owners.Wait()
 	expectEmpty(t, a)
 }
+
+// Otherwise the file would stay, outside the budget, for as long as the process ran.
+func TestFileThatCannotBeRemovedFailsTheEngine(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemoveAll && strings.HasPrefix(op.Path, "staging/") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	e, err := mvcc.Open(fs, "db", mvcc.Options{MemTableBytes: 64 << 10})
+	check(t, err)
+	a, err := Open(fs, "staging", e, 1<<20)
+	check(t, err)
+	s, err := receive(a, export(t, 3))
+	check(t, err)
+	s.Discard()
+	expect(t, e.Close(), errorfs.ErrInjected)
+}
