@@ -73,8 +73,30 @@ void, and was repeated with another seed.
 
 It does show a gap: a client does not notice that the cluster behind its addresses has been replaced.
 
+## Open: 5,000 tiny ranges on three of 1,008 nodes
+
+With the storm's settings, ranges split far faster than they leave the founders, and the promise check failed on time
+limits ([docs/scale.md](../docs/scale.md) has the figures). The logs show two things, and neither is fixed:
+
+- The founders shed about 20 replicas a second between them, though each was a few KiB. One follower had fallen behind
+  logs of 16 entries, and the leaders' queues were also serving its snapshots: 1,256 installed, and 2,645 refused.
+- Repair is not paced. When a founder was taken for dead, its ranges all added a learner within moments, and one leader
+  then did nothing but promote them, 1,511 in one minute. A range with a learner cannot split or merge, and wakes
+  ten times a second. The backlog that paces balancing would not pace this, as a snapshot is offered only once the learner
+  has answered. A count of the ranges with a learner would.
+
+A scan of everything timed out meanwhile, after 6 s, and its last error was a redirect. I did not find out whether that was
+only the overload.
+
+## Open: stalls of seconds in the full job
+
+In the last full run, write p99 rose to 2-10 s for every driver at once at 50, 280 and 370 s, and requests failed. Only the
+house account is common to all drivers and over 1% of writes. The run before it had failed writes with "too many writes"
+from two ranges, and unanswered ones from a server on one of the slowest machines. I guess that a hot range was led from
+such a machine, or was being moved. I kept no server logs, so it is only a guess.
+
 ## Suspects that were innocent
 
-- Heartbeats. The ring keeps a store to 11-25 peers once it is balanced, whatever the cluster's size.
+- Heartbeats. At 300 servers the ring kept the median store to 16-25 peers once it was balanced.
 - Range IDs from the first range. They come 256 at a time, and 9,200 splits never showed a wait for them, though I did
   not time it apart.
