@@ -1,0 +1,86 @@
+# The tail of the main job
+
+The limit is a write p99 of 10 ms. It is **not held reliably at 100,000 ops/s on 12 cores**, and this is the record of what
+helped, what did not, and what is left. Unless it says otherwise, a figure is from 3 nodes of 4 cores on one virtual
+machine whose host was shared. The host's load moved the p99 by a factor of three or more between identical runs, which is
+more than most of these changes do, so single runs are marked as such.
+
+## A node that is catching up: seconds
+
+The [baseline](baseline.md)'s p99 is 1 to 2.6 s, all of it around a node's absence. A range looked at alone can be level
+while its store is still installing a hundred snapshots, and leaders and follower reads came back to it too soon.
+
+A store now says in its heartbeats and its responses that it is *lagging*: for 1.5 s after it starts, notices that it was
+paused, is offered a snapshot, or is sent entries long since committed. No leader moves to it for balance, and clients send
+follower reads elsewhere, as they do for a draining node. With the other changes made since the baseline, which were not
+measured apart, the p99 of the same run is 10 to 32 ms. One run in six still had writes wait 300 ms after the node
+returned; the cause was not found.
+
+## The version cache takes every write
+
+It took a key only when that was read, so each node had to miss once for each account. Lookups in Pebble were 13 to 17% of
+a node's CPU in a short run. They are now 1 to 2%. Memtables were doubled to 128 MiB in the same commit (`6aa8ea0`), and the
+p99 at 160,000 ops/s without faults went from 22 ms (one run) to 11.7, 12.7 and 13.0. The price is that journal entries
+push accounts out of the cache sooner; that was not measured with more accounts than it holds.
+
+## Go's scheduler and collector: little
+
+A trace showed two collections a second, of 5 ms each, which is just the last percent. And a flush keeps a processor for
+10 ms while the network waits. Single runs, at 70,000 ops/s on 3 nodes of 2 cores:
+
+| | write p99 (ms) | read p99 |
+| --- | --- | --- |
+| `GOGC=400` | 5.6 | 2.9 |
+| a collection every 5 s | 7.0 | 3.6 |
+| and two more processors than cores | 5.5 | 2.6 |
+| and flushes and compactions on threads of low priority | 4.7 | 2.1 |
+
+The differences are within the noise. The timed collection stays because it also lets an idle node's heap stay small. The
+spare processors stay on weak evidence: 7.0 against 8.7 ms in another pair of runs, for 7% more CPU, but 22 against 20 in a
+third. Low priority was left out, since such a thread can hold Pebble's locks, or the collector's pause, while it waits.
+
+## A wrong guess: the write-ahead log's rotation
+
+The engine had been seen to hold all commits while it started a new log, so I moved that off the commit path and stopped
+recycling logs (`fba8b1b`). The p99 got worse: 15.9, 16.1 and 16.9 ms against 11.7, 12.7 and 13.0, though the host was also
+busier in those three runs. The trace that I should have taken first shows no wait at rotation on that machine, and twice
+as many slow syncs of the Raft log once the engine's logs were new files.
+
+The change stays for a reason found on the way. Pebble had kept five old logs at full size, 360 MB of a 700 MB store, for
+ever. The engine now writes over one spare log while it is busy, and keeps none when it is idle.
+
+## Pacing: less CPU, no less latency
+
+A node uses about three of its four cores at any load from 100,000 ops/s up. An operation costs 85 µs there and 28 to 39 at
+saturation: rounds shrink to fit the load, and each pays for system calls and wake-ups. So I tried a minimum interval
+between rounds, syncs and sends (`380ceb8`, removed in `386c5dc`). At 160,000 ops/s, three runs each:
+
+| | CPU µs an op | write p99 (ms) |
+| --- | --- | --- |
+| no pacing | 59, 61, 62 | 50, 14, 17 |
+| the client's sends, 400 µs | 55, 58, 60 | 28, 24, 10 |
+| workers 500 µs, syncs 800 µs | 61, 47, 58 | 23, 170, 10 |
+| everything, 150 to 600 µs | 49, 52, 55 | 142, 37, 13 |
+| no pacing, 32 MiB memtables | 63, 61, 63 | 23, 20, 12 |
+| no pacing, `GOGC=400` | 62, 53, 62 | 16, 48, 16 |
+
+The worst figures came with a busy host. Sleeping is itself a wake-up, so the saving is small, and the latency shows nothing.
+It deserves another try on a machine of one's own.
+
+## Where the CPU goes
+
+One node at 100,000 ops/s, of 24 s of CPU in 8 s:
+
+| | share |
+| --- | --- |
+| reading and writing sockets | 18% |
+| committing to Pebble and the cache, mostly cache misses in the memtable's skip list | 13% |
+| Raft: stepping messages and handling its output | 15% |
+| routing and doing reads | 10% |
+| the scheduler | 8% |
+| evaluating writes | 6% |
+| writing and syncing the Raft log | 5% |
+| flushes and compactions, which a longer run would raise | 3% |
+
+Allocation is 10%, spread through these. Next to try: confirm current reads with one follower and not both; write a range's
+applied position once a checkpoint and not once a round; plain frames for the Go client, as between nodes.
