@@ -99,6 +99,7 @@ func New(cfg Config) *Server {
 		// goroutine would have to grow its stack for each.
 		grpc.NumStreamWorkers(512),
 		grpc.MaxConcurrentStreams(16<<10),
+		grpc.InTapHandle(newIntake(s.epoch).pace),
 		grpc.ConnectionTimeout(5*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 15 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
