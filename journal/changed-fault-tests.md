@@ -26,9 +26,18 @@ someone who did not write it. These were checked that way.
 | A sweep may go on after the horizon rises (de0dda8) | Right. A sweep removes only what was garbage at the horizon that it pinned, and horizons only rise. The test is exact both ways, and a rise still waits for readers. |
 | The 8,000-range test crashes harder and drops cancellations; scripts fill more (085ad9e, 5c65c6f) | Stricter. |
 | `record` samples metrics less often above 25 nodes (b78452e) | As strict: a missed sample can only lower the counts that a run must reach. |
+| `record` accepts fewer `--endpoints` than `--http` (b78452e) | As strict when every node is named. **Weaker when not**, at any size, and the report does not say so; see below. |
 
 The second's wait was taken out again at e12d4ca, for 1,000 seeds. Three failed in the window that it hides. A fourth found
 a new bug: a staged file stayed for good if one attempt to remove it failed.
 
 Fixing the deadlock let a replica learn of a merge from the directory, which would have carried two scripts past the states that
 they exist to test. They now keep that news from it (`hush`). Their transcripts are unchanged, and their four mutants are still caught.
+
+A node left out of `record`'s `--endpoints` gets no etcd requests, need not serve them for `recovery`, and is not asked for
+its own copy in the final read-back. The Go client can still be routed to it, and `self-check` and `staged` still cover it.
+To see whether that matters, one node of five was made to answer "absent" to every serializable get (a50cc10, 20 s, no faults,
+one run each). With five endpoints, `exact-at` found 666 violations; with the other four, none. (Both runs failed `sufficient`,
+having no subsumption.) So a run through some nodes does not replace one through all. The storms, scenarios and drills always
+use all, as do the runs on five machines; the run on 1,008 nodes used 8. A second reading agreed on the sampling: the period is
+still 250 ms up to 25 nodes, the counts are only lower bounds, and staged bytes are read afresh from every node at the end.
