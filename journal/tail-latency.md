@@ -13,8 +13,9 @@ while its store is still installing a hundred snapshots, and leaders and followe
 A store now says in its heartbeats and its responses that it is *lagging*: for 1.5 s after it starts, notices that it was
 paused, is offered a snapshot, or is sent entries long since committed. No leader moves to it for balance, and clients send
 follower reads elsewhere, as they do for a draining node. With the other changes made since the baseline, which were not
-measured apart, the p99 of the same run is 10 to 32 ms. One run in six still had writes wait 300 ms after the node
-returned; the cause was not found.
+measured apart, the p99 of the same run is 10 to 32 ms. Two runs in ten still had writes wait 300 to 600 ms after
+the node returned. The cause was not found. The suspects are Pebble stalling the returned node behind its ingests just as
+leaders come back to it, and the three nodes sharing one disk.
 
 ## The version cache takes every write
 
