@@ -14,8 +14,9 @@ A store now says in its heartbeats and its responses that it is *lagging*: for 1
 paused, is offered a snapshot, or is sent entries long since committed. No leader moves to it for balance, and clients send
 follower reads elsewhere, as they do for a draining node. With the other changes made since the baseline, which were not
 measured apart, the p99 of the same run is 10 to 32 ms. Two runs in ten still had writes wait 300 to 600 ms after
-the node returned. The cause was not found. The suspects are Pebble stalling the returned node behind its ingests just as
-leaders come back to it, and the three nodes sharing one disk.
+the node returned. The cause was not established. The percentiles fit a stall of *all* writes, on both other nodes at once,
+while most reads went on. That points at the Raft logs' syncs, and so at the one disk that the three nodes shared with
+the returned node's snapshots. The test is to give each node a disk of its own.
 
 ## The version cache takes every write
 
