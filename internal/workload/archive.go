@@ -96,9 +96,11 @@ func (a *archive) run(ctx, sending context.Context) {
 				return
 			}
 			a.archived.Add(1)
-			// The first span's left neighbor is not archival's to merge.
-			if r.ranges != nil && r.MergeAfter > 0 && (i > 0 || r.Shard > 0) && sleep(traffic, r.MergeAfter) {
-				a.askMerge(traffic, i)
+			// The first span's left neighbor is not archival's to merge. Like any other
+			// request, a merge that was due during the traffic is seen to its end.
+			inTime := time.Duration(i)*a.interval+r.MergeAfter < r.Duration
+			if r.ranges != nil && r.MergeAfter > 0 && (i > 0 || r.Shard > 0) && inTime && sleep(sending, r.MergeAfter) {
+				a.askMerge(sending, i)
 			}
 		})
 	}
@@ -123,6 +125,8 @@ func (a *archive) archive(ctx context.Context, i int64) error {
 // askMerge undoes the split that began a span, unless the cluster has. A cluster
 // with the default settings would take minutes, which is longer than most runs.
 func (a *archive) askMerge(ctx context.Context, i int64) {
+	ctx, cancel := context.WithTimeout(ctx, a.r.Timeout)
+	defer cancel()
 	start, _ := a.r.layout.oldSpan(i)
 	if asked, err := a.r.ranges.Join(ctx, start); asked && err == nil {
 		a.asked.Add(1)
