@@ -105,4 +105,4 @@ Each row is new seeds, on 6 cores of a busy shared machine. A seed takes about 0
 Each failure was a different bug, since fixed. At one new bug in about 3,500 seeds, the last row does not show that none is
 left. 600 seeds were run twice, and all replayed exactly.
 
-A later run of 86,200 new seeds found one more bug; its totals are in [testing.md](../docs/testing.md#random-storms).
+A later run of 100,000 new seeds found one more bug; its totals are in [testing.md](../docs/testing.md#random-storms).
