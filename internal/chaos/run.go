@@ -16,7 +16,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +59,7 @@ type Script struct {
 	metrics   []string
 	// zones and machines, unless 0, are how many of each the nodes take turns at.
 	zones, machines int
-	// cramped nodes all share the machine's last core.
+	// cramped nodes all share one core.
 	cramped bool
 	// direct nodes have no proxies, and so no faults of the network.
 	direct bool
@@ -221,9 +220,7 @@ func (r *run) launch(script Script) (err error) {
 			// In a node built with the race detector, a race is then an unexpected exit.
 			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))
 			if script.cramped {
-				cmd.Path, cmd.Err = exec.LookPath("taskset")
-				cmd.Args = append([]string{cmd.Path, "-c", fmt.Sprint(runtime.NumCPU() - 1)}, cmd.Args...)
-				cmd.Env = append(cmd.Env, "GOMAXPROCS=")
+				cramp(cmd)
 			}
 			if script.machines > 0 {
 				cmd.Args = append(cmd.Args, "--machine", fmt.Sprint("machine", n.Index%script.machines+1))
