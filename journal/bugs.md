@@ -44,9 +44,32 @@ named two stores that had both left since, and the store was cut off from the di
 
 **Fix.** At least one other voter must answer. If all really are gone, the range has no majority anyway.
 
-**Still open**, reasoned and not seen. A backup from when a range had *one* voter names nobody to ask, so it serves alone until
-the directory corrects it. And an old disk can be vouched for by a replica that is as out of date, if the third of their old
-voters is gone and neither has had any news of the range.
+### Two stale replicas vouched for each other (`bug_stale_pair`)
+
+The range had moved from B to D while C was away. B was retired, and A restored from before the move. A asked C, excused B, and
+the two forked the range. It had been reasoned out and left as a limit; a twelve-line script reproduced it at the first try.
+
+**Fix.** A replica whose descriptor names a store that is gone asks *every* store, which answers from its directory if it has no
+replica. The price is that such a replica also waits for a store that is down and has nothing to do with it.
+
+### A sole voter's copy, started cut off (`TestSoleVoterThatWasToldOfOthersWaitsToFindOne`)
+
+It waited three seconds for a cluster to find it, and then served alone. The command line is evidence that is not on the disk:
+a node whose `--join` lists others now waits until it has found one.
+
+### A promotion that nobody remembered was committed (`bug_promotion_forgotten`)
+
+A commit index alone was not worth a write to the log. So if all three stores lost their unsynced state just after a range
+gained its third voter, each came back counting two voters, and the new one could not stand in for either. The simulator had
+been hiding this with a second's wait after it founded a cluster, which is now gone.
+
+**Fix.** Applying a change of members writes the commit index to the log. What remains is the millisecond before two stores
+have done so, in which the range does still have its old members.
+
+### A cut-off replica looked recent for hours (`bug_recent_read_ahead_of_the_clock`)
+
+"Recent" meant that `last` was within a second of the clock *or after it*. A scan that spans a range with a fast clock, or a
+client that says it does, pushes `last` ahead. A recent read now also needs `last` to have risen within the second.
 
 ### A recovery answer meant for an earlier replica (seed 61737)
 

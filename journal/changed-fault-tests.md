@@ -41,3 +41,9 @@ one run each). With five endpoints, `exact-at` found 666 violations; with the ot
 having no subsumption.) So a run through some nodes does not replace one through all. The storms, scenarios and drills always
 use all, as do the runs on five machines; the run on 1,008 nodes used 8. A second reading agreed on the sampling: the period is
 still 250 ms up to 25 nodes, the counts are only lower bounds, and staged bytes are read afresh from every node at the end.
+
+## `log_outlasts_the_engine`: the removed store no longer hears of its removal in the log
+
+A replica now remembers that a change of members is committed, so C, restarted, applied its own removal again and had
+nothing to answer. The script loses that entry on its way to C, which is then collected on the descriptor alone and comes back as a
+member, as the test intends. The expected answer is unchanged.

@@ -65,6 +65,7 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
+		Accompanied: len(cfg.Join) > 1,
 	})
 	if err != nil {
 		return nil, err

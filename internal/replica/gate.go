@@ -46,6 +46,9 @@ type View struct {
 	// WaitingFor lists the stores that have yet to vouch for the disk (R19).
 	WaitingFor []uint64
 
+	// fresh is last, but no later than the clock was when last got there. A last that
+	// was pushed ahead says nothing of how long ago the replica had news.
+	fresh      int64
 	horizon    int64
 	tombstones mvcc.Tombstones
 	// trusted is false until the replica has all that it may have forgotten,
@@ -118,6 +121,11 @@ func (r *Replica) newView() *View {
 		Last: r.data.Last, LiveBytes: r.data.LiveBytes, horizon: r.data.Horizon, tombstones: r.data.Tombstones,
 		frozenDurably: r.state == Frozen && r.durable >= r.layout.Frozen.At.Index,
 		snapshots:     r.upkeep.snapshots,
+	}
+	if old := r.View(); old != nil && old.Last == v.Last {
+		v.fresh = old.fresh
+	} else if now := r.env.Peers.Now(); old != nil || v.Last <= now {
+		v.fresh = min(v.Last, now)
 	}
 	if r.recovery != nil {
 		v.WaitingFor = r.recovery.missing

@@ -20,6 +20,9 @@ import (
 // Env is what all the replicas of a store share. It is safe for concurrent use.
 type Env struct {
 	Store, Life, Boot uint64
+	// Accompanied means that the node was told of other nodes, so its cluster
+	// may have grown, whatever an old copy of its disk says (R19).
+	Accompanied bool
 
 	Settings  *settings.Settings
 	Engine    *mvcc.Engine

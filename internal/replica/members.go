@@ -150,6 +150,7 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	}
 	r.raft.node.ApplyConfChange(conf)
 	r.raft.strangers = nil
+	r.host.LogBatch().SetMeta(r.log, r.meta) // or a restart would count votes by the old members
 	if !r.leads() || r.removed() {
 		return
 	}

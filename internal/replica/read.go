@@ -93,7 +93,7 @@ func (r *Replica) timestampFor(v *View, read *seampb.Read, committed uint64, now
 	case seampb.Read_AT:
 		return read.Timestamp, read.Timestamp <= v.Last
 	case seampb.Read_RECENT:
-		return v.Last, v.Last >= now-recentAge
+		return v.Last, max(now-v.fresh, v.fresh-now) <= recentAge
 	}
 	return v.Last, v.State == Live && v.serving && v.Applied >= committed && v.Last >= r.oldestCurrent(now)
 }
@@ -111,10 +111,11 @@ func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
 	if !v.serving {
 		r.env.Counters.FollowerReads.Add(1)
 	}
+	last := v.Last
 	if read.Mode == seampb.Read_RECENT {
-		at = now - recentAge
+		at, last = now-recentAge, v.fresh
 	}
-	nearLast := v.Last-at < headroom && now-v.Last > headroom
+	nearLast := last-at < headroom && now-last > headroom
 	if nearLast && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
 			r.gate.advancing.Store(false)
@@ -163,7 +164,7 @@ func (r *Replica) handleFollowerRead(c Call) {
 	}
 	need := read.Timestamp
 	if read.Mode == seampb.Read_RECENT {
-		need = now - recentAge/2
+		need = max(now-recentAge/2, r.data.Last+1)
 	}
 	r.seekAdvance(need)
 	r.park(c, "this replica has not reached the timestamp")
@@ -188,7 +189,7 @@ func (r *Replica) seekAdvance(to int64) {
 // the followers hear promptly when it has.
 func (r *Replica) advanceTo(to int64) {
 	l, now := r.raft.leader, r.env.Peers.Now()
-	if r.state != Live || to > now+confirmedMargin {
+	if r.state != Live || to > max(now+confirmedMargin, r.data.Last+1) {
 		return
 	}
 	// An entry comes to nothing if a split or a Freeze gets in before it, so only

@@ -24,8 +24,8 @@ import (
 const (
 	recoveryResend    = 100 * time.Millisecond
 	maxRecoveryResend = 2 * time.Second
-	// aloneFor is how long a range's only voter gives a cluster to find its node.
-	aloneFor = 3 * time.Second
+	// gossipTime is how long a replica that must ask every store gives gossip to name them.
+	gossipTime = 3 * time.Second
 )
 
 type recovery struct {
@@ -75,7 +75,7 @@ func (r *Replica) nonce() uint64 { return r.env.Boot + r.id }
 
 func (r *Replica) askMissing(rec *recovery) {
 	for _, store := range rec.missing {
-		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.nonce(), Replica: r.id}})
+		r.tell(store, r.rangeID, &wire.Control{RecoveryQuestion: &wire.RecoveryQuestion{Nonce: r.nonce(), Replica: r.id, Start: r.meta.Start}})
 	}
 }
 
@@ -129,35 +129,30 @@ func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 		}
 		return nil, false
 	}
-	missing := slices.DeleteFunc(slices.Clone(witnesses), func(store uint64) bool {
-		return rec.answers[store] != nil || r.gone(store)
-	})
-	// If all of them are gone, the descriptor is likely older than their leaving,
-	// and the range lives on elsewhere. If not, it has no majority anyway.
-	if !slices.ContainsFunc(witnesses, func(store uint64) bool { return !r.gone(store) }) {
-		missing = witnesses
+	// A range's only voter, or one whose fellow voter is gone, has lost the store
+	// that would know of the range's later members. They could be anywhere, so every
+	// store is asked. Only their descriptors count: their logs bind nobody.
+	asked, widely := witnesses, listed && (len(witnesses) == 0 || slices.ContainsFunc(witnesses, r.gone))
+	known := r.env.Cluster().IDs()
+	if widely {
+		asked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses, known))))
 	}
-	alone := listed && len(witnesses) == 0
-	if alone {
-		missing = r.unheardStores(rec)
+	missing := slices.DeleteFunc(slices.Clone(asked), func(store uint64) bool {
+		return store == r.env.Store || rec.answers[store] != nil || r.gone(store)
+	})
+	// If all the voters are gone, the descriptor is likely older than their leaving,
+	// and the range lives on elsewhere. If not, it has no majority anyway.
+	if len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(store uint64) bool { return !r.gone(store) }) {
+		missing = witnesses
 	}
 	if !slices.Equal(missing, rec.missing) {
 		rec.missing = missing
 		r.publish()
 	}
-	if alone && r.host.Now() < rec.since+aloneFor {
+	if widely && (r.host.Now() < rec.since+gossipTime || r.env.Accompanied && len(known) <= 1) {
 		return nil, false
 	}
 	return witnesses, listed && len(missing) == 0
-}
-
-// unheardStores is whom a range's only voter must ask. The range may have gained
-// voters in a future that the disk has forgotten, and they could be anywhere.
-// Only their descriptors count: a learner's log binds nobody.
-func (r *Replica) unheardStores(rec *recovery) []uint64 {
-	return slices.DeleteFunc(r.env.Cluster().IDs(), func(store uint64) bool {
-		return store == r.env.Store || rec.answers[store] != nil || r.gone(store)
-	})
 }
 
 // outlived stops the store if its range has changed without its only voter, which

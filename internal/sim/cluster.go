@@ -122,7 +122,6 @@ func New(config Config) *Cluster {
 		}
 	})
 	c.Settle()
-	c.RunFor(time.Second) // until a checkpoint has made the third voter's promotion durable
 	return c
 }
 

@@ -44,6 +44,9 @@ type Config struct {
 	// Witness may be nil, or return nil. Every restart then begins a new life.
 	Witness func(store uint64) Witness
 	Logger  *slog.Logger
+	// Accompanied is set if the node was told of other nodes. On a disk that is not
+	// shown to be current, it then serves nothing until it has found one.
+	Accompanied bool
 }
 
 // Runtime gives a store time and threads.

@@ -54,7 +54,17 @@ func TestSoleVoterAsksEveryStoreThatItKnowsOf(t *testing.T) {
 	}
 }
 
-// One that knows of no other store cannot tell its disk from a cluster of one's.
+func TestSoleVoterThatWasToldOfOthersWaitsToFindOne(t *testing.T) {
+	c, s := restoreSoleVoter(t)
+	s.env.Accompanied = true
+	c.gossip.announce(s.Store)
+	c.run(time.Minute)
+	if response := s.get("a"); response.Error == nil {
+		t.Fatalf("it took itself for the cluster: %v", response)
+	}
+}
+
+// One that was told of no other store cannot tell its disk from a cluster of one's.
 func TestSoleVoterGoesOnAloneUntilItHearsBetter(t *testing.T) {
 	c, s := restoreSoleVoter(t)
 	c.gossip.announce(s.Store)

@@ -130,7 +130,11 @@ func (w *worker) stepAbsent(from uint64, m *wire.Message) {
 	case err != nil:
 		s.fail(err)
 	case question != nil:
-		w.Send(from, s.env.Control(m.Range, &wire.Control{RecoveryAnswer: &wire.RecoveryAnswer{Nonce: question.Nonce, Range: grave.Proof}}))
+		answer := &wire.RecoveryAnswer{Nonce: question.Nonce, Range: grave.Proof}
+		if known := s.env.Directory.Lookup(question.Start).GetRange(); known.GetGeneration() > answer.Range.GetGeneration() {
+			answer.Range = known
+		}
+		w.Send(from, s.env.Control(m.Range, &wire.Control{RecoveryAnswer: answer}))
 	case m.To > grave.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
 		s.index.add(r)

@@ -61,6 +61,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
+	s.env.Accompanied = cfg.Accompanied
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}

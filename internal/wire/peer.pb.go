@@ -941,9 +941,11 @@ func (x *MergeTerms) GetPassing() bool {
 
 // RecoveryQuestion comes from a replica whose disk may be old (R19).
 type RecoveryQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The range's first key, by which a store without a replica looks it up.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +992,13 @@ func (x *RecoveryQuestion) GetReplica() uint64 {
 		return x.Replica
 	}
 	return 0
+}
+
+func (x *RecoveryQuestion) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
 }
 
 type RecoveryAnswer struct {
@@ -1521,10 +1530,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12\x17\n" +
 	"\aby_hand\x18\x03 \x01(\bR\x06byHand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
-	"\apassing\x18\x05 \x01(\bR\apassing\"B\n" +
+	"\apassing\x18\x05 \x01(\bR\apassing\"X\n" +
 	"\x10RecoveryQuestion\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x04R\areplica\"\xdb\x01\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\"\xdb\x01\n" +
 	"\x0eRecoveryAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +

@@ -110,7 +110,7 @@ func Config() sim.Config {
 // New starts a cluster. The caller must close it.
 func New(config sim.Config) *Script {
 	cluster := sim.New(config)
-	cluster.RunFor(2 * time.Second) // until the log is no longer held for the first snapshots
+	cluster.RunFor(3 * time.Second) // until the log is no longer held for the first snapshots
 	return &Script{
 		Cluster: cluster, keys: config.Keys,
 		calls: make(map[string]*sim.Call), marks: make(map[string]int64),
