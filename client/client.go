@@ -47,6 +47,10 @@ type Config struct {
 	// Endpoints are the host:port addresses of some nodes. One that answers is
 	// enough: the client learns the others' advertised addresses from it.
 	Endpoints []string
+	// Cluster is the ID of the cluster, as "seam status" shows it. If it is empty,
+	// the first node to answer decides. A node of any other cluster is sent no
+	// request, so an address that has been reused counts as one that is down.
+	Cluster string
 	// TLS secures every connection. If nil, connections are in plain text.
 	TLS *tls.Config
 	// Zone makes follower reads prefer the replicas in that zone.
@@ -94,6 +98,8 @@ type Client struct {
 	life context.Context
 	stop context.CancelFunc
 
+	cluster atomic.Pointer[string]
+
 	routes *directory.Table
 	nodes  addressBook
 	search search
@@ -125,6 +131,9 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, dial: grpcDialer(config.TLS), epoch: time.Now(), routes: directory.New()}
 	c.life, c.stop = context.WithCancel(context.Background())
+	if config.Cluster != "" {
+		c.cluster.Store(&config.Cluster)
+	}
 	c.nodes.init(c)
 	return c, nil
 }

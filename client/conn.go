@@ -144,6 +144,9 @@ func (cn *conn) handshake() error {
 	sent := c.mono()
 	_ = link.send(nil) // if it failed, receive says why
 	pong, err := link.receive()
+	if err == nil {
+		err = c.recognize(pong.Cluster)
+	}
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/hedge"
 	"github.com/seamkv/seam/internal/keys"
 )
 
@@ -158,41 +161,28 @@ func (c *Client) searchSoon(key []byte) {
 func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip int) (news bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+hedgeAfter)
 	defer cancel()
-	type answer struct {
-		resp *seampb.RoutesResponse
-		err  error
-	}
 	req := &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}
 	nodes := c.nodes.inOrder(skip)
-	answers := make(chan answer, len(nodes))
-	hedge := time.NewTicker(hedgeAfter)
-	defer hedge.Stop()
-	for asked, failed := 0, 0; failed < len(nodes); {
-		if asked < len(nodes) && ctx.Err() == nil {
-			n := nodes[asked]
-			asked++
-			go func() {
-				resp, err := n.routes(ctx, req)
-				answers <- answer{resp, err}
-			}()
-		} else if failed == asked {
-			break
-		}
-		select {
-		case <-hedge.C:
-		case a := <-answers:
-			if a.err == nil {
-				return c.learn(a.resp), nil
-			}
-			if failed++; err == nil {
-				err = a.err
-			}
-		}
+	resp, failures := hedge.First(ctx, len(nodes), hedgeAfter, func(ctx context.Context, i int) (*seampb.RoutesResponse, error) {
+		return nodes[i].routes(ctx, req)
+	})
+	if failures != nil {
+		return false, failures[0]
 	}
-	if err == nil {
-		err = ctx.Err()
+	return c.learn(resp), nil
+}
+
+// recognize returns an error unless a node's cluster is the client's. The first
+// that it is shown becomes the client's, if it was configured with none.
+func (c *Client) recognize(cluster string) error {
+	if cluster == "" {
+		return errors.New(`the node is in no cluster yet: run "seam init", or check --join`)
 	}
-	return false, err
+	c.cluster.CompareAndSwap(nil, &cluster)
+	if own := *c.cluster.Load(); cluster != own {
+		return fmt.Errorf("the node is in cluster %s, not %s", cluster, own)
+	}
+	return nil
 }
 
 // learn takes in a node's answer. The clock and the addresses come first, as a

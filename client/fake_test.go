@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"net"
@@ -22,6 +23,7 @@ import (
 // one copy of the data, and misbehave on request. Every range is on every node.
 type fake struct {
 	t     testing.TB
+	id    string
 	nodes []*fakeNode
 
 	mu       sync.Mutex
@@ -64,7 +66,7 @@ type fakeNode struct {
 const fakeEpoch = int64(1) << 50
 
 func newFake(t testing.TB, nodes int) *fake {
-	f := &fake{t: t, clock: fakeEpoch, versions: make(map[string][]*seampb.Item), nextID: 2}
+	f := &fake{t: t, id: rand.Text(), clock: fakeEpoch, versions: make(map[string][]*seampb.Item), nextID: 2}
 	first := &seampb.Descriptor{Id: 1, Generation: 1}
 	for i := range nodes {
 		n := &fakeNode{f: f, store: uint64(i + 1)}
@@ -293,7 +295,7 @@ func (n *fakeNode) Stream(stream seampb.KV_StreamServer) error {
 		}
 		n.awaitThaw()
 		n.batches.Add(1)
-		out := &seampb.ResponseBatch{Avoid: n.draining.Load()}
+		out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
 		n.f.locked(func() {
 			for _, req := range batch.Requests {
 				if resp := n.answer(req); resp != noAnswer {
@@ -316,7 +318,7 @@ func (n *fakeNode) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb
 	f := n.f
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	resp := &seampb.RoutesResponse{Now: f.clock}
+	resp := &seampb.RoutesResponse{Now: f.clock, Cluster: f.id}
 	for _, r := range f.ranges {
 		if r.route.Range.Span().Overlaps(keys.Span{Start: req.Start, End: req.End}) && (req.Limit == 0 || len(resp.Routes) < int(req.Limit)) {
 			resp.Routes = append(resp.Routes, r.route)

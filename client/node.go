@@ -86,10 +86,16 @@ func (n *node) send(k *call) *seampb.Error {
 }
 
 func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	var resp *seampb.RoutesResponse
+	var err error
 	if n.local {
-		return n.c.config.Local.Routes(ctx, req)
+		resp, err = n.c.config.Local.Routes(ctx, req)
+	} else {
+		resp, err = n.connection().routes(ctx, req)
 	}
-	resp, err := n.connection().routes(ctx, req)
+	if err == nil {
+		err = n.c.recognize(resp.Cluster) // gRPC may have dialed again since the handshake
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.addr, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -266,6 +267,24 @@ func TestNodeComesBackElsewhere(t *testing.T) {
 	f.nodes[0].server.Stop()
 	f.nodes[0].serve("127.0.0.1:0", f.nodes[0])
 	mustPut(t, c)
+}
+
+func TestAnotherClusterAtTheSameAddressIsSentNothing(t *testing.T) {
+	own, other := newFake(t, 1), newFake(t, 1)
+	before := own.warm(Config{})
+	own.nodes[0].server.Stop()
+	other.nodes[0].serve(own.nodes[0].addr, other.nodes[0])
+	for _, c := range []*Client{before, own.client(Config{Cluster: own.id})} {
+		if _, err := c.Get(briefly(t, 300*time.Millisecond), key); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+		if err := c.Connect(testContext(t)); err == nil || !strings.Contains(err.Error(), other.id) {
+			t.Errorf("got %v, which does not name the other cluster", err)
+		}
+	}
+	if seen := other.sightings(); len(seen) > 0 {
+		t.Errorf("the other cluster got %d requests", len(seen))
+	}
 }
 
 func TestSlowNodeIsNotSilent(t *testing.T) {

@@ -491,7 +491,10 @@ type ResponseBatch struct {
 	Now int64 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
 	// The node may be about to stop, or is catching up: reads that others can
 	// answer should go to them.
-	Avoid         bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// The ID of the node's cluster, or empty if it is in none yet. It is set only
+	// in the answer to a ping, which a client should check before it sends more.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +548,13 @@ func (x *ResponseBatch) GetAvoid() bool {
 		return x.Avoid
 	}
 	return false
+}
+
+func (x *ResponseBatch) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // Request holds exactly one of write, read and range_op.
@@ -1085,7 +1095,9 @@ type Response struct {
 	// The scan stopped at a limit, so a live key is known to follow.
 	More bool `protobuf:"varint,12,opt,name=more,proto3" json:"more,omitempty"`
 	// The range after a RangeOp.
-	Replica       *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The read was answered by a replica that did not lead its range.
+	ByFollower    bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1221,13 @@ func (x *Response) GetReplica() *ReplicaInfo {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *Response) GetByFollower() bool {
+	if x != nil {
+		return x.ByFollower
+	}
+	return false
 }
 
 type Item struct {
@@ -1789,8 +1808,10 @@ type RoutesResponse struct {
 	// In key order. There may be gaps and overlaps while news is travelling.
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every store that the routes name.
-	Addresses     []*Address `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Now           int64      `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	Addresses []*Address `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Now       int64      `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	// The ID of the cluster that these routes are of.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1865,13 @@ func (x *RoutesResponse) GetNow() int64 {
 		return x.Now
 	}
 	return 0
+}
+
+func (x *RoutesResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type Address struct {
@@ -1920,11 +1948,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/seampb/kv.proto\x12\aseam.v1\"<\n" +
 	"\fRequestBatch\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\"h\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\"\x82\x01\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
-	"\x05avoid\x18\x03 \x01(\bR\x05avoid\"\x91\x01\n" +
+	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"\x91\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -2005,7 +2034,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bDESCRIBE\x10\x00\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
-	"\bTRANSFER\x10\x03\"\x83\x03\n" +
+	"\bTRANSFER\x10\x03\"\xa4\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2021,7 +2050,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	" \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06resume\x18\v \x01(\fR\x06resume\x12\x12\n" +
 	"\x04more\x18\f \x01(\bR\x04more\x12.\n" +
-	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\"~\n" +
+	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12\x1f\n" +
+	"\vby_follower\x18\x0e \x01(\bR\n" +
+	"byFollower\"~\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -2085,11 +2116,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"z\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x94\x01\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03now\"[\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"[\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/hedge"
 )
 
 const (
@@ -121,41 +122,21 @@ func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (
 
 // callAny returns the first answer from an endpoint. If there is none, it
 // prefers a refusal to a silence, as the more telling.
-func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *grpc.ClientConn) (T, error)) (result T, _ error) {
+	if len(c.endpoints) == 0 {
+		return result, errors.New("there are no endpoints")
+	}
 	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
-	type answer struct {
-		result T
-		err    error
-	}
-	answers := make(chan answer, len(c.endpoints))
-	var none T
-	var refusal, silence error
-	for asked, failed := 0, 0; failed < len(c.endpoints); {
-		var hedge <-chan time.Time
-		if asked < len(c.endpoints) {
-			go func(addr string) {
-				result, err := call(c, addr, func(conn *grpc.ClientConn) (T, error) { return fn(ctx, conn) })
-				answers <- answer{result, err}
-			}(c.endpoints[asked])
-			asked++
-			hedge = time.After(hedgeAfter)
-		}
-		select {
-		case <-hedge:
-		case a := <-answers:
-			switch Code(a.err) {
-			case codes.OK:
-				return a.result, nil
-			case codes.Unavailable, codes.DeadlineExceeded:
-				silence = cmp.Or(silence, a.err)
-			default:
-				refusal = cmp.Or(refusal, a.err)
-			}
-			failed++
+	result, failures := hedge.First(ctx, len(c.endpoints), hedgeAfter, func(ctx context.Context, i int) (T, error) {
+		return call(c, c.endpoints[i], func(conn *grpc.ClientConn) (T, error) { return fn(ctx, conn) })
+	})
+	for _, failure := range failures {
+		if code := Code(failure); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return result, failure
 		}
 	}
-	return none, cmp.Or(refusal, silence, errors.New("there are no endpoints"))
+	return result, cmp.Or(failures...)
 }
 
 // Init founds a cluster. Only one node is ever asked to: the first that answers.

@@ -22,9 +22,9 @@ var core = strings.Fields(`keys api/seampb settings wire directory placement pee
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "api/seampb directory keys socket",
+	"client":  "api/seampb directory hedge keys socket",
 	"etcdapi": "api/seampb client keys",
-	"admin":   "api/seampb directory keys",
+	"admin":   "api/seampb directory hedge keys",
 	"audit":   "api/seampb admin keys",
 	"console": "api/seampb admin keys",
 	"local":   "certs",

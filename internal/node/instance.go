@@ -76,7 +76,7 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 	in.checkSpace()
 
 	endpoint := n.port.Attach(in.id, n.addr)
-	l := &links{network: transport.NewNetwork(endpoint, in.store.Receive)}
+	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
 		Seeds: cfg.Join, DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Bootstrap: in.bootstrap, Logger: cfg.Logger,

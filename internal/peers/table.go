@@ -18,8 +18,8 @@ import (
 const (
 	// Interval is how often Tick should be called.
 	Interval = 100 * time.Millisecond
-	// timeout is the age of the last echo at which a peer is given up on. A
-	// healthy echo can be three intervals old.
+	// timeout is the age of the last echo at which a peer is given up on, but
+	// for any slack. A healthy echo can be three intervals old.
 	timeout = 800 * time.Millisecond
 	// idleAfter ends the heartbeats with a peer that nobody asks about.
 	idleAfter = 40 * time.Second
@@ -58,6 +58,7 @@ type Table struct {
 	peers    map[uint64]*peer
 	sick     bool
 	lastTick time.Duration
+	delay    peak
 	// A store that was itself paused blames nobody until this time.
 	graceUntil time.Duration
 }
@@ -71,6 +72,10 @@ type peer struct {
 	// it has returned.
 	heard int64
 	echo  time.Duration
+	// delay is the worse of what it reports, and of how late its echoes are.
+	delay peak
+	// Only an echo from after refusedAt shows it to be alive.
+	refusedAt time.Duration
 	// wallOffset is its wall clock less our monotonic one.
 	wallOffset int64
 
@@ -157,6 +162,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromBoot, b.ToBoot = t.self, p.id, t.boot, p.boot
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
 	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
+	b.Delay = int64(t.delay.Duration)
 	if !b.Bulk {
 		p.sentAt = now
 	}
@@ -191,10 +197,14 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.watchedUntil = now + idleAfter/4
 	}
 	before := p.health
+	if echo > p.echo && before != Silent && now >= t.graceUntil {
+		p.delay.raise((now - p.echo - usualEcho) / 2) // it has two legs
+	}
+	p.delay.raise(min(time.Duration(b.Delay), maxDelay))
 	p.echo = max(p.echo, echo)
 	if b.Sent >= p.heard {
 		p.heard = b.Sent
-		if now-p.echo < timeout {
+		if !t.overdue(p, now) {
 			p.health, p.lagging, p.wallOffset = Healthy, b.Lagging, b.Wall-int64(now)
 			if b.Sick {
 				p.health = Sick
@@ -220,10 +230,12 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 		t.NoteLag()
 	}
 	t.lastTick, t.sick = now, sick
+	t.delay.fade()
 	var offsets []int64
 	anySick := false
 	for _, p := range t.sorted() {
-		if p.health != Silent && now-p.echo >= timeout && now >= t.graceUntil {
+		p.delay.fade()
+		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {
 			p.health = Silent
 			changes = append(changes, Change{Store: p.id})
 		}

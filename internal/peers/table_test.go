@@ -176,6 +176,57 @@ func TestPausedStoreBlamesNobody(t *testing.T) {
 	}
 }
 
+// silentAfter cuts the link, and returns how long a takes to give up on b.
+func (w *world) silentAfter() time.Duration {
+	began, a := w.now, w.stores[0]
+	w.lost = func(*wire.Batch) bool { return true }
+	for a.Health(2) != Silent {
+		w.run(Interval)
+	}
+	w.lost = func(*wire.Batch) bool { return false }
+	return w.now - began
+}
+
+func TestDelaysEarnSlackForAWhile(t *testing.T) {
+	for name, delay := range map[string]func(*world){
+		"its own":    func(w *world) { w.stores[0].NoteDelay(time.Hour) },
+		"the peer's": func(w *world) { w.stores[1].NoteDelay(time.Hour) },
+		"an echo's": func(w *world) {
+			w.lost = func(*wire.Batch) bool { return true }
+			w.run(timeout - 2*Interval)
+			w.lost = func(*wire.Batch) bool { return false }
+		},
+	} {
+		w := newWorld(0, 0)
+		delay(w)
+		w.run(2 * Interval)
+		if took := w.silentAfter(); took < timeout+5*Interval || took > timeout+maxSlack {
+			t.Errorf("after a delay of %s, a peer was given up on in %v", name, took)
+		}
+		w.run(30 * time.Second)
+		for range 2 { // an outage is no delay
+			if took := w.silentAfter(); took > timeout+Interval {
+				t.Errorf("long after a delay of %s, a peer was given up on in %v", name, took)
+			}
+			w.run(3 * Interval)
+		}
+	}
+}
+
+func TestRefusalOutweighsEarlierEchoesOnly(t *testing.T) {
+	w := newWorld(0, 0)
+	a, b := w.stores[0], w.stores[1]
+	late := b.Address(&wire.Batch{To: 1})
+	w.now += time.Millisecond
+	if change := a.Refused(2); change == nil || *change != (Change{Store: 2, Health: Silent}) || a.Refused(2) != nil {
+		t.Errorf("the refusal was reported as %v, or twice", change)
+	}
+	w.send(late)
+	expectHealth(t, a, 2, Silent)
+	w.run(2 * Interval)
+	expectHealth(t, a, 2, Healthy)
+}
+
 func expectClock(t *testing.T, s *store, skew time.Duration, ahead bool) {
 	t.Helper()
 	if got := time.Duration(s.Now()) - noon - s.w.now; got != skew || s.Ahead() != ahead {

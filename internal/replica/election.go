@@ -55,7 +55,7 @@ func (r *Replica) tickElection() {
 func (r *Replica) trustsLeader() bool {
 	g := r.raft
 	store := r.storeOf(g.lead)
-	unanswered := g.probedAt != 0 && r.due(g.probedAt+probeTimeout)
+	unanswered := g.probedAt != 0 && r.due(g.probedAt+probeTimeout+r.env.Peers.Slack(store))
 	return store != 0 && !unanswered && r.env.Peers.Health(store) != peers.Silent && !r.shuns(store)
 }
 

@@ -190,6 +190,13 @@ func (s *Server) cluster() (*membership.Membership, error) {
 	}
 }
 
+func (s *Server) clusterID() string {
+	if m := s.members.Load(); m != nil {
+		return m.ClusterID()
+	}
+	return ""
+}
+
 // Ready says why the node should get no new clients, or returns nil.
 func (s *Server) Ready() error {
 	if _, err := s.cluster(); err != nil {

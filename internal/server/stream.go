@@ -253,6 +253,9 @@ func (st *stream) send(conn seampb.KV_StreamServer) error {
 				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
 			}
 			batch.Now, batch.Avoid = st.s.Now(), st.s.Draining() || st.s.lagging()
+			if batch.Cluster = ""; pinged {
+				batch.Cluster = st.s.clusterID()
+			}
 			if err := conn.Send(&batch); err != nil { // it encodes before it returns
 				return err
 			}

@@ -109,8 +109,9 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 		return nil, err
 	}
 	resp := &seampb.RoutesResponse{
-		Routes: s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
-		Now:    s.Now(),
+		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
+		Now:     s.Now(),
+		Cluster: members.ClusterID(),
 	}
 	view, named := members.View(), map[uint64]bool{}
 	for _, route := range resp.Routes {

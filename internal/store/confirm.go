@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -16,13 +17,41 @@ import (
 // except that one message asks a peer about all the ranges of a batch of reads,
 // and is answered from atomics, so neither end involves a worker.
 
-// confirmTimeout is when the reads of an unanswered round are refused.
-const confirmTimeout = 500 * time.Millisecond
+const (
+	// confirmTimeout is when the reads of an unanswered round are refused, but for any slack.
+	confirmTimeout = 500 * time.Millisecond
+	// Responses of up to smallResponse bytes are bounded by the number of requests.
+	smallResponse = 512
+)
 
 type confirmer struct {
 	mu        sync.Mutex
 	lastRound uint64
 	rounds    map[uint64]*round
+	// held is the size of the larger responses that await confirmation.
+	held  atomic.Int64
+	limit int64
+}
+
+// hold counts a response until release, unless the limit has been reached.
+func (c *confirmer) hold(resp *seampb.Response) bool {
+	size := int64(resp.SizeVT())
+	if size > smallResponse && c.held.Add(size)-size >= c.limit {
+		c.held.Add(-size)
+		return false
+	}
+	return true
+}
+
+func (c *confirmer) release(resp *seampb.Response) {
+	if size := int64(resp.SizeVT()); size > smallResponse {
+		c.held.Add(-size)
+	}
+}
+
+func (c *confirmer) respond(reading replica.Reading) {
+	c.release(reading.Response)
+	reading.Call.Respond(reading.Response)
 }
 
 type round struct {
@@ -49,7 +78,7 @@ func (s *Store) confirm(reads []replica.Reading) {
 	rd := &round{at: s.runtime.Mono(), reads: reads, needs: make([]int8, len(reads))}
 	for i, reading := range reads {
 		if rd.plan(s.env.Store, i) == 0 {
-			reading.Call.Respond(reading.Response)
+			s.confirmer.respond(reading)
 		}
 	}
 	if rd.open == 0 {
@@ -124,7 +153,7 @@ func (s *Store) takeConfirmed(from uint64, answer *wire.Confirmed) {
 	}
 	c.mu.Unlock()
 	for _, i := range confirmed {
-		rd.reads[i].Call.Respond(rd.reads[i].Response)
+		c.respond(rd.reads[i])
 	}
 	if over {
 		s.refuseRest(rd)
@@ -156,6 +185,7 @@ func (s *Store) refuseRest(rd *round) {
 	for i, reading := range rd.reads {
 		if rd.needs[i] > 0 {
 			r := reading.Replica
+			s.confirmer.release(reading.Response)
 			s.env.Counters.Refused.Add(1)
 			reading.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
 			s.workerOf(r.RangeID()).Post(r.Doubt)
@@ -166,9 +196,10 @@ func (s *Store) refuseRest(rd *round) {
 func (s *Store) expireRounds(now time.Duration) {
 	c := &s.confirmer
 	var expired []*round
+	timeout := confirmTimeout + s.env.Peers.Slack(s.env.Store)
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
-		if rd := c.rounds[id]; now >= rd.at+confirmTimeout {
+		if rd := c.rounds[id]; now >= rd.at+timeout {
 			expired = append(expired, rd)
 			delete(c.rounds, id)
 		}

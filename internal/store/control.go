@@ -34,6 +34,9 @@ type control struct {
 	ticks       int
 	maintaining atomic.Bool
 	hung        atomic.Bool
+	pressure    pressure
+	resting     []resting
+	rested      atomic.Int64 // the sum of all rests
 	sender      *transfer.Sender
 	receiver    *transfer.Receiver
 }
@@ -65,14 +68,18 @@ func (c *control) run() (next time.Duration) {
 		post()
 	}
 	if c.now >= c.tickAt {
+		if c.tickAt != 0 {
+			c.pressure.note(c.now - c.tickAt)
+		}
 		c.tickAt = c.now + peers.Interval
 		c.tick()
 	}
-	return c.sender.Tick(c.tickAt)
+	return c.sender.Tick(c.endRests(c.tickAt))
 }
 
 func (c *control) tick() {
 	s := c.store
+	s.env.Peers.NoteDelay(c.pressure.tick())
 	heartbeats, changes := s.env.Peers.Tick(c.sick())
 	for _, b := range heartbeats {
 		s.network.Send(b)
@@ -97,11 +104,12 @@ func (c *control) tick() {
 }
 
 func (c *control) sick() bool {
+	s := c.store
+	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
 	stalled := func(since *atomic.Int64, limit time.Duration) bool {
 		at := time.Duration(since.Load())
-		return at != 0 && c.now-at > limit
+		return at != 0 && c.now-at > limit+slack
 	}
-	s := c.store
 	sick, limit := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall), engineStall
 	if sick {
 		limit = logStall
@@ -123,6 +131,8 @@ func (c *control) lost(store uint64) {
 func (c *control) close() {
 	c.sender.Close()
 	c.receiver.Close()
+	c.store.urgentJobs.close()
+	c.store.idleJobs.close()
 }
 
 func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
@@ -137,15 +147,10 @@ func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
 // Now, Post, Go and Send make the loop a transfer.Host.
 func (c *control) Now() time.Duration { return c.now }
 
-func (c *control) Go(work, then func()) {
-	c.store.runtime.Go(TaskSnapshot, func() {
-		work()
-		c.Post(then)
-	})
-}
+func (c *control) Go(work, then func()) { c.paced(TaskSnapshot, snapshotPace, work, then) }
 
 func (c *control) Send(store uint64, t *wire.Transfer) {
-	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk) > 16<<10})
+	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk)+len(t.Header.GetTombstones()) > 16<<10})
 }
 
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/seamkv/seam/internal/replica"
@@ -10,8 +11,11 @@ import (
 // its turn comes, so a long queue holds on to nothing.
 type jobQueue struct {
 	mu      sync.Mutex
+	pace    pace
 	slots   int
 	waiting []queuedJob
+	// resting jobs are between steps, and keep their data pinned.
+	resting []replica.Job
 }
 
 type queuedJob struct {
@@ -50,17 +54,36 @@ func (q *jobQueue) startNext(freed int) {
 	})
 }
 
+// run takes a step. The job keeps its slot through the rest that follows, even the last.
 func (q *jobQueue) run(s *Store, job replica.Job) {
-	s.runtime.Go(TaskSweep, func() {
-		done, err := job.Step()
-		if err != nil {
+	var done bool
+	s.control.paced(TaskSweep, q.pace, func() {
+		var err error
+		if done, err = job.Step(); err != nil {
 			s.fail(err)
 		}
-		if !done && !s.stopped.Load() {
-			q.run(s, job)
+		if done = done || s.stopped.Load(); done {
+			job.Close()
 			return
 		}
-		job.Close()
-		q.startNext(1)
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.resting = append(q.resting, job)
+	}, func() {
+		if done {
+			q.startNext(1)
+			return
+		}
+		q.mu.Lock()
+		q.resting = slices.DeleteFunc(q.resting, func(other replica.Job) bool { return other == job })
+		q.mu.Unlock()
+		q.run(s, job)
 	})
+}
+
+// close ends the jobs whose next step will never come.
+func (q *jobQueue) close() {
+	for _, job := range q.resting {
+		job.Close()
+	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/peers"
@@ -34,6 +35,16 @@ func (s *Store) Receive(b *wire.Batch) {
 		s.dispatch(b)
 	}
 }
+
+// Refused takes the network's word that a store's address turns connections away.
+func (s *Store) Refused(store uint64) {
+	if change := s.env.Peers.Refused(store); change != nil && !s.stopped.Load() {
+		s.announce(*change)
+	}
+}
+
+// Slack is how much longer than usual the network should wait for a store.
+func (s *Store) Slack(store uint64) time.Duration { return s.env.Peers.Slack(store) }
 
 func (s *Store) dispatch(b *wire.Batch) {
 	if len(b.Messages) > 0 {

@@ -66,7 +66,8 @@ func Open(cfg Config) (*Store, error) {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
 	s.env.MergePace = rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)
-	s.urgentJobs.slots, s.idleJobs.slots = 2, 1
+	s.urgentJobs, s.idleJobs = jobQueue{pace: urgentPace, slots: 2}, jobQueue{pace: idlePace, slots: 1}
+	s.confirmer.limit = max(cfg.Settings.NodeMemory/32, 16<<20)
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1
 	s.confirmer.lastRound = random.Uint64() >> 32

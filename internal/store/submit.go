@@ -86,10 +86,15 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 
 // conclude answers a read, or adds it to those that must be confirmed first.
 func (s *Store) conclude(reading replica.Reading, current []replica.Reading) []replica.Reading {
-	if reading.Call.Request.Read.Mode == seampb.Read_CURRENT {
+	switch {
+	case reading.Call.Request.Read.Mode != seampb.Read_CURRENT:
+		reading.Call.Respond(reading.Response)
+	case s.confirmer.hold(reading.Response):
 		return append(current, reading)
+	default:
+		s.env.Counters.Refused.Add(1)
+		reading.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 	}
-	reading.Call.Respond(reading.Response)
 	return current
 }
 

@@ -53,6 +53,8 @@ type inbox struct {
 	calls    []assignedCall
 	// bytes is the size of the log entries in messages.
 	bytes int
+	// since is when the first of it arrived.
+	since time.Duration
 }
 
 type assignedCall struct {
@@ -75,6 +77,9 @@ func (w *worker) deposit(fill func(*inbox)) {
 	idle := w.inbox.empty()
 	fill(&w.inbox)
 	wake := idle && !w.inbox.empty()
+	if wake {
+		w.inbox.since = w.store.runtime.Mono()
+	}
 	w.mu.Unlock()
 	if wake {
 		w.store.runtime.Wake(w.loop)
@@ -109,7 +114,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	defer w.store.world.RUnlock()
 	w.now = w.store.runtime.Mono()
 	w.busySince.Store(int64(w.now))
-	w.takeInputs()
+	since := w.takeInputs()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
 	for _, r := range w.active {
@@ -132,12 +137,16 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	}
 	w.flush()
 
+	if since != 0 {
+		w.store.control.pressure.note(w.store.runtime.Mono() - since)
+	}
 	steps, w.exclusive = w.exclusive, nil
 	w.sleepsTil = w.nextRound()
 	return steps, w.sleepsTil, nil
 }
 
-func (w *worker) takeInputs() {
+// takeInputs returns when the first of them arrived, or 0.
+func (w *worker) takeInputs() time.Duration {
 	w.mu.Lock()
 	in := w.inbox
 	w.inbox = w.spare
@@ -159,6 +168,7 @@ func (w *worker) takeInputs() {
 	clear(in.messages)
 	clear(in.calls)
 	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0]}
+	return in.since
 }
 
 // flush hands on what the replicas have produced.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -33,24 +34,39 @@ type Links struct {
 	e    *Endpoint
 	lane Lane
 	idle time.Duration
+	// judge may be nil.
+	judge Judge
 
 	links sync.Map // store ID to *link
 
-	sent, dropped, dials, open atomic.Int64
+	sent, dropped, dials, open, bad atomic.Int64
 }
 
-// Stats counts a lane's outgoing traffic.
+// A Judge decides which stores are alive, and shares its evidence with the links.
+type Judge interface {
+	// Slack is how much longer than usual to wait for a store.
+	Slack(store uint64) time.Duration
+	// Refused is told that a store's address turns connections away.
+	Refused(store uint64)
+}
+
+// Stats counts a lane's outgoing traffic, and the incoming frames that ended their connection.
 type Stats struct {
-	SentBytes, DroppedBytes, Dials, Connections int64
+	SentBytes, DroppedBytes, Dials, Connections, BadFrames int64
 }
 
 // NewLinks opens a lane. Connections close when they have been unused for idle.
 // Incoming frames go to receive, from one goroutine for each peer, and are valid
 // only during the call; an error ends the connection.
 func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uint64, frame []byte) error) *Links {
-	ls := &Links{e: e, lane: lane, idle: idle}
+	return (&Links{e: e, lane: lane, idle: idle}).listen(receive)
+}
+
+func (ls *Links) listen(receive func(from uint64, frame []byte) error) *Links {
+	e, lane := ls.e, ls.lane
 	e.Handle(lane, func(c *Conn) {
 		if err := ls.serve(c, receive); err != nil {
+			ls.bad.Add(1)
 			e.port.log.Warn("bad frame from a peer", "peer", c.Peer.Addr, "lane", lane, "err", err)
 		}
 	})
@@ -59,7 +75,7 @@ func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uin
 
 // Stats returns the lane's counters.
 func (ls *Links) Stats() Stats {
-	return Stats{ls.sent.Load(), ls.dropped.Load(), ls.dials.Load(), ls.open.Load()}
+	return Stats{ls.sent.Load(), ls.dropped.Load(), ls.dials.Load(), ls.open.Load(), ls.bad.Load()}
 }
 
 // Send queues m for a store, or drops it. It encodes m before it returns.
@@ -76,6 +92,8 @@ type link struct {
 	*Links
 	to   uint64
 	wake chan struct{}
+	// refusals counts the dials in a row that were turned away. It is the writer's.
+	refusals int
 
 	mu      sync.Mutex
 	queue   []byte // whole frames
@@ -133,14 +151,36 @@ func (l *link) run() {
 		l.dials.Add(1)
 		began := time.Now()
 		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to)
+		l.noteDial(err)
 		if err != nil {
 			l.dropped.Add(int64(len(l.take(nil))))
 			sleep(l.e.ctx, redialPause)
 			continue
 		}
 		// A slow opening suggests a long round trip.
-		l.pump(&watchedConn{Conn: conn, idle: l.idle, stall: stallTimeout + min(2*time.Since(began), stallTimeout)})
+		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
+		l.pump(&watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack})
 	}
+}
+
+// noteDial tells the judge of a refusal. A hang-up is one too, if it happens twice:
+// that is how a proxy says that nothing is behind it.
+func (l *link) noteDial(err error) {
+	refused := errors.Is(err, syscall.ECONNREFUSED)
+	if !refused && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, io.EOF) {
+		l.refusals = 0
+		return
+	}
+	if l.refusals++; l.judge != nil && (refused || l.refusals > 1) {
+		l.judge.Refused(l.to)
+	}
+}
+
+func (l *link) slack() time.Duration {
+	if l.judge == nil {
+		return 0
+	}
+	return l.judge.Slack(l.to)
 }
 
 // pump writes until the connection ends. Whatever was queued during one write
@@ -179,6 +219,7 @@ func (l *link) pump(c *watchedConn) {
 type watchedConn struct {
 	*Conn
 	idle, stall time.Duration
+	slack       func() time.Duration
 
 	mu   sync.Mutex
 	sent uint64
@@ -190,7 +231,7 @@ func (c *watchedConn) write(buf []byte) error {
 	c.sent += uint64(len(buf))
 	if !c.owed {
 		c.owed = true
-		c.SetReadDeadline(time.Now().Add(c.stall))
+		c.SetReadDeadline(time.Now().Add(c.stall + c.slack()))
 	}
 	c.mu.Unlock()
 	_, err := c.Write(buf)
@@ -205,7 +246,7 @@ func (c *watchedConn) watch() {
 		c.mu.Lock()
 		patience := c.idle
 		if c.owed = binary.BigEndian.Uint64(receipt[:]) != c.sent; c.owed {
-			patience = c.stall
+			patience = c.stall + c.slack()
 		}
 		c.SetReadDeadline(time.Now().Add(patience))
 		c.mu.Unlock()

@@ -16,8 +16,15 @@ type Network struct {
 	Store, Bulk *Links
 }
 
-// NewNetwork opens the store's lanes. receive may keep the batches.
-func NewNetwork(e *Endpoint, receive func(*wire.Batch)) *Network {
+// Store is what a Network serves.
+type Store interface {
+	Judge
+	// Receive may keep the batch.
+	Receive(*wire.Batch)
+}
+
+// NewNetwork opens the store's lanes.
+func NewNetwork(e *Endpoint, st Store) *Network {
 	deliver := func(from uint64, frame []byte) error {
 		b := new(wire.Batch)
 		if err := b.UnmarshalVT(frame); err != nil {
@@ -26,12 +33,12 @@ func NewNetwork(e *Endpoint, receive func(*wire.Batch)) *Network {
 		if b.From != from || b.To != e.store {
 			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}
-		receive(b)
+		st.Receive(b)
 		return nil
 	}
 	return &Network{
-		Store: e.NewLinks(Lane_STORE, storeIdle, deliver),
-		Bulk:  e.NewLinks(Lane_BULK, storeIdle, deliver),
+		Store: (&Links{e: e, lane: Lane_STORE, idle: storeIdle, judge: st}).listen(deliver),
+		Bulk:  (&Links{e: e, lane: Lane_BULK, idle: storeIdle, judge: st}).listen(deliver),
 	}
 }
 

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -153,16 +152,52 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
+type fakeStore struct {
+	receive func(*wire.Batch)
+	refused chan uint64
+}
+
+func (f fakeStore) Receive(b *wire.Batch)    { f.receive(b) }
+func (fakeStore) Slack(uint64) time.Duration { return 0 }
+
+func (f fakeStore) Refused(store uint64) {
+	select {
+	case f.refused <- store:
+	default:
+	}
+}
+
+func TestStoreIsToldOfRefusals(t *testing.T) {
+	for name, die := range map[string]func(*Endpoint){
+		"nothing listens": func(e *Endpoint) { e.port.Close() },
+		"it hangs up":     (*Endpoint).Close,
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := attach(t, 1, "127.0.0.1:0", nil), attach(t, 2, "127.0.0.1:0", nil)
+			a.SetAddrOf(2, b.Addr())
+			st := fakeStore{refused: make(chan uint64, 1)}
+			network := NewNetwork(a, st)
+			die(b)
+			for began := time.Now(); len(st.refused) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {
+				network.Send(&wire.Batch{From: 1, To: 2})
+			}
+			if store := next(t, st.refused); store != 2 {
+				t.Errorf("told of store %d", store)
+			}
+		})
+	}
+}
+
 func TestBulkDoesNotHoldUpTheRest(t *testing.T) {
 	a, b := attach(t, 1, "127.0.0.1:0", nil), attach(t, 2, "127.0.0.1:0", nil)
 	a.SetAddrOf(2, b.Addr())
 	got := make(chan *wire.Batch, 2)
-	NewNetwork(b, func(batch *wire.Batch) {
+	NewNetwork(b, fakeStore{receive: func(batch *wire.Batch) {
 		if got <- batch; batch.Bulk {
 			<-t.Context().Done()
 		}
-	})
-	network := NewNetwork(a, nil)
+	}})
+	network := NewNetwork(a, fakeStore{})
 	network.Send(&wire.Batch{From: 1, To: 2, Bulk: true})
 	next(t, got)
 	network.Send(&wire.Batch{From: 1, To: 2})
@@ -198,11 +233,13 @@ func TestNonsenseEndsOnlyItsConnection(t *testing.T) {
 	a, b := pair(t, time.Minute)
 	var hello bytes.Buffer
 	writeHello(&hello, &Hello{Lane: Lane_STORE, Cluster: "test", Store: 9})
+	opened := hello.String()[:len(magic)+1]
+	header := func(size int) string { return string(appendFrame(nil, make(Bytes, size), size)[:headerSize]) }
 	for name, opening := range map[string]string{
-		"a newer version":    magic + "\x02\x00\x00\x00\x00",
-		"an oversized hello": magic + "\x01\x00\x10\x00\x00",
-		"a malformed hello":  magic + "\x01\x00\x00\x00\x01\xff",
-		"an oversized frame": hello.String() + "\xff\xff\xff\xff",
+		"a newer version":    magic + "\x03",
+		"an oversized hello": opened + header(maxHello+1),
+		"a malformed hello":  opened + string(appendFrame(nil, Bytes{0xff}, 1)),
+		"an oversized frame": hello.String() + header(maxFrame+1),
 	} {
 		conn, err := net.Dial("tcp", b.Addr())
 		if err != nil {
@@ -214,6 +251,29 @@ func TestNonsenseEndsOnlyItsConnection(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		conn.Close()
+	}
+	insist(t, a, b, "still here")
+}
+
+func TestAnyFlippedBitEndsTheConnection(t *testing.T) {
+	a, b := pair(t, time.Minute)
+	flips := int64(0)
+	for _, size := range []int{3, 2 * readBuffer} {
+		for at := range headerSize + 3 {
+			conn, err := a.Dial(t.Context(), Lane_STORE, 2, b.Addr())
+			if err != nil {
+				t.Fatal(err)
+			}
+			frame := appendFrame(nil, make(Bytes, size), size)
+			frame[at] ^= 1 << (at % 8)
+			conn.SetDeadline(time.Now().Add(patience))
+			conn.Write(frame)
+			io.Copy(io.Discard, conn)
+			conn.Close()
+			if flips++; b.Stats().BadFrames != flips || len(b.got) > 0 {
+				t.Fatalf("byte %d of a frame of %d was not noticed", at, size)
+			}
+		}
 	}
 	insist(t, a, b, "still here")
 }
@@ -275,7 +335,7 @@ func FuzzOpening(f *testing.F) {
 				return
 			}
 			var whole bool
-			if rest, whole = bytes.CutPrefix(rest, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)); !whole {
+			if rest, whole = bytes.CutPrefix(rest, appendFrame(nil, Bytes(frame), len(frame))); !whole {
 				t.Fatalf("read a frame that was not sent: %q", frame)
 			}
 		}

@@ -163,6 +163,8 @@ type Batch struct {
 	Sick bool `protobuf:"varint,9,opt,name=sick,proto3" json:"sick,omitempty"`
 	// The sender is catching up after an absence.
 	Lagging bool `protobuf:"varint,17,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// How much longer than usual the sender's own work has lately waited, in nanoseconds.
+	Delay int64 `protobuf:"varint,18,opt,name=delay,proto3" json:"delay,omitempty"`
 	// The sender depends on the receiver, which should keep sending heartbeats.
 	Watching bool `protobuf:"varint,10,opt,name=watching,proto3" json:"watching,omitempty"`
 	// This answers a batch that was dropped, and is not to be answered in turn.
@@ -274,6 +276,13 @@ func (x *Batch) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *Batch) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
 }
 
 func (x *Batch) GetWatching() bool {
@@ -1441,7 +1450,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\x98\x04\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xae\x04\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1452,7 +1461,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04echo\x18\a \x01(\x03R\x04echo\x12\x12\n" +
 	"\x04wall\x18\b \x01(\x10R\x04wall\x12\x12\n" +
 	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +
-	"\alagging\x18\x11 \x01(\bR\alagging\x12\x1a\n" +
+	"\alagging\x18\x11 \x01(\bR\alagging\x12\x14\n" +
+	"\x05delay\x18\x12 \x01(\x03R\x05delay\x12\x1a\n" +
 	"\bwatching\x18\n" +
 	" \x01(\bR\bwatching\x12\x1a\n" +
 	"\bgreeting\x18\v \x01(\bR\bgreeting\x121\n" +

@@ -37,6 +37,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Wall = m.Wall
 	r.Sick = m.Sick
 	r.Lagging = m.Lagging
+	r.Delay = m.Delay
 	r.Watching = m.Watching
 	r.Greeting = m.Greeting
 	r.Confirm = m.Confirm.CloneVT()
@@ -474,6 +475,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.Lagging != that.Lagging {
+		return false
+	}
+	if this.Delay != that.Delay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -995,6 +999,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Delay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Lagging {
 		i--
@@ -2268,6 +2279,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Lagging {
 		n += 3
 	}
+	if m.Delay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Delay))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3105,6 +3119,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lagging = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
+			}
+			m.Delay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6263,6 +6296,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lagging = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
+			}
+			m.Delay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,69 @@
+package peers
+
+import "time"
+
+// A store that is short of CPU looks dead to its peers, and sees them so. Elections
+// would only add to the work, so each timeout that accuses a store is stretched by
+// the delays lately seen: this store's own, the peer's own, and those of the peer's
+// echoes that did arrive in the end. Death shows none of these, so a cluster that
+// was well is not slowed by them. See journal/overload.md.
+const (
+	// usualDelay and usualEcho are the most that a well store shows.
+	usualDelay = 25 * time.Millisecond
+	usualEcho  = 3*Interval + usualDelay
+	// slackFactor turns one delay into slack, as a round trip has several of them.
+	slackFactor = 6
+	// maxSlack keeps failover within a few seconds, whatever was seen.
+	maxSlack = 3 * time.Second
+	// maxDelay is what a longer delay counts for. That may have been a pause,
+	// which says little about the next second.
+	maxDelay = 400 * time.Millisecond
+	// A peak loses one part in fadeTicks at each tick: half of it in about 3 s.
+	fadeTicks = 48
+)
+
+// peak is the largest of some recent durations.
+type peak struct{ time.Duration }
+
+func (p *peak) raise(d time.Duration) { p.Duration = max(p.Duration, d) }
+func (p *peak) fade()                 { p.Duration -= (p.Duration + fadeTicks - 1) / fadeTicks }
+
+// NoteDelay records that work on this store had to wait for so long.
+func (t *Table) NoteDelay(d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.delay.raise(min(d, maxDelay) - usualDelay)
+}
+
+// Slack is how much longer than usual to wait for a store, which may be this one.
+func (t *Table) Slack(store uint64) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[store]; p != nil {
+		return t.slack(p.delay.Duration)
+	}
+	return t.slack(0)
+}
+
+func (t *Table) slack(peerDelay time.Duration) time.Duration {
+	return min(slackFactor*max(t.delay.Duration, peerDelay), maxSlack)
+}
+
+// overdue reports whether a peer's last echo is too old to count.
+func (t *Table) overdue(p *peer, now time.Duration) bool {
+	return p.echo < p.refusedAt || now-p.echo >= timeout+t.slack(p.delay.Duration)
+}
+
+// Refused takes the news that a store's address turns connections away, which is
+// what a dead process's does. It returns the change to announce, if there is one.
+func (t *Table) Refused(store uint64) *Change {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(store)
+	if p.refusedAt = now; p.health == Silent {
+		return nil
+	}
+	p.health = Silent
+	return &Change{Store: store}
+}
