@@ -80,7 +80,9 @@ func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
 }
 
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Found a cluster even though most of the node's seeds are silent.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,12 +117,21 @@ func (*InitRequest) Descriptor() ([]byte, []int) {
 	return file_api_seampb_admin_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *InitRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type InitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// How many nodes had joined, and how many of them hold the first range.
-	Nodes         uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Voters        uint32 `protobuf:"varint,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	Nodes  uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Voters uint32 `protobuf:"varint,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	// The seeds that did not answer.
+	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +185,13 @@ func (x *InitResponse) GetVoters() uint32 {
 		return x.Voters
 	}
 	return 0
+}
+
+func (x *InitResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type StatusRequest struct {
@@ -949,12 +967,14 @@ var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\"\r\n" +
-	"\vInitRequest\"V\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\"#\n" +
+	"\vInitRequest\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"p\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
-	"\x06voters\x18\x03 \x01(\rR\x06voters\"\x0f\n" +
+	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\"\x0f\n" +
 	"\rStatusRequest\"\xd0\x01\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +

@@ -34,7 +34,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type AdminClient interface {
 	// Init founds a cluster, and returns when it accepts writes. It fails with
-	// ALREADY_EXISTS on a node that is in a cluster or can see one.
+	// ALREADY_EXISTS on a node that is in a cluster or can see one, and with
+	// FAILED_PRECONDITION if one may be hidden from it.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Status describes the cluster as the node knows it from gossip. It fails
 	// with FAILED_PRECONDITION on a node that is in no cluster yet.
@@ -112,7 +113,8 @@ func (c *adminClient) Remove(ctx context.Context, in *RemoveRequest, opts ...grp
 // for forward compatibility.
 type AdminServer interface {
 	// Init founds a cluster, and returns when it accepts writes. It fails with
-	// ALREADY_EXISTS on a node that is in a cluster or can see one.
+	// ALREADY_EXISTS on a node that is in a cluster or can see one, and with
+	// FAILED_PRECONDITION if one may be hidden from it.
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Status describes the cluster as the node knows it from gossip. It fails
 	// with FAILED_PRECONDITION on a node that is in no cluster yet.

@@ -140,7 +140,7 @@ func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *gr
 }
 
 // Init founds a cluster. Only one node is ever asked to: the first that answers.
-func (c *Client) Init(ctx context.Context) (*seampb.InitResponse, error) {
+func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, error) {
 	addr, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (string, error) {
 		_, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
 		if status.Code(err) == codes.FailedPrecondition {
@@ -152,7 +152,7 @@ func (c *Client) Init(ctx context.Context) (*seampb.InitResponse, error) {
 		return nil, err
 	}
 	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InitResponse, error) {
-		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{})
+		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{Force: force})
 	})
 }
 

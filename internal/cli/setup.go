@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,25 +16,37 @@ import (
 )
 
 func newInit() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	var force bool
+	cmd := clientCommand(&cobra.Command{
 		Use:   "init",
 		Short: "Found a cluster, once",
 		Long: `Found a cluster of the nodes that have joined each other, and return when it
 accepts writes. It waits for a node that is still starting. It fails harmlessly
-on a node that is in a cluster or can see one.`,
+on a node that is in a cluster or can see one.
+
+Nodes in --join that are not running yet may start later. One that is silent may
+be a paused or cut-off member of a cluster, so then most of --join must answer
+that they are in none.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
-		r, err := s.admin.Init(ctx)
+		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && pause(ctx, 100*time.Millisecond) == nil {
-			if again, newer := s.admin.Init(ctx); ctx.Err() == nil {
+			if again, newer := s.admin.Init(ctx, force); ctx.Err() == nil {
 				r, err = again, newer
 			}
 		}
-		if err != nil {
+		if admin.Code(err) == codes.FailedPrecondition {
+			return fmt.Errorf("%w; if you are sure that they are not, use --force", err)
+		} else if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes},
-			"Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
+		text := fmt.Sprintf("Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
+		if len(r.Missing) > 0 {
+			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))
+		}
+		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
+	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if most --join nodes are silent")
+	return cmd
 }
 
 func newCerts() *cobra.Command {

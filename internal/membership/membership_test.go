@@ -125,7 +125,7 @@ func form(hosts []*host) []*host {
 	for _, h := range hosts {
 		h.start(hosts[0])
 	}
-	if _, err := hosts[0].Found(hosts[0].t.Context()); err != nil {
+	if _, err := hosts[0].Found(hosts[0].t.Context(), false); err != nil {
 		hosts[0].t.Fatal(err)
 	}
 	allLive(hosts)
@@ -170,7 +170,7 @@ func TestRacingFoundersMakeOneCluster(t *testing.T) {
 		var wg sync.WaitGroup
 		for _, h := range append(hosts, hosts[0]) {
 			wg.Go(func() {
-				if _, err := h.Found(t.Context()); err == nil {
+				if _, err := h.Found(t.Context(), false); err == nil {
 					founded.Add(1)
 				} else if !errors.Is(err, ErrInCluster) {
 					t.Error(err)
@@ -196,7 +196,7 @@ func TestInterruptedFoundingIsFinishedAtRestart(t *testing.T) {
 	h := newHosts(t, 1)[0]
 	h.broken = true
 	h.start()
-	if _, err := h.Found(t.Context()); err == nil || h.ClusterID() != "" {
+	if _, err := h.Found(t.Context(), false); err == nil || h.ClusterID() != "" {
 		t.Fatalf("got %v, and cluster %q", err, h.ClusterID())
 	}
 	h.broken = false
@@ -214,7 +214,7 @@ func TestWipedNodeAndItsOldDisk(t *testing.T) {
 	oldStore, oldDisk := h.store, h.disk
 	h.wipe()
 	h.start() // with no seeds, its peers must find it
-	if _, err := h.Found(t.Context()); !errors.Is(err, ErrInCluster) {
+	if _, err := h.Found(t.Context(), false); !errors.Is(err, ErrInCluster) {
 		t.Fatalf("init on a wiped node: %v", err)
 	}
 	allLive(hosts)

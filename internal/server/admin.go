@@ -38,7 +38,7 @@ func await(ctx context.Context, done func() bool) error {
 }
 
 // Init founds a cluster, and waits until its first range is replicated and led.
-func (s *Server) Init(ctx context.Context, _ *seampb.InitRequest) (*seampb.InitResponse, error) {
+func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.InitResponse, error) {
 	if !s.isAdmin(ctx) {
 		return nil, errNotAdmin
 	}
@@ -46,16 +46,19 @@ func (s *Server) Init(ctx context.Context, _ *seampb.InitRequest) (*seampb.InitR
 	if members == nil {
 		return nil, errNoStore
 	}
-	expected, err := members.Found(ctx)
-	if errors.Is(err, membership.ErrInCluster) {
+	founding, err := members.Found(ctx, req.Force)
+	switch {
+	case errors.Is(err, membership.ErrInCluster):
 		return nil, status.Error(codes.AlreadyExists, err.Error())
-	} else if err != nil {
+	case errors.Is(err, membership.ErrSilentSeeds):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	case err != nil:
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	resp, founded := &seampb.InitResponse{Cluster: members.ClusterID()}, time.Now()
+	resp, founded := &seampb.InitResponse{Cluster: members.ClusterID(), Missing: founding.Missing}, time.Now()
 	err = await(ctx, func() bool {
 		c := s.census(members)
 		if len(c.routes) == 0 {
@@ -63,7 +66,7 @@ func (s *Server) Init(ctx context.Context, _ *seampb.InitRequest) (*seampb.InitR
 		}
 		nodes, voters := c.count(isLive), c.voters(c.routes[0], isLive)
 		resp.Nodes, resp.Voters = uint32(nodes), uint32(voters)
-		gathered := nodes >= expected || time.Since(founded) > gatherTime
+		gathered := nodes >= founding.Nodes || time.Since(founded) > gatherTime
 		return gathered && voters >= min(placement.Replication, nodes) && c.routes[0].Leader != 0
 	})
 	if err != nil {

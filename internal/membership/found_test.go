@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"errors"
+	"net"
+	"testing"
+)
+
+// notANode returns a host whose port treats each connection in a given way, or is closed.
+func notANode(t *testing.T, treat func(net.Conn)) *host {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	if treat == nil {
+		return &host{addr: "127.0.0.1:1"}
+	}
+	go func() {
+		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
+			treat(c)
+		}
+	}()
+	return &host{addr: l.Addr().String()}
+}
+
+func TestFoundingWithMissingSeeds(t *testing.T) {
+	t.Parallel()
+	var held []net.Conn
+	paused := notANode(t, func(c net.Conn) { held = append(held, c) })
+	closed, emptyProxy := notANode(t, nil), notANode(t, func(c net.Conn) { c.Close() })
+	cases := []struct {
+		name    string
+		running int
+		missing []*host
+		force   bool
+		want    error
+	}{
+		{"the others have not started", 1, []*host{closed, emptyProxy}, false, nil},
+		{"one is paused and one dead", 1, []*host{paused, closed}, false, ErrSilentSeeds},
+		{"half are silent", 1, []*host{paused}, false, ErrSilentSeeds},
+		{"the operator insists", 1, []*host{paused, closed}, true, nil},
+		{"most are in no cluster", 2, []*host{paused}, false, nil},
+	}
+	done := make(chan struct{})
+	for _, c := range cases {
+		hosts := newHosts(t, c.running)
+		for _, h := range hosts {
+			h.start(append(append(c.missing, hosts...), hosts...)...) // naming a node twice adds no weight
+		}
+		go func() { // each case spends seconds waiting, so they all run at once
+			defer func() { done <- struct{}{} }()
+			got, err := hosts[0].Found(t.Context(), c.force)
+			if founded := hosts[0].ClusterID() != ""; !errors.Is(err, c.want) || founded != (c.want == nil) {
+				t.Errorf("%s: got %v, and founded is %v", c.name, err, founded)
+			} else if founded && (got.Nodes != c.running || len(got.Missing) != len(c.missing)) {
+				t.Errorf("%s: got %+v", c.name, got)
+			}
+		}()
+	}
+	for range cases {
+		<-done
+	}
+}
