@@ -145,7 +145,7 @@ func recordCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	p := newPlayer(cmd)
-	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or in a large cluster a few")
+	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or a few, for a weaker verdict that says PARTIAL")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

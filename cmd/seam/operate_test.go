@@ -108,6 +108,9 @@ func TestNodesDown(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 
+	s.mentions("PARTIAL", "check")
+	s.fails(1, "could not see 2 replicas", "check", "--strict")
+
 	c.Node(1).Kill()
 	eventually(t, "status showed the loss of a majority", func() bool { return s.status().Unavailable == 2 })
 	s.fails(1, "could not be verified", "check", "--patience", "0s")

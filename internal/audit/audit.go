@@ -45,13 +45,17 @@ type Options struct {
 
 // Report is the outcome of an audit.
 type Report struct {
-	// OK means that there are no problems.
-	OK     bool `json:"ok"`
-	Ranges int  `json:"ranges"`
+	// OK means that there are no problems in what could be seen.
+	OK bool `json:"ok"`
+	// Complete means that every voter of every range was compared. A node that is
+	// down does not prevent that once its replicas have been rebuilt elsewhere.
+	Complete bool `json:"complete"`
+	Ranges   int  `json:"ranges"`
 	// Replicas is how many were compared, and Keys how many the leaders held.
 	Replicas int    `json:"replicas"`
 	Keys     uint64 `json:"keys"`
 	// Skipped counts the replicas left out because their nodes are Unreachable.
+	// Those nodes' disks were not searched for data without an owner either.
 	Skipped     int      `json:"skipped_replicas"`
 	Unreachable []string `json:"unreachable"`
 	StagedBytes int64    `json:"staged_bytes"`
@@ -90,6 +94,7 @@ func Run(ctx context.Context, c Cluster, opts Options) (*Report, error) {
 	slices.Sort(a.report.Problems)
 	a.report.Problems = slices.Compact(a.report.Problems)
 	a.report.Ranges, a.report.OK = len(s.Ranges), len(a.report.Problems) == 0
+	a.report.Complete = len(pending) == 0 && a.report.Skipped == 0
 	return &a.report, ctx.Err()
 }
 
@@ -143,7 +148,7 @@ func (a *audit) disks(ctx context.Context, s *admin.Survey) {
 	var wg sync.WaitGroup
 	for _, n := range s.Nodes {
 		if n.Report == nil {
-			if n.State != seampb.NodeStatus_GONE {
+			if n.State != seampb.NodeStatus_GONE || n.Replicas > 0 {
 				a.report.Unreachable = append(a.report.Unreachable, s.Addr(n.Store))
 			}
 			continue

@@ -109,15 +109,20 @@ func TestSoundCluster(t *testing.T) {
 	for i := range 7999 {
 		starts = append(starts, fmt.Sprintf("m%04d", i))
 	}
-	if r := run(t, new(model).tile(1, starts...)); !r.OK || r.Ranges != 8000 || r.Replicas != 24000 || r.Keys != 26 {
+	if r := run(t, new(model).tile(1, starts...)); !r.OK || !r.Complete || r.Ranges != 8000 || r.Replicas != 24000 || r.Keys != 26 {
 		t.Errorf("%+v", r)
 	}
 }
 
 func TestNodeDown(t *testing.T) {
 	r := run(t, (&model{down: "c"}).tile(1, "m"))
-	if !r.OK || r.Replicas != 4 || r.Skipped != 2 || !slices.Equal(r.Unreachable, []string{"c"}) {
+	if !r.OK || r.Complete || r.Replicas != 4 || r.Skipped != 2 || !slices.Equal(r.Unreachable, []string{"c"}) {
 		t.Errorf("%+v", r)
+	}
+	m := (&model{down: "c"}).tile(1)
+	m.ranges[0].Members = m.ranges[0].Members[:2]
+	if r := run(t, m); !r.OK || !r.Complete || !slices.Equal(r.Unreachable, []string{"c"}) {
+		t.Errorf("with nothing left on the node: %+v", r)
 	}
 }
 

@@ -35,7 +35,7 @@ func (r *run) insist(ctx context.Context, via api, op checker.Op) (done *checker
 // examine waits for a cluster whose faults have ended to serve and to settle,
 // reads everything back, and reports on it.
 func (r *run) examine(ctx context.Context) *checker.Aftermath {
-	after, healed := &checker.Aftermath{Counters: map[string]int64{}}, r.now()
+	after, healed := &checker.Aftermath{Counters: map[string]int64{}, Unasked: len(r.meters) - len(r.etcd)}, r.now()
 	err := r.awaitService(ctx)
 	after.Recovery = r.now() - healed
 	if err == nil && r.workload != nil {

@@ -57,6 +57,8 @@ type Verdict struct {
 	Violations []Violation
 	// Outcomes counts the operations of each class by how they ended.
 	Outcomes map[string]map[Outcome]int
+	// Unasked is that of the Aftermath.
+	Unasked int
 }
 
 // Judge runs every check. The search for one key's linearization may take up
@@ -122,7 +124,10 @@ func (v *Verdict) Print(w io.Writer) {
 			}
 		}
 	}
-	if v.OK() {
+	switch {
+	case v.OK() && v.Unasked > 0:
+		fmt.Fprintf(w, "PARTIAL PASS: every check holds, but %d of the nodes got no etcd request, and their own copies were not read back\n", v.Unasked)
+	case v.OK():
 		fmt.Fprintln(w, "PASS: every check holds")
 	}
 }

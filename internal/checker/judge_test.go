@@ -181,6 +181,14 @@ func TestATimeoutIsNotAPass(t *testing.T) {
 	mustFail(t, Judge(h, 20*time.Millisecond), Undecided)
 }
 
+func TestAPartialRunSaysSo(t *testing.T) {
+	h := modelHistory(1, 100)
+	h.Aftermath.Unasked = 2
+	if text := report(Judge(h, time.Minute)); !strings.Contains(text, "PARTIAL PASS") {
+		t.Error(text)
+	}
+}
+
 func TestFileRoundTrip(t *testing.T) {
 	var file bytes.Buffer
 	want := newStory().History

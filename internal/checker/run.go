@@ -26,6 +26,8 @@ type Aftermath struct {
 	NotRecovered string        `json:"not_recovered,omitempty"`
 	// Unmet is what the run's script expected of the cluster and did not get.
 	Unmet string `json:"unmet,omitempty"`
+	// Unasked is how many nodes were sent no requests of their own, which weakens the verdict.
+	Unasked int `json:"unasked,omitempty"`
 	// Ranges is the output of seam range list.
 	Ranges []Range `json:"ranges"`
 	// CheckFailure is the complaint of seam check or seam status, if they had one.
@@ -54,6 +56,7 @@ func (v *Verdict) checkRun(h *History) {
 		v.fail(Recovery, "the history ends before the cluster was examined")
 		return
 	}
+	v.Unasked = after.Unasked
 	for _, name := range slices.Sorted(maps.Keys(h.Demands.Counters)) {
 		if got, want := after.Counters[name], h.Demands.Counters[name]; got < want {
 			v.fail(Sufficient, fmt.Sprintf("%s grew by %d, and the run needs %d", name, got, want))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -98,7 +99,10 @@ func (c statusJSON) write(w io.Writer) error {
 }
 
 func newCheck() *cobra.Command {
-	var options audit.Options
+	var (
+		options audit.Options
+		strict  bool
+	)
 	cmd := clientCommand(&cobra.Command{
 		Use:   "check",
 		Short: "Verify that ranges tile the keyspace, replicas agree, and no data lacks an owner",
@@ -106,8 +110,9 @@ func newCheck() *cobra.Command {
 keys and values at one timestamp, and that no data or staged file lacks an owner.
 
 It reads every replica in full, and is safe under load and while ranges split and
-merge. Nodes that are down are named and left out. That alone is no failure, but
-a range that cannot be read is.`,
+merge. A range that cannot be read is a failure. Nodes that are down are named and
+left out; if ranges still count on them, the check is only partial ("complete" is
+false in JSON), which is a failure with --strict.`,
 	}, 0, func(ctx context.Context, s *session, _ []string) error {
 		bar := s.progress("Comparing ranges")
 		options.Progress = bar.update
@@ -116,11 +121,17 @@ a range that cannot be read is.`,
 		if err != nil {
 			return err
 		}
-		if err := s.print(report, "%s", describeAudit(report)); err != nil || report.OK {
+		switch err := s.print(report, "%s", describeAudit(report)); {
+		case err != nil:
 			return err
+		case !report.OK:
+			return fmt.Errorf("the check found %s: %s", plural(len(report.Problems), "problem"), report.Problems[0])
+		case strict && !report.Complete:
+			return fmt.Errorf("the check could not see %s", plural(report.Skipped, "replica"))
 		}
-		return fmt.Errorf("the check found %s: %s", plural(len(report.Problems), "problem"), report.Problems[0])
+		return nil
 	})
+	cmd.Flags().BoolVar(&strict, "strict", false, "fail unless every replica could be compared")
 	cmd.Flags().DurationVar(&options.Patience, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
 	return cmd
 }
@@ -128,11 +139,17 @@ a range that cannot be read is.`,
 func describeAudit(r *audit.Report) string {
 	const shown = 20
 	lines := []string{fmt.Sprintf("Checked %s, %s and %s.", plural(r.Ranges, "range"), plural(r.Replicas, "replica"), plural(r.Keys, "key"))}
-	if len(r.Unreachable) > 0 {
-		lines = append(lines, fmt.Sprintf("Left out %s, with no answer from %s.", plural(r.Skipped, "replica"), strings.Join(r.Unreachable, ", ")))
+	switch silent := strings.Join(r.Unreachable, ", "); {
+	case r.Skipped > 0:
+		lines = append(lines, fmt.Sprintf("NOT CHECKED: %s and all else on %s, which did not answer.", plural(r.Skipped, "replica"), cmp.Or(silent, "nodes")))
+	case silent != "":
+		lines = append(lines, fmt.Sprintf("There was no answer from %s, where no range that was checked has a voter.", silent))
 	}
-	if r.OK {
+	switch {
+	case r.OK && r.Complete:
 		lines = append(lines, "OK: the ranges tile the keyspace, their replicas agree, and all data has an owner.")
+	case r.OK:
+		lines = append(lines, "PARTIAL: the ranges tile the keyspace, and nothing is wrong on the nodes that answered.")
 	}
 	for _, p := range r.Problems[:min(shown, len(r.Problems))] {
 		lines = append(lines, "PROBLEM: "+p)
