@@ -57,6 +57,14 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} take no part until a node that is down answers."
           action: Run "seam status" to see which, and bring it back or declare it gone.
 
+      - alert: SeamDiskHung
+        expr: seam_disk_hung == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not answer, and its leaders have moved."
+          action: Check the disk. If it does not return, stop the node, so that its replicas are rebuilt.
+
       - alert: SeamDiskFull
         expr: seam_disk_full == 1
         labels: {severity: critical}

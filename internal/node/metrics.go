@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -17,38 +18,58 @@ import (
 )
 
 func (n *Node) metricsHandler() http.Handler {
+	c := &collector{n: n}
+	c.engine.take = func() (m mvcc.Metrics) {
+		in := n.instance.Load()
+		in.whileRunning(func() { m = in.store.Engine().Metrics() })
+		return m
+	}
+	c.disk.take = func() vfs.DiskUsage {
+		usage, _ := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
+		return usage
+	}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
 // collector reads the node's own counters at each scrape, so that no request
 // passes through Prometheus's types. Every metric is there even when it is 0.
-type collector struct{ n *Node }
+type collector struct {
+	n      *Node
+	engine reading[mvcc.Metrics]
+	disk   reading[vfs.DiskUsage]
+}
 
-func (collector) Describe(chan<- *prometheus.Desc) {}
+func (*collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(out chan<- prometheus.Metric) {
+func (c *collector) Collect(out chan<- prometheus.Metric) {
 	var (
 		in      = c.n.instance.Load()
 		stats   store.Stats
-		engine  mvcc.Metrics
 		running bool
 	)
-	in.whileRunning(func() { stats, engine, running = in.store.Stats(), in.store.Engine().Metrics(), true })
+	// This lock is wanted for writing only by a shutdown, which the engine's reading can hold up.
+	if in.inUse.TryRLock() {
+		if running = in.ctx.Err() == nil; running {
+			stats = in.store.Stats()
+		}
+		in.inUse.RUnlock()
+	}
 	s := scrape(out)
 	s.gauge("build_info", "The version of Seam.", 1, "version", c.n.cfg.Version)
 	s.flag("store_up", "Whether the store is running.", running)
 	s.flag("ready", "Whether /readyz succeeds.", c.n.server.Ready() == nil)
 	s.flag("draining", "Whether the node is shedding its leaders.", c.n.server.Draining())
 	s.flag("disk_full", "Whether the disk is nearly full.", in.store.Space() != replica.Ample)
+	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
-	if usage, err := c.n.cfg.FS.GetDiskUsage(c.n.cfg.Dir); err == nil {
+	if usage := c.disk.get(); usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 	}
 	s.store(stats)
-	s.engine(engine)
+	s.engine(c.engine.get())
 	s.server(c.n.server)
 	s.network(in.links.Load().network)
 	status, _ := c.n.server.Status(c.n.ctx, nil)
@@ -125,6 +146,7 @@ func (s scrape) cluster(status *seampb.StatusResponse) {
 }
 
 func (s scrape) network(n *transport.Network) {
+	s.counter("peer_bad_frames_total", "Frames from other stores that were damaged or malformed.", uint64(n.Store.Stats().BadFrames+n.Bulk.Stats().BadFrames))
 	for lane, st := range map[string]transport.Stats{"store": n.Store.Stats(), "bulk": n.Bulk.Stats()} {
 		s.counter("peer_sent_bytes_total", "Bytes sent to other stores.", uint64(st.SentBytes), "lane", lane)
 		s.counter("peer_dropped_bytes_total", "Bytes dropped because a store was slow or out of reach.", uint64(st.DroppedBytes), "lane", lane)

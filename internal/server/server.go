@@ -39,6 +39,7 @@ type Store interface {
 	Leaders() int
 	Lagging() bool
 	Hung() bool
+	Stalled() bool
 	// Inspect fills in all but the address and the latencies.
 	Inspect(audit bool) (*seampb.InspectResponse, error)
 }
@@ -202,9 +203,12 @@ func (s *Server) Ready() error {
 	if _, err := s.cluster(); err != nil {
 		return err
 	}
+	stalled := false
 	switch {
-	case !s.withStore(func(Store) {}):
+	case !s.withStore(func(st Store) { stalled = st.Stalled() }):
 		return errNoStore
+	case stalled:
+		return errHung
 	case s.Draining() || s.closing.Err() != nil:
 		return status.Error(codes.Unavailable, "the node is draining")
 	case s.cfg.Directory.Lookup(nil) == nil:
@@ -223,16 +227,4 @@ func (s *Server) isAdmin(ctx context.Context) bool {
 	}
 	info, _ := caller.AuthInfo.(credentials.TLSInfo)
 	return certs.RoleOf(&info.State) == certs.Admin
-}
-
-type health struct {
-	grpc_health_v1.UnimplementedHealthServer
-	s *Server
-}
-
-func (h health) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if h.s.Ready() != nil {
-		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
-	}
-	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
 }

@@ -34,6 +34,7 @@ type control struct {
 	ticks       int
 	maintaining atomic.Bool
 	hung        atomic.Bool
+	stalled     atomic.Bool
 	pressure    pressure
 	resting     []resting
 	rested      atomic.Int64 // the sum of all rests
@@ -116,8 +117,12 @@ func (c *control) sick() bool {
 	}
 	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(&w.busySince, limit) })
 	c.hung.Store(hung)
+	c.stalled.Store(sick || hung)
 	return sick || hung || s.env.Space() == replica.Exhausted
 }
+
+// Stalled reports whether the disk has stopped answering.
+func (s *Store) Stalled() bool { return s.control.stalled.Load() }
 
 // Hung reports whether a worker is stuck, and with it the requests that it holds.
 // Their senders had better try elsewhere.

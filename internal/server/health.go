@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	pb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+)
+
+// watchEvery is how often a watch of the node's health looks for a change.
+const watchEvery = 100 * time.Millisecond
+
+// health is gRPC's standard service. All of a node's services are as well as the node.
+type health struct {
+	pb.UnimplementedHealthServer
+	s *Server
+}
+
+func (h health) has(service string) bool {
+	_, ok := h.s.grpc.GetServiceInfo()[service]
+	return ok || service == ""
+}
+
+func (h health) now() pb.HealthCheckResponse_ServingStatus {
+	if h.s.Ready() != nil {
+		return pb.HealthCheckResponse_NOT_SERVING
+	}
+	return pb.HealthCheckResponse_SERVING
+}
+
+func (h health) Check(_ context.Context, req *pb.HealthCheckRequest) (*pb.HealthCheckResponse, error) {
+	if !h.has(req.Service) {
+		return nil, status.Errorf(codes.NotFound, "there is no service %q", req.Service)
+	}
+	return &pb.HealthCheckResponse{Status: h.now()}, nil
+}
+
+// Watch ends when the server stops, which would otherwise wait for it.
+func (h health) Watch(req *pb.HealthCheckRequest, stream pb.Health_WatchServer) error {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for known, last := h.has(req.Service), pb.HealthCheckResponse_UNKNOWN; ; {
+		stopping, now := h.s.closing.Err() != nil, pb.HealthCheckResponse_SERVICE_UNKNOWN
+		if known {
+			now = h.now()
+		}
+		if now != last {
+			if err := stream.Send(&pb.HealthCheckResponse{Status: now}); err != nil {
+				return err
+			}
+			last = now
+		}
+		if stopping {
+			return status.Error(codes.Unavailable, "the node is stopping")
+		}
+		select {
+		case <-ticker.C:
+		case <-h.s.closing.Done():
+		case <-stream.Context().Done():
+			return status.FromContextError(stream.Context().Err()).Err()
+		}
+	}
+}
