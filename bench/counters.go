@@ -36,7 +36,7 @@ func (c *counters) scrape(ctx context.Context) (failed error) {
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {
 		limited, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-		text, err := fetch(limited, n.otherAddr, "/metrics", "")
+		text, err := fetch(limited, n.tls, n.otherAddr, "/metrics", "")
 		cancel()
 		if err != nil {
 			failed = err

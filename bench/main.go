@@ -32,6 +32,7 @@ type options struct {
 	driverCPUs             string
 	accounts, ranges       int
 	duration               time.Duration
+	hotRate                int
 	archive                bool
 	faultEvery, faultFor   time.Duration
 	settings, driverFlags  []string
@@ -56,13 +57,14 @@ func parseFlags() (*options, error) {
 	if err != nil {
 		return nil, err
 	}
-	systems := flag.String("systems", "seam,seam-etcd,etcd", "what to run: seam, seam-etcd (Seam through the etcd API), etcd, baseline")
+	systems := flag.String("systems", "seam,seam-etcd,etcd", "what to run: seam, seam-etcd (Seam through the etcd API), seam-tls, seam-calm (no archival), etcd, baseline")
 	rates := flag.String("rates", "20000", "requests a second, one run for each; 0 is a closed loop")
 	faults := flag.String("faults", "pause,restart", "what befalls one node after another, in turn: pause or restart (after a drain), kill, or none")
 	flag.IntVar(&o.repeats, "repeats", 1, "how often to go through all the rates and systems")
 	flag.IntVar(&o.accounts, "accounts", 1_000_000, "how many accounts to load")
 	flag.IntVar(&o.ranges, "ranges", 48, "how many ranges to split them into")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long each run's traffic lasts")
+	flag.IntVar(&o.hotRate, "hot-rate", 0, "adds a second to one key, on top of each rate")
 	flag.BoolVar(&o.archive, "archive", true, "archive old journal spans")
 	flag.DurationVar(&o.faultEvery, "fault-every", 30*time.Second, "the time between faults; the first comes after a third of it")
 	flag.DurationVar(&o.faultFor, "fault-for", 5*time.Second, "how long a node is away")
@@ -102,7 +104,7 @@ func parseFlags() (*options, error) {
 
 func (o *options) validate() error {
 	for _, s := range o.systems {
-		if !slices.Contains([]string{"seam", "seam-etcd", "etcd", "baseline"}, s) {
+		if !slices.Contains([]string{"seam", "seam-etcd", "seam-tls", "seam-calm", "etcd", "baseline"}, s) {
 			return fmt.Errorf("unknown system %q", s)
 		}
 	}

@@ -25,6 +25,8 @@ var styles = []struct {
 }{
 	{"seam", "Seam", color.RGBA{0, 114, 178, 255}, draw.CircleGlyph{}},
 	{"seam-etcd", "Seam, etcd API", color.RGBA{0, 158, 115, 255}, draw.BoxGlyph{}},
+	{"seam-tls", "Seam, TLS", color.RGBA{230, 159, 0, 255}, draw.CrossGlyph{}},
+	{"seam-calm", "Seam, no archival", color.RGBA{86, 180, 233, 255}, draw.PlusGlyph{}},
 	{"baseline", "Seam, baseline", color.RGBA{204, 121, 167, 255}, draw.RingGlyph{}},
 	{"etcd", "etcd", color.RGBA{213, 94, 0, 255}, draw.PyramidGlyph{}},
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -63,6 +64,7 @@ type node struct {
 	// Seam's other address serves HTTP, and etcd's its peers.
 	addr, otherAddr string
 	args            []string
+	tls             *tls.Config // how its HTTP is reached, if not in the clear
 
 	mu      sync.Mutex
 	process *os.Process // nil if it is not running

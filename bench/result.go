@@ -21,8 +21,10 @@ type result struct {
 		Errors       int
 		Wrong        int `json:"wrong_answers"`
 		Merges       int
-		Answered     float64 `json:"follower_reads_answered"`
+		Answered     float64  `json:"follower_reads_answered"`
+		ByFollowers  *float64 `json:"follower_reads_by_followers"`
 		Write, Read  latency
+		HotAdd       latency `json:"hot_add"`
 		FollowerRead latency `json:"follower_read"`
 		SendLag      latency `json:"send_lag"`
 		Seconds      float64 `json:"duration_s"`
@@ -66,6 +68,12 @@ func (r *result) String() string {
 	text := fmt.Sprintf("%s rate=%d ops/s=%.0f cpu/op=%sus driver=%sus write=%v read=%v follower=%v answered=%.3f%% errors=%d wrong=%d",
 		r.system, r.rate, p.OpsPerSecond, short(r.perOp(r.serverCPU)), short(r.perOp(r.driverCPU)),
 		p.Write, p.Read, p.FollowerRead, 100*p.Answered, p.Errors, p.Wrong)
+	if p.ByFollowers != nil {
+		text += fmt.Sprintf(" by-followers=%.3f%%", 100**p.ByFollowers)
+	}
+	if p.HotAdd.Max > 0 {
+		text += fmt.Sprintf(" hot=%v", p.HotAdd)
+	}
 	if r.system != "etcd" {
 		text += fmt.Sprintf(" merges=%d subsumed=%.0f staged=%.0f/%.0f", p.Merges, r.subsumed, r.peakStaged, r.staged)
 	}
@@ -111,6 +119,12 @@ func (r *result) columns() (names, values []string) {
 	add("staged_bytes", r.staged)
 	add("peak_rss_bytes", r.peakRSS)
 	add("load_s", p.LoadSeconds)
+	addLatency("hot_add", p.HotAdd)
+	if p.ByFollowers != nil {
+		add("follower_reads_by_followers", *p.ByFollowers)
+	} else {
+		add("follower_reads_by_followers", "")
+	}
 	return names, values
 }
 

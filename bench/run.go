@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ const nodeCount = 3
 type run struct {
 	*options
 	system   system
+	security string // the flag of Seam's commands
 	nodes    []*node
 	counters *counters
 	result   *result
@@ -46,7 +48,10 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	}
 	defer os.RemoveAll(witnessDir)
 
-	r := o.newRun(res, dir, witnessDir)
+	r, err := o.newRun(ctx, res, dir, witnessDir)
+	if err != nil {
+		return err
+	}
 	defer func() {
 		for _, n := range r.nodes {
 			n.end(syscall.SIGKILL)
@@ -78,23 +83,31 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	return r.conclude(ctx)
 }
 
-func (o *options) newRun(res *result, dir, witnessDir string) *run {
-	r := &run{options: o, result: res}
+func (o *options) newRun(ctx context.Context, res *result, dir, witnessDir string) (r *run, err error) {
+	r = &run{options: o, result: res, security: "--insecure"}
+	program := filepath.Join(o.bin, "seam")
+	var secure *tls.Config
+	if res.system == "seam-tls" {
+		certs := filepath.Join(witnessDir, "certs") // which is not kept with the logs
+		if secure, err = makeCerts(ctx, program, certs); err != nil {
+			return nil, err
+		}
+		r.security = "--certs=" + certs
+	}
 	addrs := freeAddrs(2 * nodeCount)
 	for i, cpus := range o.nodeCPUs {
 		name := fmt.Sprint("node", i+1)
-		r.nodes = append(r.nodes, &node{name: name, dir: filepath.Join(dir, name), cpus: cpus, addr: addrs[2*i], otherAddr: addrs[2*i+1]})
+		r.nodes = append(r.nodes, &node{name: name, dir: filepath.Join(dir, name), cpus: cpus, addr: addrs[2*i], otherAddr: addrs[2*i+1], tls: secure})
 	}
 	if res.system == "etcd" {
 		r.system, r.counters = etcd{filepath.Join(o.bin, "etcd")}, newCounters(nil)
-		return r
+		return r, nil
 	}
-	program := filepath.Join(o.bin, "seam")
 	if res.system == "baseline" {
 		program = o.baseline
 	}
-	r.system, r.counters = seam{program, witnessDir, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
-	return r
+	r.system, r.counters = seam{program, witnessDir, r.security, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
+	return r, nil
 }
 
 // freeAddrs stays below the ephemeral ports, one of which an outgoing connection
@@ -115,9 +128,10 @@ func (r *run) driverCommand() []string {
 		api = "etcd"
 	}
 	return append([]string{
-		filepath.Join(r.bin, "seam"), "bench", "ledger", "--json", "--insecure", "--endpoints", endpoints(r.nodes), "--api", api,
+		filepath.Join(r.bin, "seam"), "bench", "ledger", "--json", r.security, "--endpoints", endpoints(r.nodes), "--api", api,
 		"--accounts", strconv.Itoa(r.accounts), "--ranges", strconv.Itoa(r.ranges), "--rate", strconv.Itoa(r.result.rate),
-		"--duration", r.duration.String(), fmt.Sprint("--archive=", r.archive), "--ask-merge-after", "0",
+		"--duration", r.duration.String(), "--hot-rate", strconv.Itoa(r.hotRate),
+		fmt.Sprint("--archive=", r.archive && r.result.system != "seam-calm"), "--ask-merge-after", "0",
 	}, r.driverFlags...)
 }
 

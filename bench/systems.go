@@ -3,12 +3,16 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -28,6 +32,7 @@ type system interface {
 
 type seam struct {
 	program, witnessDir string
+	security            string // the flag
 	settings            []string
 }
 
@@ -36,9 +41,21 @@ type seam struct {
 // for seconds needs snapshots. The rest are the defaults.
 var seamSettings = []string{"range.merge-after=2s", "range.min-bytes=16KiB", "log.max-entries=1000"}
 
+// makeCerts fills a folder with certificates, and returns a client's configuration.
+func makeCerts(ctx context.Context, program, dir string) (*tls.Config, error) {
+	if out, err := exec.CommandContext(ctx, program, "certs", "--dir", dir, "127.0.0.1").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("seam certs: %w: %s", err, out)
+	}
+	own, err := tls.LoadX509KeyPair(filepath.Join(dir, "client.crt"), filepath.Join(dir, "client.key"))
+	authority, unread := os.ReadFile(filepath.Join(dir, "ca.crt"))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	return &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: roots}, errors.Join(err, unread)
+}
+
 func (s seam) command(n *node, all []*node) []string {
 	args := []string{
-		s.program, "start", "--insecure", "--data", n.dir, "--listen", n.addr, "--http", n.otherAddr,
+		s.program, "start", s.security, "--data", n.dir, "--listen", n.addr, "--http", n.otherAddr,
 		"--join", endpoints(all), "--machine", n.name, "--witness-dir", s.witnessDir,
 	}
 	for _, setting := range s.settings {
@@ -48,7 +65,7 @@ func (s seam) command(n *node, all []*node) []string {
 }
 
 func (s seam) run(ctx context.Context, endpoints string, args ...string) ([]byte, error) {
-	out, err := exec.CommandContext(ctx, s.program, append(args, "--insecure", "--endpoints", endpoints)...).Output()
+	out, err := exec.CommandContext(ctx, s.program, append(args, s.security, "--endpoints", endpoints)...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("%s: %s", args[0], bytes.TrimSpace(exit.Stderr))
 	}
@@ -57,7 +74,7 @@ func (s seam) run(ctx context.Context, endpoints string, args ...string) ([]byte
 
 func (s seam) form(ctx context.Context, all []*node) error {
 	for _, n := range all {
-		if err := await(ctx, n.otherAddr, "/healthz"); err != nil {
+		if err := await(ctx, n.tls, n.otherAddr, "/healthz"); err != nil {
 			return err
 		}
 	}
@@ -94,7 +111,7 @@ func (s seam) undrain(ctx context.Context, n *node) error {
 	return eventually(ctx, func() error {
 		_, err := s.run(ctx, n.addr, "node", "drain", "--cancel")
 		if err == nil {
-			_, err = fetch(ctx, n.otherAddr, "/readyz", "")
+			_, err = fetch(ctx, n.tls, n.otherAddr, "/readyz", "")
 		}
 		return err
 	})
@@ -140,7 +157,7 @@ func (etcd) drain(ctx context.Context, n *node, all []*node) error {
 		successor = all[1]
 	}
 	for m, status := range map[*node]any{n: &own, successor: &other} {
-		text, err := fetch(ctx, m.addr, "/v3/maintenance/status", "{}")
+		text, err := fetch(ctx, nil, m.addr, "/v3/maintenance/status", "{}")
 		if err = errors.Join(err, json.Unmarshal(text, status)); err != nil {
 			return err
 		}
@@ -148,11 +165,11 @@ func (etcd) drain(ctx context.Context, n *node, all []*node) error {
 	if own.Leader != own.Header.ID {
 		return nil
 	}
-	_, err := fetch(ctx, n.addr, "/v3/maintenance/transfer-leadership", fmt.Sprintf(`{"targetID":%q}`, other.Header.ID))
+	_, err := fetch(ctx, nil, n.addr, "/v3/maintenance/transfer-leadership", fmt.Sprintf(`{"targetID":%q}`, other.Header.ID))
 	return err
 }
 
-func (etcd) undrain(ctx context.Context, n *node) error { return await(ctx, n.addr, "/readyz") }
+func (etcd) undrain(ctx context.Context, n *node) error { return await(ctx, nil, n.addr, "/readyz") }
 
 func (e etcd) check(ctx context.Context, all []*node) (err error) {
 	for _, n := range all {
@@ -170,18 +187,22 @@ func endpoints(all []*node) string {
 }
 
 // fetch gets a page, or posts a body if there is one.
-func fetch(ctx context.Context, addr, path, body string) ([]byte, error) {
+func fetch(ctx context.Context, secure *tls.Config, addr, path, body string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
 	}
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, strings.NewReader(body))
+	scheme := "http://"
+	if secure != nil {
+		scheme = "https://"
+	}
+	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := (&http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}).RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -193,9 +214,9 @@ func fetch(ctx context.Context, addr, path, body string) ([]byte, error) {
 	return text, err
 }
 
-func await(ctx context.Context, addr, path string) error {
+func await(ctx context.Context, secure *tls.Config, addr, path string) error {
 	return eventually(ctx, func() error {
-		_, err := fetch(ctx, addr, path, "")
+		_, err := fetch(ctx, secure, addr, path, "")
 		return err
 	})
 }

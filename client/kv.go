@@ -33,6 +33,8 @@ type Result struct {
 	Total int64
 	// Skipped is how many mutations of a chain were passed over.
 	Skipped int
+	// ByFollower means that a read was answered by a replica other than the leader.
+	ByFollower bool
 }
 
 // An Op is an operation on one key, for [Client.Do] and [Client.Go]. It refers
@@ -204,7 +206,7 @@ func resultOf(key []byte, branches int, resp *seampb.Response, err error) (Resul
 	if err != nil {
 		return Result{}, err
 	}
-	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped)}
+	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped), ByFollower: resp.ByFollower}
 	if resp.Item != nil {
 		r.Item, r.Found = itemOf(key, resp.Item), true
 	}

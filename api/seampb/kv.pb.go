@@ -1394,8 +1394,10 @@ type Descriptor struct {
 	Members     []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplica uint64    `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
 	// The entry of the range's log that last changed its members or merged, if any has.
-	ChangeIndex   uint64 `protobuf:"varint,7,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
-	ChangeTerm    uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
+	ChangeIndex uint64 `protobuf:"varint,7,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	ChangeTerm  uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
+	// The stores that the range is on its way to, during a move for balance.
+	Heading       []uint64 `protobuf:"varint,9,rep,packed,name=heading,proto3" json:"heading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *Descriptor) GetChangeTerm() uint64 {
 		return x.ChangeTerm
 	}
 	return 0
+}
+
+func (x *Descriptor) GetHeading() []uint64 {
+	if x != nil {
+		return x.Heading
+	}
+	return nil
 }
 
 type Member struct {
@@ -2076,7 +2085,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\xf6\x01\n" +
+	"\aREFUSED\x10\b\"\x90\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2089,7 +2098,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\x04R\vnextReplica\x12!\n" +
 	"\fchange_index\x18\a \x01(\x04R\vchangeIndex\x12\x1f\n" +
 	"\vchange_term\x18\b \x01(\x04R\n" +
-	"changeTerm\"f\n" +
+	"changeTerm\x12\x18\n" +
+	"\aheading\x18\t \x03(\x04R\aheading\"f\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +

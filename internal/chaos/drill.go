@@ -131,16 +131,19 @@ func (t *traffic) wait() error {
 	}
 	rep := t.report
 	t.r.measure("ledger: %.0f ops/s for %.0fs, %d failed, %d wrong, %.2f%% of follower reads answered; write p50 %.1f, p99 %.1f, longest %.0f ms",
-		rep.OpsPerSecond, rep.Seconds, rep.Errors, rep.WrongAnswers, 100*rep.FollowerReadsAnswered, rep.Write.P50, rep.Write.P99, rep.Write.Max)
+		rep.OpsPerSecond, rep.Seconds, failures(rep), rep.WrongAnswers, 100*rep.FollowerReadsAnswered, rep.Write.P50, rep.Write.P99, rep.Write.Max)
 	if rep.WrongAnswers > 0 {
 		return fmt.Errorf("the ledger got wrong answers: %q", rep.Wrong)
 	}
 	return t.err
 }
 
+// failures leaves out follower reads, which the promises allow to be refused.
+func failures(rep *ledger.Report) int64 { return rep.Errors - rep.FollowerRead.Errors }
+
 func (t *traffic) flawless() error {
-	if t.report != nil && t.report.Errors > 0 {
-		return fmt.Errorf("%d of the ledger's requests failed: %q", t.report.Errors, t.report.Failures)
+	if t.report != nil && failures(t.report) > 0 {
+		return fmt.Errorf("%d of the ledger's requests failed: %q", failures(t.report), t.report.Failures)
 	}
 	return nil
 }

@@ -24,9 +24,13 @@ const ledgerHelp = `Load a payments ledger, send it traffic, and check every ans
 
 There are 3 writes to 8 reads, with values of 100 to 250 bytes. The writes insert
 journal entries, and put, swap and add on accounts. Half of the reads are current,
-and half are follower reads of the past. With --archive, old journal spans are
-scanned and deleted meanwhile, and their ranges merge. At the end every key is
-read back. A wrong answer makes the command fail; a failed request does not.
+and half are follower reads of the past. At the end every key is read back. A wrong
+answer makes the command fail. A failed request of any kind counts as an error,
+and does not.
+
+The old journal is a backlog that is loaded with the accounts, because a run is
+too short for its own entries to grow old. With --archive each of its spans gets
+a range, and they are scanned and deleted in turn, so that those ranges merge.
 
 Latency counts from when a request was scheduled, and a failed request counts as
 taking the whole --request-timeout.
@@ -88,6 +92,7 @@ func addLedgerFlags(f *pflag.FlagSet, c *workload.Config) {
 	f.DurationVar(&c.Timeout, "request-timeout", c.Timeout, "how long a request is retried")
 	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
 	f.Float64Var(&c.House, "house", c.House, "the fraction of writes that add to the one house account")
+	f.Float64Var(&c.HotRate, "hot-rate", c.HotRate, "adds a second to the house account on top of --rate, measured apart")
 	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
 	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
@@ -211,12 +216,18 @@ func describeReport(w io.Writer, r *workload.Report) {
 	row("write", r.Write)
 	row("read", r.Read)
 	row("follower read", r.FollowerRead)
+	if r.HotAdd.Count > 0 {
+		row("add to the hot key", r.HotAdd)
+	}
 	row("driver's own lag", r.SendLag)
 	t.Flush()
 
-	fmt.Fprintf(w, "\n%s ops/s for %v, with %s and %.3f%% of follower reads answered.\n", whole(r.OpsPerSecond),
+	fmt.Fprintf(w, "\n%s ops/s for %v, with %s. Of follower reads, %.3f%% were answered", whole(r.OpsPerSecond),
 		time.Duration(r.Seconds*float64(time.Second)), plural(uint64(r.Errors), "error"), 100*r.FollowerReadsAnswered)
-	fmt.Fprintf(w, "%s archived, %s", plural(uint64(r.ArchivedSpans), "span"), plural(r.Merges, "merge"))
+	if share := r.FollowerReadsByFollowers; share != nil {
+		fmt.Fprintf(w, ", and %.3f%% by followers", 100**share)
+	}
+	fmt.Fprintf(w, ".\n%s archived, %s", plural(uint64(r.ArchivedSpans), "span"), plural(r.Merges, "merge"))
 	if r.MergesAsked > 0 {
 		fmt.Fprintf(w, " (%d asked for)", r.MergesAsked)
 	}

@@ -39,6 +39,7 @@ const (
 	write class = iota
 	currentRead
 	followerRead
+	hotAdd
 	sendLag // from a request's scheduled time until the driver sent it
 	classes
 )
@@ -48,6 +49,8 @@ type tally struct {
 	micros [classes]*hdrhistogram.Histogram
 	failed [classes]int64
 	served int64 // requests that succeeded before the run's end
+	// answers counts the follower reads of one key that were answered, by their source.
+	answers [sources]int64
 }
 
 const longest = int64(time.Hour / time.Microsecond)
@@ -72,6 +75,16 @@ func (t *tally) add(other *tally) {
 		t.failed[c] += other.failed[c]
 	}
 	t.served += other.served
+	for s, n := range other.answers {
+		t.answers[s] += n
+	}
+}
+
+func (t *tally) errors() (sum int64) {
+	for _, n := range t.failed {
+		sum += n
+	}
+	return sum
 }
 
 func (t *tally) p99(c class) time.Duration {
@@ -117,7 +130,7 @@ func (m *monitor) show() {
 	p := Progress{
 		Phase: m.phase, Elapsed: now - m.began,
 		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead),
-		Errors:   m.total.failed[write] + m.total.failed[currentRead] + r.archive.failed.Load(),
+		Errors:   m.total.errors() + r.archive.failed.Load(),
 		Archived: int(r.archive.archived.Load()),
 	}
 	count := done - m.shown

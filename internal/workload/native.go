@@ -32,7 +32,10 @@ func (n native) Send(req *Request, done func(Result)) {
 		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious())
 	}
 	n.clients[req.Sender%len(n.clients)].Go(context.Background(), op, func(r client.Result, err error) {
-		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}}
+		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
+		if r.ByFollower {
+			res.Source = Follower
+		}
 		if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
 			res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
 		}

@@ -29,6 +29,8 @@ type lane struct {
 	*run
 	index    int
 	rand     *rand.Rand
+	rate     float64 // over all shards; 0 in a closed loop
+	hot      bool    // it only adds to the house account
 	accounts zipf
 	end      time.Duration
 	slots    chan struct{} // in a closed loop, holds a token for each request in flight
@@ -64,10 +66,10 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	var work sync.WaitGroup
 	for _, l := range lanes {
 		work.Go(func() {
-			if r.Rate == 0 {
+			if l.rate == 0 {
 				l.closedLoop(sending)
 			} else {
-				l.openLoop(sending, start, r.Rate/float64(len(lanes)))
+				l.openLoop(sending, start)
 			}
 			l.pending.Wait()
 		})
@@ -92,27 +94,35 @@ func (r *run) newLanes(end time.Duration) []*lane {
 	if r.Rate > 0 {
 		n = min(runtime.GOMAXPROCS(0)*3/4, int(r.Rate/float64(r.Shards)/laneRate)+1)
 	}
-	lanes := make([]*lane, max(1, n))
-	for i := range lanes {
-		lanes[i] = &lane{
-			run: r, index: i, end: end, open: map[int64]int{}, tally: newTally(),
+	n = max(1, n)
+	var lanes []*lane
+	add := func(rate float64) *lane {
+		i := len(lanes)
+		lanes = append(lanes, &lane{
+			run: r, index: i, rate: rate, end: end, open: map[int64]int{}, tally: newTally(),
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(r.Shard<<16+i)))),
 			accounts: newZipf(r.Accounts, r.Skew, r.layout.seed),
+		})
+		return lanes[i]
+	}
+	for i := range n {
+		if l := add(r.Rate / float64(n)); r.Rate == 0 {
+			l.slots = make(chan struct{}, (r.Concurrency+i)/n)
 		}
-		if r.Rate == 0 {
-			lanes[i].slots = make(chan struct{}, (r.Concurrency+i)/len(lanes))
-		}
+	}
+	if r.HotRate > 0 {
+		add(r.HotRate).hot = true
 	}
 	return lanes
 }
 
 // openLoop sends requests as a Poisson process, whatever becomes of them.
-func (l *lane) openLoop(ctx context.Context, start time.Duration, rate float64) {
+func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	alarm := newAlarm()
 	defer alarm.close()
 	o, now := new(op), start
 	for next := float64(start); ; {
-		if next += l.rand.ExpFloat64() / rate * float64(time.Second); next >= float64(l.end) {
+		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
 			sleep(ctx, l.end-l.now())
 			return
 		}
@@ -182,6 +192,9 @@ func (l *lane) finish(o *op, err error) {
 		l.tally.failed[o.class]++
 	} else if now <= l.end {
 		l.tally.served++
+	}
+	if err == nil && o.class == followerRead {
+		l.tally.answers[o.source]++
 	}
 	l.mu.Unlock()
 	if l.slots != nil {

@@ -9,17 +9,21 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-const reportFormat = 1
+const reportFormat = 2
 
 // Report is the outcome of one shard of a run, or of several merged.
 type Report struct {
 	// OpsPerSecond counts the requests that succeeded before the run's end.
 	OpsPerSecond float64 `json:"ops_per_s"`
-	// Errors counts failed writes, current reads and archivals. Follower reads
-	// may be refused, and have a measure of their own.
-	Errors                int64   `json:"errors"`
+	// Errors counts the failed requests of every class, and failed archivals.
+	Errors       int64 `json:"errors"`
+	WrongAnswers int64 `json:"wrong_answers"`
+	// FollowerReadsAnswered is a fraction of all follower reads.
 	FollowerReadsAnswered float64 `json:"follower_reads_answered"`
-	WrongAnswers          int64   `json:"wrong_answers"`
+	// FollowerReadsByFollowers is a fraction of those whose source is known, and of
+	// those that failed. It is nil if no source is, as through the etcd API.
+	FollowerReadsByFollowers *float64 `json:"follower_reads_by_followers"`
+	Answers                  Answers  `json:"follower_read_answers"`
 	// Merges counts the whole cluster's during the traffic. MergesAsked of them
 	// did not come by themselves within Config.MergeAfter.
 	Merges      int   `json:"merges"`
@@ -28,6 +32,8 @@ type Report struct {
 	Write        Latency `json:"write"`
 	Read         Latency `json:"read"`
 	FollowerRead Latency `json:"follower_read"`
+	// HotAdd is the adds of Config.HotRate, which Write leaves out.
+	HotAdd Latency `json:"hot_add"`
 	// SendLag is the driver's own part in those latencies.
 	SendLag Latency `json:"send_lag"`
 
@@ -64,6 +70,12 @@ type Latency struct {
 	HDR string `json:"hdr"`
 }
 
+// Answers counts the follower reads of one key, by the role of whoever answered.
+type Answers struct {
+	Leader   int64 `json:"leader"`
+	Follower int64 `json:"follower"`
+}
+
 // House is what a shard added to the house account, and read there at the end.
 type House struct {
 	Added   int64 `json:"added"`
@@ -79,13 +91,14 @@ func newReport(c Config, prefix string) *Report {
 }
 
 func (r *Report) latencies() [classes]*Latency {
-	return [classes]*Latency{&r.Write, &r.Read, &r.FollowerRead, &r.SendLag}
+	return [classes]*Latency{&r.Write, &r.Read, &r.FollowerRead, &r.HotAdd, &r.SendLag}
 }
 
 func (r *Report) measure(t *tally, failedArchivals int64) {
+	r.Answers = Answers{t.answers[Leader], t.answers[Follower]}
 	r.setLatencies(t)
 	r.OpsPerSecond = float64(t.served) / r.Seconds
-	r.Errors = r.Write.Errors + r.Read.Errors + failedArchivals
+	r.Errors = t.errors() + failedArchivals
 }
 
 func (r *Report) setLatencies(t *tally) {
@@ -96,6 +109,9 @@ func (r *Report) setLatencies(t *tally) {
 		*l = Latency{h.TotalCount(), t.failed[c], ms(50), ms(99), ms(99.9), ms(100), string(text)}
 	}
 	r.FollowerReadsAnswered = 1 - float64(r.FollowerRead.Errors)/float64(max(1, r.FollowerRead.Count))
+	if told := r.Answers.Leader + r.Answers.Follower; told > 0 {
+		r.FollowerReadsByFollowers = new(float64(r.Answers.Follower) / float64(told+r.FollowerRead.Errors))
+	}
 }
 
 // Merge combines the reports of all the shards of a run, and checks the house
@@ -144,6 +160,7 @@ func Merge(reports []*Report) (*Report, error) {
 func (r *Report) add(o *Report) {
 	r.OpsPerSecond += o.OpsPerSecond
 	r.Errors += o.Errors
+	r.Answers = Answers{r.Answers.Leader + o.Answers.Leader, r.Answers.Follower + o.Answers.Follower}
 	r.WrongAnswers += o.WrongAnswers
 	r.Merges += o.Merges // only the first shard counts merges and ranges
 	r.Ranges += o.Ranges

@@ -69,7 +69,20 @@ type Result struct {
 	Total int64
 	// Item is what a Get or a refused Swap found. It need not have its Key.
 	Item Item
+	// Source is who answered a Get.
+	Source Source
 }
+
+// Source is the role of the replica that answered a read.
+type Source uint8
+
+// The sources. The etcd API does not tell.
+const (
+	Untold Source = iota
+	Leader
+	Follower
+	sources
+)
 
 // Item is a version of a key. Modified is 0 if the key is absent.
 type Item struct {

@@ -21,6 +21,9 @@ func TestAgainstSeam(t *testing.T) {
 			if r.WrongAnswers != 0 || r.Errors != 0 || r.FollowerReadsAnswered != 1 {
 				t.Errorf("wrong: %q, failed: %q", r.Wrong, r.Failures)
 			}
+			if share := r.FollowerReadsByFollowers; etcd != (share == nil) || !etcd && *share < 0.5 {
+				t.Errorf("follower reads were answered by %+v", r.Answers)
+			}
 			if r.Merges == 0 || r.Merges >= int(r.ArchivedSpans) {
 				t.Errorf("%d merges, of %d archived spans", r.Merges, r.ArchivedSpans)
 			}

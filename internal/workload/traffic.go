@@ -34,6 +34,7 @@ type op struct {
 	class  class
 	due    time.Duration
 	second int64 // when it began, for lane.open
+	source Source
 
 	key    oracle.Key
 	repeat bool  // an if-absent write of a recent entry, rather than a new one
@@ -59,6 +60,10 @@ func (l *lane) choose(o *op) (mine bool) {
 }
 
 func (l *lane) chooseKind(o *op) (family int) {
+	if l.hot {
+		o.Kind, o.class = Add, hotAdd
+		return house
+	}
 	u := l.rand.Float64()
 	if l.rand.Float64() >= writeShare {
 		o.Kind, o.class = Get, currentRead+class(l.rand.IntN(2))
@@ -186,9 +191,10 @@ func (o *op) scan() {
 // done judges a result. That comes before finish, which lets history be forgotten.
 func (o *op) done(res Result) {
 	l := o.lane
-	if o.class == write {
+	if o.Kind != Get {
 		l.judge(o.Key, o.wrote(res))
 	} else if res.Err == nil {
+		o.source = res.Source
 		l.judge(o.Key, o.saw(res.Item))
 	}
 	l.finish(o, res.Err)

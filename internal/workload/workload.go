@@ -37,6 +37,8 @@ type Config struct {
 	Skew float64
 	// House is the fraction of writes that add to the house account.
 	House float64
+	// HotRate is how many more adds a second go to it, in an open loop of their own.
+	HotRate float64
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
 	// requests are kept in flight.
@@ -96,6 +98,7 @@ func (c Config) Validate() error {
 		{0 <= c.Skew && c.Skew <= 2, "the skew must be from 0 to 2"},
 		{0 <= c.House && c.House <= 1-journalShare, "the house account's share of the writes must be from 0 to 0.6"},
 		{0 <= c.Rate && c.Rate <= 1e9, "the rate must be from 0 to a billion"},
+		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
 		{c.Concurrency > 0, "the concurrency must be positive"},
 		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
 		{0 <= c.MinAge && c.MinAge <= c.MaxAge, "the age of follower reads must go from a lower bound to a higher one"},

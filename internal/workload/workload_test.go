@@ -68,6 +68,15 @@ func TestRightAnswersPass(t *testing.T) {
 	})
 }
 
+// An open loop sleeps in the kernel, so this takes real time.
+func TestHotKey(t *testing.T) {
+	c, f := small(), newFake()
+	c.Rate, c.House, c.HotRate, c.Duration = 100, 0, 1000, time.Second
+	if r := mustRun(t, c, f); r.WrongAnswers != 0 || r.HotAdd.Count < 800 || r.HotAdd.Count > 1200 || r.House.Total < r.HotAdd.Count {
+		t.Errorf("%d adds, %+v, wrong: %q", r.HotAdd.Count, r.House, r.Wrong)
+	}
+}
+
 func TestFailuresAreSlowButNotWrong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, f := small(), newFake()
@@ -75,6 +84,9 @@ func TestFailuresAreSlowButNotWrong(t *testing.T) {
 		r := mustRun(t, c, f)
 		if r.WrongAnswers != 0 {
 			t.Errorf("wrong: %q", r.Wrong)
+		}
+		if r.Errors < r.Write.Errors+r.Read.Errors+r.FollowerRead.Errors {
+			t.Errorf("%d errors do not count every class: %+v", r.Errors, r)
 		}
 		if r.Errors == 0 || r.FollowerReadsAnswered > 0.99 || r.Write.P99 < c.Timeout.Seconds()*1000 {
 			t.Errorf("%d errors, %v answered, p99 %v ms", r.Errors, r.FollowerReadsAnswered, r.Write.P99)
