@@ -193,7 +193,39 @@ the round had in hand were in no list any more. Each now stays where closing fin
 
 It syncs the folder as it starts a write-ahead log, inside a commit. The engine now fails instead, as it does for the log itself.
 
-**Still open.** Pebble also panics if that sync fails as it switches to a new manifest: at start-up, and seldom after.
+It also panicked if that sync failed as it switched to a new manifest (`TestAnySyncOfTheFolderOrAManifestMayFail`). Pebble now
+hears of no such failure, and a failed engine changes nothing that recovery reads; see [failing-disks.md](failing-disks.md).
+
+### One bad command could set three stores aside (`TestCommandThatNoReplicaCanApplySetsNoStoreAside`)
+
+Anything undecodable counted as damage to the disk. But what has passed its checksums is likely to be on every replica, so all
+three would have started again empty. The node now exits instead, and leaves its store as it is.
+
+### Setting a store aside deleted the one before (`TestSecondCopySetAsideSparesTheFirst`)
+
+That copy might have been the last of some key. Each now gets a name of its own, and only an operator deletes it.
+
+### A run without the witness left its counter behind (`TestRunWithoutItsWitnessLeavesNoCounter`)
+
+The disk went on and the counter did not, so a copy from just before that run would have been trusted. The data folder now notes
+where its counter is. A run that cannot raise it deletes it first, and does not start if that fails.
+
+### Many span deletes kept a range from sending snapshots (`TestSpanDeletesOfAnySizeTravelInChunks`)
+
+They all went in the offer. 8,192 of them with keys of 4 KiB exceed the largest frame, and a merge adds two ranges' together, so a
+limit on writes would not have been enough. They now travel in chunks, like the data.
+
+### A bit flipped between two nodes was stored (`TestAnyFlippedBitEndsTheConnection`)
+
+With `--insecure`, only a snapshot's data had a checksum beyond TCP's: not log entries, votes, or a snapshot's header. Every frame
+now has a CRC32C, and a bad one ends its connection. Gossip's own streams are not framed, and have none.
+
+### The cache kept history that a clear did not find (`TestClearingASweptSpanForgetsItsHistory`)
+
+A sweep leaves a deleted key's versions in the cache, and clearing a span with nothing left on disk did not void them. No replica
+could read them, since data returns to a cleared span only by an install, which does. It was all that a review of the cache found.
+`TestReadsRacingWithEveryChangeAreExact` came of that review: it races reads at every timestamp with writes, span deletes, sweeps,
+installs, clears and eviction, and failed with each of three of the cache's guards taken out.
 
 ### Nothing bounded scans (`TestFloodOfScansIsBounded`)
 

@@ -16,6 +16,7 @@ someone who did not write it. These were checked that way.
 | The simulator no longer reuses request IDs in a second storm | Right: one ID on two different writes is the client's error. Only the corrected form was committed. |
 | A rehearsal after a wipe keeps the node's new store (eab0cef) | Right: a second loss is outside the promises. It still cuts all power, and reads every key without the old store. |
 | The `corrupt` drill asks only that a node is not whole while its snapshots are garbled (b618366) | **Proved nothing.** It passed with the snapshots' checksum taken out, since a node with wrong data is not whole either. It now requires a refusal and that nobody is outvoted, and fails without the checksum. |
+| The `corrupt` drill, now that frames have a checksum | **Awaits its second reader.** Garbled snapshots must now be refused as frames, and still none installed; without the frames' checksum the drill fails. A chunk's own checksum is left to the simulator and the engine's tests. A new step garbles a log entry, which must be refused. The wrong replica is made by a change that CRC32C cannot see, and must be outvoted as before. |
 | The `overload` drill finds its peak with two closed loops, on one shared core (8eb6e6d) | Stricter: the peak is the better of two, and the driver must keep up. But cheap reads could meet its 70% alone, so the writes must now meet it too. In the two runs since, on a busy machine, they made 68% and 48%, and it failed. |
 | `overload-etcd` is a closed loop with a timeout of 10 s (8eb6e6d) | Weaker than `overload`, and kept: callers that wait cannot outrun a node. Tried as an open loop with 1 s, the ledger timed out while loading. The drill failed as it was (for the fix, see [overload.md](overload.md)), and nothing shows the etcd API at three times its peak. |
 | `schedule8` expects `UNKNOWN_OUTCOME` for a cut-off leader's write (7dd9383) | Right: the leader now gives up before it can know, and the script still requires that the write did not land. |

@@ -61,7 +61,8 @@ against 15.1, 16.7 and 16.3. It stays on. Every split, freeze, merge and snapsho
 next step (R18), and without a log each would flush a memtable, thousands of times in a merge storm.
 
 Pebble panics in the next commit after its log fails to write. The engine hides such a failure from Pebble, stops writing
-to the log, and returns the error from every later commit. A failure to sync the *folder* when a log is created still panics.
+to the log, and returns the error from every later commit. The same goes for its folder and manifest: see
+[failing-disks.md](failing-disks.md).
 
 ## Getting disk space back
 

@@ -25,8 +25,9 @@ three answer. The simulator now compares every range about once a second in ever
 storm, and any disagreement fails the seed: 1,000 seeds found none.
 
 **A surprise.** To make a real replica wrong, it was enough to change one byte between
-two nodes that run with `--insecure`. Snapshot chunks have checksums, but log entries on
-the wire have only TCP's. The `corrupt` drill uses that. With certificates, TLS guards them.
+two nodes that run with `--insecure`. Snapshot chunks had checksums, but log entries on
+the wire had only TCP's. Every frame now has a CRC32C, so the `corrupt` drill changes five
+bytes by that checksum's own polynomial, which it cannot see.
 
 ## A full disk
 At first a full store's leaders refused writes, and its followers went on until the

@@ -40,3 +40,6 @@ descriptor that ended the replica, the answer carries it, and a replica whose ra
 A disk that is moved to another machine and run there, while an older copy is later started on the first machine without a
 reboot, matches that machine's counter. So does a virtual machine restored together with its memory. Delete the store's
 file in `/dev/shm`, or reboot, before starting a copy in either case.
+
+A run without the witness deletes the counter that the last run kept, if it can see that folder. One that cannot, such as a
+container without the mount, counts as another machine.

@@ -230,6 +230,7 @@ func corruptDrill() Script {
 				func() error { return r.damageFiles(nodes[0], "log/*") },
 				func() error { return r.damageFiles(nodes[1], "state/*.sst") },
 				func() error { return r.damageSnapshots(nodes[2], "x4001 ") },
+				func() error { return r.damageEntry(nodes[1], n+1) },
 				func() error { return r.damageReplica(nodes[0], n) },
 			)
 		})
@@ -267,31 +268,47 @@ func (r *run) rebuilt(ctx context.Context) error {
 // damageSnapshots wipes a node, and for a time garbles some bytes on their way to it.
 func (r *run) damageSnapshots(n *local.Node, bytes string) error {
 	r.kill(n)
-	r.setLinks(link{garble: bytes}, func(_, to int) bool { return to == n.Index })
+	r.setLinks(link{garble: bytes, mask: oneBit}, func(_, to int) bool { return to == n.Index })
 	err := errors.Join(n.Wipe(), r.start(n), sleep(r.ctx, 8*time.Second))
-	refused, incomplete := r.metric(n, "seam_snapshots_refused_total"), r.whole(r.ctx) != nil
+	refused, incomplete := r.metric(n, badFrames), r.whole(r.ctx) != nil
 	r.network.set(nil)
 	whole, rebuilt := r.timed(r.rebuilt)
-	r.measure("%d snapshots were refused while some were garbled, and the node was whole %v afterwards", refused, whole)
+	r.measure("%d frames were refused while snapshots were garbled, and the node was whole %v afterwards", refused, whole)
 	// One that was installed would also keep the node from being whole, until it was outvoted.
 	installed := !incomplete || r.total(r.cluster.Nodes(), outvotes) > 0
-	return errors.Join(err, rebuilt, expect(refused > 0, "no snapshot was refused"), expect(!installed, "a garbled snapshot was installed"))
+	return errors.Join(err, rebuilt, expect(refused > 0, "no frame was refused"), expect(!installed, "a garbled snapshot was installed"))
 }
 
-// damageReplica garbles a value between a leader and one follower. Without TLS
-// nothing guards it there, so the follower stores it under good checksums.
-func (r *run) damageReplica(n *local.Node, keys int) error {
-	nodes := r.cluster.Nodes()
+const badFrames = "seam_peer_bad_frames_total"
+
+// garbleValue writes a bulk key, whose value is changed on its way to a follower on n.
+// It leaves n drained.
+func (r *run) garbleValue(n *local.Node, key int, mask string) error {
 	if err := r.seam(r.ctx, nil, "node", "drain", n.Addr); err != nil {
 		return err
 	}
-	r.setLinks(link{garble: "x333 "}, func(_, to int) bool { return to == n.Index })
-	_, err := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(keys), Value: r.newLabel(333)})
-	sleep(r.ctx, time.Second)
-	r.network.set(nil)
-	found, outvoted := r.timed(r.reaches(nodes, outvotes, 1))
+	r.setLinks(link{garble: "x333 ", mask: mask}, func(_, to int) bool { return to == n.Index })
+	defer r.network.set(nil)
+	_, err := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(key), Value: r.newLabel(333)})
+	return errors.Join(err, sleep(r.ctx, time.Second))
+}
+
+// damageEntry flips a bit of a log entry on the wire, which must not reach a disk.
+func (r *run) damageEntry(n *local.Node, key int) error {
+	err := errors.Join(r.garbleValue(n, key, oneBit), r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
+	_, whole := r.timed(r.rebuilt)
+	refused, stored := r.metric(n, badFrames), r.total(r.cluster.Nodes(), outvotes) > 0
+	r.measure("%d frames were refused while a log entry was garbled", refused)
+	return errors.Join(err, whole, expect(refused > 0, "no frame was refused"), expect(!stored, "a garbled entry was stored"))
+}
+
+// damageReplica changes a value in a way that the frame's checksum cannot see, as
+// bad memory might before it was taken. The follower stores it under good checksums.
+func (r *run) damageReplica(n *local.Node, key int) error {
+	err := r.garbleValue(n, key, blindSpot)
+	found, outvoted := r.timed(r.reaches(r.cluster.Nodes(), outvotes, 1))
 	err = errors.Join(err, outvoted, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	whole, rebuilt := r.timed(r.rebuilt)
-	r.measure("a replica with one wrong byte was outvoted after %v, and rebuilt in %v more", found, whole)
+	r.measure("a replica with one wrong value was outvoted after %v, and rebuilt in %v more", found, whole)
 	return errors.Join(err, rebuilt)
 }

@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -25,9 +26,15 @@ type link struct {
 	cut   bool
 	delay time.Duration // the most; each packet takes from half to all of it
 	loss  float64
-	// garble is bytes of which one is changed, wherever a stream carries them.
-	garble string
+	// garble is bytes that are changed by XOR with mask, wherever a stream carries them.
+	garble, mask string
 }
+
+const (
+	oneBit = "\x01"
+	// blindSpot is the polynomial of CRC32C, so no such checksum sees that change.
+	blindSpot = "\xf1\x76\xec\x05\x01"
+)
 
 func (l link) latency() time.Duration { return l.delay/2 + rand.N(l.delay/2+1) }
 
@@ -232,7 +239,7 @@ func (n *network) pump(ctx context.Context, src, dst net.Conn, ends func() (from
 			due = due.Add(retransmission)
 		}
 		if i := bytes.Index(c.data, []byte(l.garble)); i >= 0 && l.garble != "" {
-			c.data[i]++
+			subtle.XORBytes(c.data[i:], c.data[i:], []byte(l.mask))
 		}
 		time.Sleep(time.Until(due))
 		if _, err := dst.Write(c.data); err != nil || len(c.data) == 0 || luck < l.loss/20 {

@@ -181,8 +181,12 @@ func (b *Batch) Clear(span keys.Span) error {
 		stored = append(stored, bytes.Clone(it.Key()))
 		size += int64(len(it.Key()) + len(it.Value()))
 	}
-	if err := it.Close(); err != nil || len(stored) == 0 {
+	if err := it.Close(); err != nil {
 		return err
+	}
+	if len(stored) == 0 {
+		b.e.cache.void(span) // it may still hold what a sweep removed
+		return nil
 	}
 	lower, upper := storedSpan(span)
 	if len(stored) > maxPointClear {

@@ -20,7 +20,8 @@ type MetaWrite struct {
 
 // Install clears a span, which must cover the import's, and writes the finished
 // import and the metadata, all in one step that is atomic in a crash and durable
-// on return (R16). It ends the import, whatever the outcome.
+// on return (R16). It ends the import, whatever the outcome. No batch may commit
+// to the span meanwhile: its news could reach the cache after the install's.
 func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	defer i.Discard()
 	if i.state != importFinished {

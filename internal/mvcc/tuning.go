@@ -36,7 +36,7 @@ func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
-	e.wal = &walFS{FS: e.fs, e: e}
+	e.wal = &walFS{FS: newFailStopFS(e), e: e}
 	var failures atomic.Uint64
 	o := &pebble.Options{
 		FS:                          e.wal,
@@ -51,6 +51,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
+		MaxManifestFileSize:         memTable,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +11,7 @@ import (
 // writeBackBytes is how much of a log may be dirty before the kernel is told to write it.
 const writeBackBytes = 512 << 10
 
-// walFS stands between Pebble and its write-ahead logs, for three reasons.
+// walFS stands between Pebble and its write-ahead logs, for two reasons.
 //
 // When a memtable fills, Pebble syncs its log and creates the next, and no commit
 // can proceed meanwhile. Here both are put off until the first write to the new
@@ -22,9 +21,7 @@ const writeBackBytes = 512 << 10
 // Pebble keeps five old logs at full size for ever, since writing over a file is
 // cheaper than extending one. Here one is kept, and only while the engine is busy.
 //
-// And if a log or its folder fails, Pebble panics in whichever goroutine commits
-// next. Here the Engine fails instead, and no more is logged. No caller is misled:
-// a commit checks the Engine after Pebble returns.
+// A log that fails does so as under failStopFS, which lies beneath.
 type walFS struct {
 	vfs.FS
 	e *Engine
@@ -37,10 +34,6 @@ type walFS struct {
 	// spare is the path of an old log that may be written over, if there is one.
 	spare  string
 	reused bool
-
-	// Each part of Pebble opens the folder for itself. The part that keeps the logs
-	// is the last to do so before the first log is created.
-	lastOpened, ofLogs atomic.Pointer[folder]
 }
 
 const spareLog = "SPARE-LOG"
@@ -90,38 +83,9 @@ func (fs *walFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	if !isLog(name) {
 		return fs.FS.Create(name, category)
 	}
-	fs.ofLogs.CompareAndSwap(nil, fs.lastOpened.Load())
 	// The stand-in has no descriptor, so Pebble does not preallocate.
-	standIn, err := vfs.NewMem().Create("log", category)
-	return &walFile{File: standIn, fs: fs, name: name, category: category}, err
-}
-
-func (fs *walFS) OpenDir(name string) (vfs.File, error) {
-	dir, err := fs.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	f := &folder{dir, fs}
-	fs.lastOpened.Store(f)
-	return f, nil
-}
-
-type folder struct {
-	vfs.File
-	fs *walFS
-}
-
-// Sync hides a failure only from the logs. A flush must hear of it, or it would
-// record a table that a crash can lose.
-func (f *folder) Sync() error {
-	err := f.File.Sync()
-	if err != nil {
-		f.fs.e.fail(err)
-	}
-	if f == f.fs.ofLogs.Load() {
-		return nil
-	}
-	return err
+	f, err := standIn()
+	return &walFile{File: f, fs: fs, name: name, category: category}, err
 }
 
 // swapUnsynced leaves a log to be synced later, and returns the one that was.
@@ -135,16 +99,8 @@ func (fs *walFS) swapUnsynced(f vfs.File) vfs.File {
 // settle syncs and closes the log that was left.
 func (fs *walFS) settle() {
 	if f := fs.swapUnsynced(nil); f != nil {
-		fs.try(f.SyncData)
+		fs.e.try(f.SyncData)
 		_ = f.Close() // it is synced, or the engine has failed
-	}
-}
-
-func (fs *walFS) try(op func() error) {
-	if fs.e.err() == nil {
-		if err := op(); err != nil {
-			fs.e.fail(err)
-		}
 	}
 }
 
@@ -180,9 +136,9 @@ func (f *walFile) create() (err error) {
 
 func (f *walFile) Write(p []byte) (int, error) {
 	if f.real == nil {
-		f.fs.try(f.create)
+		f.fs.e.try(f.create)
 	}
-	f.fs.try(func() error {
+	f.fs.e.try(func() error {
 		_, err := f.real.Write(p)
 		if f.size += int64(len(p)); err == nil && f.size >= f.writtenBack+writeBackBytes {
 			f.writtenBack = f.size &^ (4<<10 - 1)
@@ -198,7 +154,7 @@ func (f *walFile) Write(p []byte) (int, error) {
 func (f *walFile) Sync() error {
 	if f.fs.e.syncing.Load() > 0 {
 		if f.fs.settle(); f.real != nil {
-			f.fs.try(f.real.SyncData)
+			f.fs.e.try(f.real.SyncData)
 		}
 	}
 	return nil

@@ -14,8 +14,9 @@ import (
 // The data folder holds these, and membership's two small files.
 const (
 	lockFile    = "LOCK"
+	witnessFile = "WITNESS"
 	storeFolder = "store"
-	asideFolder = "store.aside"
+	asideFolder = "store.aside" // and then store.aside.2, and so on
 )
 
 const spaceEvery = 250 * time.Millisecond

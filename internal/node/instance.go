@@ -143,18 +143,6 @@ func (in *instance) cluster() *placement.Cluster {
 	return placement.NewCluster(nil)
 }
 
-func (in *instance) openWitness(id uint64) store.Witness {
-	if in.n.cfg.WitnessDir == "" {
-		return nil
-	}
-	var err error
-	if in.witness, err = witness.Open(in.n.cfg.WitnessDir, id); err != nil {
-		in.n.cfg.Logger.Warn("no witness: after each restart, replicas will wait for all their peers", "err", err)
-		return nil
-	}
-	return in.witness
-}
-
 func (in *instance) bootstrap() error {
 	if len(in.store.Replicas()) > 0 {
 		return nil

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 
 // A store that has failed never answers again. What comes next depends on why:
 //
-//   - If its data cannot be trusted, the folder is set aside and the node joins as
-//     a new, empty store, which its peers fill.
+//   - If this disk is damaged or out of date, the folder is set aside and the node
+//     joins as a new, empty store, which its peers fill.
+//   - If what it holds is intact but makes no sense, its peers may hold the same
+//     and be failing alike. The node gives up, and touches nothing.
 //   - If the disk merely refused (it is full, or an fsync failed), the store is
 //     opened again from what is really on disk, as after a crash.
 const (
@@ -27,6 +30,7 @@ const (
 var (
 	errBanished = errors.New("an operator declared this store gone")
 	errNoPeers  = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
+	errLeft     = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
 )
 
 func untrustworthy(err error) bool {
@@ -46,6 +50,9 @@ func (n *Node) open() error {
 			in, err = n.startInstance(saved)
 		}
 	}
+	if errors.Is(err, store.ErrSenseless) {
+		err = fmt.Errorf("%w; %w", err, errLeft)
+	}
 	if err != nil {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, err)
 	}
@@ -53,7 +60,8 @@ func (n *Node) open() error {
 	return nil
 }
 
-// setAside moves the store out of the way, in place of the last one to be.
+// setAside moves the store out of the way. It deletes nothing, as a damaged copy
+// may yet be the last of some key.
 func (n *Node) setAside(cause error) error {
 	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
 	if err != nil {
@@ -62,14 +70,17 @@ func (n *Node) setAside(cause error) error {
 	if !slices.ContainsFunc(saved.Peers(), func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	n.cfg.Logger.Error("setting the store aside, and joining as a new one", "cause", cause, "kept", n.path(asideFolder))
-	if err := n.cfg.FS.RemoveAll(n.path(asideFolder)); err != nil {
+	aside, err := n.unusedAsidePath()
+	if err != nil {
 		return err
 	}
-	if err := n.cfg.FS.Rename(n.path(storeFolder), n.path(asideFolder)); err != nil {
+	switch err := n.cfg.FS.Rename(n.path(storeFolder), aside); {
+	case err == nil:
+		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
+		n.rebuilds.Add(1)
+	case !errors.Is(err, fs.ErrNotExist): // else an earlier try got this far
 		return err
 	}
-	n.rebuilds.Add(1)
 	if old := n.instance.Load(); old != nil && n.cfg.WitnessDir != "" {
 		witness.Remove(n.cfg.WitnessDir, old.id) // if it stays, it is only litter
 	}
@@ -78,6 +89,15 @@ func (n *Node) setAside(cause error) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (n *Node) unusedAsidePath() (string, error) {
+	taken, err := n.cfg.FS.List(n.cfg.Dir)
+	name := asideFolder
+	for i := 2; slices.Contains(taken, name); i++ {
+		name = fmt.Sprintf("%s.%d", asideFolder, i)
+	}
+	return n.path(name), err
 }
 
 // supervise replaces each instance that fails, until the node closes or gives up.
@@ -104,6 +124,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
 	}
+	if errors.Is(cause, store.ErrSenseless) {
+		return fmt.Errorf("%w; %w", cause, errLeft)
+	}
 	for pause := firstReopenPause; sleep(n.ctx, pause); pause = min(2*pause, maxReopenPause) {
 		var err error
 		if untrustworthy(cause) {
@@ -120,7 +143,7 @@ func (n *Node) replace(old *instance, cause error) error {
 			n.reopened.Add(1)
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
-		case errors.Is(err, errNoPeers):
+		case errors.Is(err, errNoPeers), errors.Is(err, errLeft):
 			return err
 		}
 		n.cfg.Logger.Warn("cannot open the store yet", "err", err)

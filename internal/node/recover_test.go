@@ -20,7 +20,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/testcluster"
 )
 
@@ -68,6 +70,58 @@ func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
 			c.Kill(1)
 			check()
 		})
+	}
+}
+
+func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	for range 2 {
+		c.WaitHealthy()
+		c.Stop(0)
+		scribble(t, filepath.Join(c.Dir(0), "store"))
+		c.Restart(0)
+	}
+	if kept, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside*", "state")); len(kept) != 2 {
+		t.Errorf("kept %v", kept)
+	}
+}
+
+// A bug would leave the same on every replica, under good checksums.
+func TestCommandThatNoReplicaCanApplySetsNoStoreAside(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	for i := range 3 {
+		c.Kill(i)
+	}
+	for i := range 3 {
+		engine, err := mvcc.Open(vfs.Default, filepath.Join(c.Dir(i), "store", "state"), mvcc.Options{})
+		must(t, err)
+		b, soon := engine.NewBatch(), time.Now().UnixNano()
+		b.Put([]byte("k"), mvcc.Version{Timestamp: soon, Created: soon + 1, Count: 1})
+		must(t, errors.Join(b.Commit(), engine.Close()))
+	}
+	for i := range 3 {
+		c.Restart(i)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	kv := connect(t, c.Endpoints(), nil)
+	go kv.Put(ctx, []byte("k"), []byte("v"))
+	var err error
+	select {
+	case err = <-c.Node(0).Failed():
+	case err = <-c.Node(1).Failed():
+	case err = <-c.Node(2).Failed():
+	case <-ctx.Done():
+	}
+	if !errors.Is(err, store.ErrSenseless) {
+		t.Errorf("got %v", err)
+	}
+	for i := range 3 {
+		if _, err := os.Stat(filepath.Join(c.Dir(i), "store.aside")); err == nil {
+			t.Errorf("node %d set its store aside", i)
+		}
 	}
 }
 

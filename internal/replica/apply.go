@@ -103,7 +103,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
 	case len(e.Data) > 0:
 		var writes wire.Writes
 		if err := writes.UnmarshalVTUnsafe(e.Data[1:]); err != nil {
-			return fmt.Errorf("%w: range %d, entry %d: %w", ErrCorrupt, r.rangeID, e.GetIndex(), err)
+			return fmt.Errorf("%w: range %d, entry %d: %w", ErrSenseless, r.rangeID, e.GetIndex(), err)
 		}
 		return r.applyWrites(b, &writes, nil)
 	}

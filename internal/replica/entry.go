@@ -14,6 +14,9 @@ import (
 // ErrCorrupt means that a store's records or logs contradict each other.
 var ErrCorrupt = errors.New("replica state is corrupt")
 
+// ErrSenseless means that something replicated cannot be decoded or applied.
+var ErrSenseless = errors.New("senseless entry or record")
+
 // The first byte of an entry names its format. An entry with no bytes is Raft's own.
 const (
 	writesTag = 1
@@ -45,7 +48,7 @@ func DecodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
 	if kind == raftpb.EntryConfChangeV2 {
 		var wrapper raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &wrapper); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+			return nil, fmt.Errorf("%w: %w", ErrSenseless, err)
 		}
 		data = wrapper.Context
 	}
@@ -54,7 +57,7 @@ func DecodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
 	}
 	change := &wire.Change{}
 	if data[0] != changeTag || change.UnmarshalVT(data[1:]) != nil || !change.WellFormed() {
-		return nil, fmt.Errorf("%w: undecodable log entry", ErrCorrupt)
+		return nil, fmt.Errorf("%w: undecodable log entry", ErrSenseless)
 	}
 	return change, nil
 }

@@ -19,7 +19,7 @@ func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
 	err := env.Engine.ScanMeta([]byte{layoutRecord}, func(_, value []byte) error {
 		layout := &wire.Layout{}
 		if layout.UnmarshalVT(value) != nil || layout.Range == nil {
-			return fmt.Errorf("%w: undecodable layout", ErrCorrupt)
+			return fmt.Errorf("%w: undecodable layout", ErrSenseless)
 		}
 		layouts = append(layouts, layout)
 		return nil

@@ -107,7 +107,7 @@ func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) erro
 	right := r.host.Local(c.Right.Id)
 	if right == nil || right.state != Frozen || !right.layout.Frozen.EqualVT(c.Freeze) ||
 		!right.desc().EqualVT(c.Right) || right.data.Last != c.Last {
-		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrCorrupt, r.rangeID, c.Right.Id)
+		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrSenseless, r.rangeID, c.Right.Id)
 	}
 	layout := r.editLayout()
 	layout.Merge = nil

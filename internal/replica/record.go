@@ -78,7 +78,7 @@ func dataFrom(p *wire.Progress, tombstones mvcc.Tombstones) eval.State {
 func (e *Env) readRecord(kind byte, rangeID uint64, decode func([]byte) error) error {
 	return e.Engine.ScanMeta(recordKey(kind, rangeID), func(_, value []byte) error {
 		if err := decode(value); err != nil {
-			return fmt.Errorf("%w: range %d: %w", ErrCorrupt, rangeID, err)
+			return fmt.Errorf("%w: range %d: %w", ErrSenseless, rangeID, err)
 		}
 		return nil
 	})

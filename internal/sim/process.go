@@ -68,7 +68,7 @@ func (n *Node) Start() {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster },
-		Witness: func(id uint64) store.Witness { return witnessOf{p, id} },
+		Witness: func(id uint64) (store.Witness, error) { return witnessOf{p, id}, nil },
 	})
 	if err != nil {
 		c.Failf("%s cannot open its store: %w", n.Name, err)

@@ -25,6 +25,9 @@ var (
 	// ErrCorrupt means that the store's files cannot be trusted, and its replicas
 	// must be rebuilt from their peers.
 	ErrCorrupt = errors.New("the store is corrupt")
+	// ErrSenseless means that something cannot be decoded or applied although its
+	// checksums hold. The disk is not to blame, so every replica may meet the same.
+	ErrSenseless = errors.New("the store holds data that makes no sense")
 	// ErrNewerFormat means that a later version of Seam wrote the store.
 	ErrNewerFormat = errors.New("the store is in a newer format")
 )
@@ -42,7 +45,7 @@ type Config struct {
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table
 	// Witness may be nil, or return nil. Every restart then begins a new life.
-	Witness func(store uint64) Witness
+	Witness func(store uint64) (Witness, error)
 	Logger  *slog.Logger
 	// Accompanied is set if the node was told of other nodes. On a disk that is not
 	// shown to be current, it then serves nothing until it has found one.

@@ -28,7 +28,7 @@ func (s *Store) readIdentity() (*wire.Identity, error) {
 
 // establishIdentity names a new store, and decides whether an old one goes on in
 // the same life. It also syncs the engine, so all that is loaded is durable.
-func (s *Store) establishIdentity(identity *wire.Identity, witnessOf func(uint64) Witness, random *rand.Rand) error {
+func (s *Store) establishIdentity(identity *wire.Identity, witnessOf func(uint64) (Witness, error), random *rand.Rand) (err error) {
 	isNew := identity.Store == 0
 	if isNew {
 		if len(s.env.Log.Ranges()) > 0 {
@@ -39,7 +39,9 @@ func (s *Store) establishIdentity(identity *wire.Identity, witnessOf func(uint64
 	}
 	var life, sequence uint64
 	if witnessOf != nil {
-		s.witness = witnessOf(identity.Store)
+		if s.witness, err = witnessOf(identity.Store); err != nil {
+			return err
+		}
 	}
 	if s.witness != nil {
 		life, sequence = s.witness.Load()

@@ -152,8 +152,10 @@ func classify(err error) error {
 	switch {
 	case errors.Is(err, raftlog.ErrNewerFormat):
 		return fmt.Errorf("%w: %w", ErrNewerFormat, err)
-	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
+	case pebble.IsCorruptionError(err), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, replica.ErrSenseless):
+		return fmt.Errorf("%w: %w", ErrSenseless, err)
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func newThreaded(t *testing.T) *threaded {
 	for i := range c.stores {
 		witness := new(memoryWitness)
 		c.configs[i], c.inboxes[i] = c.gossip.config(0, c), make(chan *wire.Batch, 4096)
-		c.configs[i].Witness = func(uint64) Witness { return witness }
+		c.configs[i].Witness = func(uint64) (Witness, error) { return witness, nil }
 	}
 	for i := range c.stores {
 		c.start(i)

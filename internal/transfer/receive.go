@@ -106,6 +106,11 @@ func (r *Receiver) askForMore(t *incoming, err error) {
 func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
 	t.lent = true
 	t.sequence++
+	if m.Header != nil {
+		t.header.Tombstones = append(t.header.Tombstones, m.Header.Tombstones...)
+		r.askForMore(t, nil)
+		return
+	}
 	var err error
 	r.host.Go(func() {
 		if err = t.staged.Add(m.Chunk); err == nil && m.Last {

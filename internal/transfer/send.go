@@ -51,11 +51,13 @@ type Sender struct {
 
 type outgoing struct {
 	Offer
-	id       uint64
-	data     *mvcc.View
-	sequence uint64
-	deadline time.Duration
-	state    sendState
+	id   uint64
+	data *mvcc.View
+	// tombstones are those of the header that are yet to be sent.
+	tombstones []byte
+	sequence   uint64
+	deadline   time.Duration
+	state      sendState
 }
 
 type sendState int
@@ -96,6 +98,9 @@ func (s *Sender) begin(o Offer) {
 				s.end(t, false)
 				return
 			}
+			if len(header.Tombstones) > s.options.ChunkBytes {
+				t.tombstones, header.Tombstones = header.Tombstones, nil
+			}
 			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header})
 		})
 	})
@@ -133,7 +138,9 @@ func (s *Sender) sendChunk(t *outgoing) {
 	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
 	var err error
 	s.host.Go(func() {
-		if m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes); m.Last {
+		if n := min(len(t.tombstones), s.options.ChunkBytes); n > 0 {
+			m.Header, t.tombstones = &wire.SnapshotHeader{Tombstones: t.tombstones[:n]}, t.tombstones[n:]
+		} else if m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes); m.Last {
 			t.data.Close()
 			t.data = nil
 		}
@@ -146,7 +153,8 @@ func (s *Sender) sendChunk(t *outgoing) {
 			return
 		}
 		t.sequence++
-		s.paidUntil = max(s.paidUntil, s.host.Now()) + time.Duration(len(m.Chunk))*time.Second/time.Duration(s.options.BytesPerSecond)
+		size := len(m.Chunk) + len(m.Header.GetTombstones())
+		s.paidUntil = max(s.paidUntil, s.host.Now()) + time.Duration(size)*time.Second/time.Duration(s.options.BytesPerSecond)
 		if m.Last {
 			s.send(t, awaitingVerdict, m)
 		} else {

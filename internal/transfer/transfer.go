@@ -8,6 +8,9 @@
 //	CHUNK(n, last) --------->  installs
 //	               <---------  INSTALLED, or at any point REFUSED
 //
+// A range's span deletes have no bound in bytes. If they outgrow a chunk, they are
+// left out of the offer, and the first CHUNKs each bring a header with a part of them.
+//
 // The sender streams from a pinned view and writes no files. Nothing is sent
 // twice: a transfer that stalls is dropped, and the range's leader starts another
 // if it still needs one. Receiving destroys nothing (R14).

@@ -5,23 +5,33 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"slices"
 )
 
 // Each side opens with magic, one byte of version, and a frame that holds a
-// Hello. A frame is a 32-bit big-endian length and that many bytes.
+// Hello. A frame is three 32-bit big-endian numbers and a body: the body's length,
+// the CRC32C of the length, and that of the body. The length has its own so that a
+// damaged one is noticed at once, and not after waiting for megabytes.
 const (
 	magic   = "SEAM"
-	version = 1
+	version = 2
 
-	headerSize = 4
+	headerSize = 12
 	maxHello   = 4 << 10
 	maxFrame   = 64 << 20
 )
 
-var errOversized = errors.New("oversized frame")
+var (
+	errOversized = errors.New("oversized frame")
+	errDamaged   = errors.New("damaged frame")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Message is anything that can be put in a frame.
 type Message interface {
@@ -74,40 +84,66 @@ func (c *Conn) Receive(m interface{ UnmarshalVT([]byte) error }, limit int) erro
 }
 
 func appendFrame(buf []byte, m Message, size int) []byte {
-	buf = binary.BigEndian.AppendUint32(slices.Grow(buf, headerSize+size), uint32(size))
-	if _, err := m.MarshalToSizedBufferVT(buf[len(buf) : len(buf)+size]); err != nil {
+	start := len(buf)
+	buf = slices.Grow(buf, headerSize+size)[:start+headerSize+size]
+	header, body := buf[start:], buf[start+headerSize:]
+	if _, err := m.MarshalToSizedBufferVT(body); err != nil {
 		panic(fmt.Sprintf("transport: encoding a %T: %v", m, err))
 	}
-	return buf[:len(buf)+size]
+	binary.BigEndian.PutUint32(header, uint32(size))
+	binary.BigEndian.PutUint32(header[4:], checksum(header[:4]))
+	binary.BigEndian.PutUint32(header[8:], checksum(body))
+	return buf
 }
 
-func frameSize(header []byte, limit int) (int, error) {
-	size := binary.BigEndian.Uint32(header)
-	if size > uint32(limit) {
-		return 0, fmt.Errorf("%w: %d bytes, of %d allowed", errOversized, size, limit)
+// parseHeader returns the size and the checksum of the body that follows.
+func parseHeader(header []byte, limit int) (size int, sum uint32, err error) {
+	switch size := binary.BigEndian.Uint32(header); {
+	case checksum(header[:4]) != binary.BigEndian.Uint32(header[4:]):
+		return 0, 0, errDamaged
+	case size > uint32(limit):
+		return 0, 0, fmt.Errorf("%w: %d bytes, of %d allowed", errOversized, size, limit)
+	default:
+		return int(size), binary.BigEndian.Uint32(header[8:]), nil
 	}
-	return int(size), nil
 }
 
-// readFrame returns the next frame, which is valid until r is used again.
+// readBody reads a body into memory of its own.
+func readBody(r io.Reader, size int, sum uint32) ([]byte, error) {
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return nil, err
+	}
+	return verified(body, sum)
+}
+
+func verified(body []byte, sum uint32) ([]byte, error) {
+	if checksum(body) != sum {
+		return nil, errDamaged
+	}
+	return body, nil
+}
+
+// readFrame returns the next frame's body, which is valid until r is used again.
 func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
 	header, err := r.Peek(headerSize)
 	if err != nil {
 		return nil, err
 	}
-	size, err := frameSize(header, limit)
+	size, sum, err := parseHeader(header, limit)
 	if err != nil {
 		return nil, err
 	}
 	r.Discard(headerSize)
 	if size > r.Size() {
-		frame := make([]byte, size)
-		_, err := io.ReadFull(r, frame)
-		return frame, err
+		return readBody(r, size, sum)
 	}
-	frame, err := r.Peek(size)
-	r.Discard(len(frame))
-	return frame, err
+	body, err := r.Peek(size)
+	if err != nil {
+		return nil, err
+	}
+	r.Discard(size)
+	return verified(body, sum)
 }
 
 func writeHello(w io.Writer, h *Hello) error {
@@ -124,19 +160,22 @@ func (v versionError) Error() string {
 
 // readHello reads what follows the magic, and not a byte more.
 func readHello(r io.Reader) (*Hello, error) {
-	var header [1 + headerSize]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:1]); err != nil {
 		return nil, err
 	}
 	if header[0] != version {
 		return nil, versionError(header[0])
 	}
-	size, err := frameSize(header[1:], maxHello)
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	size, sum, err := parseHeader(header[:], maxHello)
 	if err != nil {
 		return nil, err
 	}
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(r, frame); err != nil {
+	frame, err := readBody(r, size, sum)
+	if err != nil {
 		return nil, err
 	}
 	h := new(Hello)

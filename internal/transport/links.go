@@ -264,7 +264,7 @@ func (ls *Links) serve(c *Conn, receive func(from uint64, frame []byte) error) e
 	frames := bufio.NewReaderSize(newAckingReader(c, ls.idle), readBuffer)
 	for {
 		frame, err := readFrame(frames, maxFrame)
-		if errors.Is(err, errOversized) {
+		if errors.Is(err, errOversized) || errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil || ls.e.isBanned(c.Peer.Store) {
 			return nil

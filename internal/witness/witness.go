@@ -44,7 +44,7 @@ type File struct {
 // Open maps the store's counter in dir, such as /dev/shm. The counter is blank
 // if it is new or from before a reboot. Open fails if another user could have
 // changed it, if another process has it open, or if the system has no boot ID;
-// a store then does without.
+// a store then does without, and must Remove it first.
 func Open(dir string, store uint64) (*File, error) {
 	boot, err := os.ReadFile(bootIDPath)
 	if err != nil {
@@ -121,12 +121,16 @@ func (f *File) Close() error {
 	return errors.Join(unix.Munmap(f.memory), f.file.Close())
 }
 
-// Remove deletes a store's counter, if there is one.
+// Remove deletes a store's counter. It fails only if one may be left.
 func Remove(dir string, store uint64) error {
-	if err := os.Remove(path(dir, store)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("witness: %w", err)
+	err := os.Remove(path(dir, store))
+	if err == nil {
+		return nil
 	}
-	return nil
+	if _, why := os.Lstat(path(dir, store)); why != nil && !errors.Is(why, fs.ErrPermission) {
+		return nil
+	}
+	return fmt.Errorf("witness: %w", err)
 }
 
 func path(dir string, store uint64) string {

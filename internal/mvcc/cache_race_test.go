@@ -1,0 +1,162 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// racedKeys is one writer's keys, with the gate that a replica would keep.
+type racedKeys struct {
+	e    *Engine
+	gate sync.RWMutex
+	view atomic.Pointer[racedView]
+}
+
+// racedView is what readers may ask for. states[i] is every key's value at horizon+i.
+type racedView struct {
+	horizon    int64
+	states     [][12]string
+	tombstones Tombstones
+}
+
+func (v racedView) last() int64 { return v.horizon + int64(len(v.states)) - 1 }
+
+// write commits a few puts, deletes and span deletes, and then publishes them.
+func (r *racedKeys) write(t *testing.T, rnd *rand.Rand) {
+	v, b := *r.view.Load(), r.e.NewBatch()
+	v.states = slices.Clone(v.states)
+	for range 1 + rnd.IntN(6) {
+		state, ts := v.states[len(v.states)-1], v.last()+1
+		i := rnd.IntN(len(state))
+		key := numbered("k", i)
+		equal(t, string(must(b.Get(key, ts, v.tombstones)).Value), state[i])
+		switch kind := rnd.IntN(10); kind {
+		case 0:
+			v.tombstones = v.tombstones.Add(span(string(key), "l"), ts)
+			clear(state[i:])
+		case 1:
+			state[i] = ""
+			b.Put(key, Version{Timestamp: ts})
+		default: // some are too large to be cached
+			state[i] = fmt.Sprint(ts, strings.Repeat(".", kind*kind*rnd.IntN(3)))
+			b.Put(key, Version{Timestamp: ts, Created: ts, Count: 1, Value: []byte(state[i])})
+		}
+		v.states = append(v.states, state)
+	}
+	check(t, b.Commit())
+	r.view.Store(&v)
+}
+
+// sweep raises the horizon, and collects while the writer goes on.
+func (r *racedKeys) sweep(t *testing.T, rnd *rand.Rand) {
+	v := *r.view.Load()
+	gone := rnd.IntN(len(v.states))
+	v.horizon, v.states = v.horizon+int64(gone), v.states[gone:]
+	r.gate.Lock()
+	r.view.Store(&v)
+	r.gate.Unlock()
+	pinned := must(r.e.Pin(everything, v.tombstones))
+	defer pinned.Close()
+	var sweeper sync.WaitGroup
+	sweeper.Go(func() {
+		for done := false; !done; {
+			g, over, err := pinned.Sweep(SweepOptions{Last: v.last(), Horizon: v.horizon, MaxKeys: 3})
+			if err = errors.Join(err, r.e.Collect(g)); err != nil {
+				panic(err)
+			}
+			done = over
+		}
+	})
+	for range 3 {
+		r.write(t, rnd)
+	}
+	sweeper.Wait()
+	swept := *r.view.Load()
+	swept.tombstones = swept.tombstones.DropThrough(v.horizon)
+	r.view.Store(&swept)
+}
+
+// replace puts a later state in place of all, by an install or by a clear.
+func (r *racedKeys) replace(t *testing.T, rnd *rand.Rand) {
+	v := racedView{horizon: r.view.Load().last() + 10, states: make([][12]string, 1)}
+	r.gate.Lock()
+	defer r.gate.Unlock()
+	defer r.view.Store(&v)
+	if b := r.e.NewBatch(); rnd.IntN(3) == 0 {
+		check(t, b.Clear(everything))
+		check(t, b.Commit())
+		return
+	}
+	from := must(Open(vfs.NewMem(), "db", Options{}))
+	defer from.Close()
+	b, size := from.NewBatch(), rnd.IntN(2)*5000 // large ones are ingested
+	for i := rnd.IntN(3); i < len(v.states[0]); i += 2 {
+		v.states[0][i] = fmt.Sprint(v.horizon, strings.Repeat("i", size*(i/10)*2))
+		b.Put(numbered("k", i), Version{Timestamp: v.horizon, Created: v.horizon, Count: 1, Value: []byte(v.states[0][i])})
+	}
+	check(t, b.Commit())
+	pinned := must(from.Pin(everything, Tombstones{}))
+	defer pinned.Close()
+	check(t, r.e.Install(receive(t, r.e, pinned, everything, 4096), everything, nil))
+}
+
+func (r *racedKeys) read(t *testing.T) {
+	r.gate.RLock()
+	defer r.gate.RUnlock()
+	v := r.view.Load()
+	at, i := len(v.states)-1-rand.IntN(len(v.states))*rand.IntN(2), rand.IntN(len(v.states[0]))
+	if got := must(r.e.Get(numbered("k", i), v.horizon+int64(at), v.tombstones)).GetValue(); string(got) != v.states[at][i] {
+		t.Errorf("key %d at %d: got %.20q, want %.20q", i, v.horizon+int64(at), got, v.states[at][i])
+	}
+}
+
+// The small cache evicts all the time, and the large one keeps what is stale.
+func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
+	for _, cacheBytes := range []int64{3 << 10, 12 << 10, 1 << 20} {
+		r := &racedKeys{e: must(Open(vfs.NewMem(), "db", Options{CacheBytes: cacheBytes, MemTableBytes: 64 << 10}))}
+		r.view.Store(&racedView{horizon: 1, states: make([][12]string, 1)})
+		var over atomic.Bool
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() {
+				for !over.Load() && !t.Failed() {
+					r.read(t)
+				}
+			})
+		}
+		for i, rnd := 0, rand.New(rand.NewPCG(uint64(cacheBytes), 1)); i < 1000 && !t.Failed(); i++ {
+			switch kind := rnd.IntN(50); {
+			case kind == 0:
+				r.replace(t, rnd)
+			case kind < 10:
+				r.sweep(t, rnd)
+			default:
+				r.write(t, rnd)
+			}
+		}
+		over.Store(true)
+		readers.Wait()
+		check(t, r.e.Close())
+	}
+}
+
+func TestClearingASweptSpanForgetsItsHistory(t *testing.T) {
+	e, key := openEngine(t, vfs.NewMem()), []byte("k")
+	b := e.NewBatch()
+	b.Put(key, Version{Timestamp: 5, Created: 5, Count: 1, Value: []byte("old")})
+	b.Put(key, Version{Timestamp: 6})
+	check(t, b.Commit())
+	collect(t, e, everything, Tombstones{}, SweepOptions{Last: 7, Horizon: 7})
+	check(t, b.Clear(everything))
+	b.Put(key, Version{Timestamp: 2, Created: 2, Count: 1, Value: []byte("new")})
+	check(t, b.Commit())
+	equal(t, string(must(e.Get(key, 5, Tombstones{})).GetValue()), "new")
+}

@@ -1,0 +1,67 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// writeTwice fills a new engine and then the same one again, until something fails.
+// The keys are long, so that the manifest is replaced while the engine runs too.
+func writeTwice(fs vfs.FS) (synced int, err error) {
+	for range 2 {
+		e, err := Open(fs, "db", Options{MemTableBytes: 32 << 10})
+		if err != nil {
+			return synced, err
+		}
+		for i := 0; i < 8 && err == nil; i++ {
+			b := e.NewBatch()
+			b.SetMeta(fmt.Appendf(nil, "%05d%4000s", synced, ""), nil)
+			if err = errors.Join(b.Commit(), e.Sync()); err == nil {
+				synced++
+				err = e.db.Flush()
+			}
+		}
+		if err := errors.Join(err, e.Close()); err != nil {
+			return synced, err
+		}
+	}
+	return synced, nil
+}
+
+func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
+	for nth := int32(1); ; nth++ {
+		var syncs, manifests atomic.Int32
+		disk := vfs.NewCrashableMem()
+		synced, err := writeTwice(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			manifest := strings.Contains(op.Path, "db/MANIFEST")
+			if op.Kind == errorfs.OpCreate && manifest {
+				manifests.Add(1)
+			}
+			if op.Kind == errorfs.OpFileSync && (op.Path == "db" || manifest) && syncs.Add(1) == nth {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		if syncs.Load() < nth {
+			check(t, err)
+			equal(t, manifests.Load() > 2, true) // more than one for each Open
+			return
+		}
+		if !errors.Is(err, errorfs.ErrInjected) {
+			t.Fatalf("sync %d failed, and the engine said %v", nth, err)
+		}
+		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
+			e := must(Open(fs, "db", Options{}))
+			if found := strings.Count(metadata(t, e, "0"), "="); found < synced {
+				t.Fatalf("sync %d failed: %d keys are left of %d", nth, found, synced)
+			}
+			check(t, e.Close())
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/witness"
+)
+
+// witnessNote begins witnessFile, which goes on to name the folder of the counter
+// that the store last raised.
+const witnessNote = "seam witness 1\n"
+
+// openWitness returns nil if the store must do without one.
+//
+// A counter that stays behind while the disk goes on would vouch for a copy from
+// before this run (R19). So the store runs only once every counter of its own is
+// either in use or gone, wherever the last run kept it.
+func (in *instance) openWitness(id uint64) (store.Witness, error) {
+	n := in.n
+	last, err := n.lastWitnessDir()
+	if err != nil {
+		return nil, err
+	}
+	dir := n.cfg.WitnessDir
+	if dir != "" {
+		if dir, err = filepath.Abs(dir); err != nil {
+			return nil, err
+		}
+	}
+	if last != dir {
+		if err := retireWitness(last, id); err != nil {
+			return nil, err
+		}
+	}
+	if dir == "" {
+		return nil, nil
+	}
+	if last != dir {
+		err = n.noteWitnessDir(dir)
+	}
+	if err == nil {
+		in.witness, err = witness.Open(dir, id)
+	}
+	if err != nil {
+		n.cfg.Logger.Warn("no witness: after each restart, replicas will wait for all their peers", "err", err)
+		return nil, retireWitness(dir, id)
+	}
+	return in.witness, nil
+}
+
+func retireWitness(dir string, id uint64) error {
+	if dir == "" {
+		return nil
+	}
+	if err := witness.Remove(dir, id); err != nil {
+		return fmt.Errorf("a counter that this run cannot raise must be deleted first: %w", err)
+	}
+	return nil
+}
+
+// lastWitnessDir returns "" if no run has noted one.
+func (n *Node) lastWitnessDir() (string, error) {
+	f, err := n.cfg.FS.Open(n.path(witnessFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	note, err := io.ReadAll(f)
+	if dir, ok := strings.CutPrefix(string(note), witnessNote); ok {
+		return dir, err
+	}
+	return "", err
+}
+
+// noteWitnessDir does not sync: a power cut that lost the note would end the counter too.
+func (n *Node) noteWitnessDir(dir string) error {
+	f, err := n.cfg.FS.Create(n.path(witnessFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(witnessNote + dir))
+	return errors.Join(err, f.Close())
+}
