@@ -8,7 +8,7 @@ logs=$1 host=$2 count=$3 pause=$4 seconds=$5
 
 for ((turn = 0; SECONDS + pause < seconds; turn++)); do
 	i=$((turn % count))
-	addr=$host:$((7000 + 2 * i))
+	addr=$host:$((${PORT:-7000} + 2 * i))
 	drain=("${SEAM:-seam}" node drain --insecure --endpoints "$addr" --timeout 30s "$addr")
 	"${drain[@]}" >/dev/null || continue
 	echo "$(date +%T) pausing $addr"

@@ -5,14 +5,14 @@
 #
 # Server i keeps its data in DATA/i and its log in LOGS/i.log, and listens on
 # HOST at port 7000+2i, with HTTP one above. Each exit is noted in LOGS/exits.
-# SEAM names the program.
+# SEAM names the program, and PORT a first port other than 7000.
 set -eu
 data=$1 logs=$2 host=$3 count=$4
 shift 4
 mkdir -p "$data" "$logs"
 
 for ((i = 0; i < count; i++)); do
-	port=$((7000 + 2 * i))
+	port=$((${PORT:-7000} + 2 * i))
 	(
 		flock -n 9 || exit 0
 		"${SEAM:-seam}" start --insecure --data "$data/$i" --machine "$host" --advertise "$host:$port" \

@@ -63,7 +63,7 @@ func startDetector(m *Membership, key []byte) (*detector, error) {
 	})
 	e.Handle(transport.Lane_GOSSIP_STREAM, d.lend)
 
-	// A death is known after 4 to 5 s in a small cluster. Elections don't wait for it.
+	// A death is known after 4 to 5 s in a small cluster. Heartbeats know sooner (Usage.Missed).
 	cfg := memberlist.DefaultLANConfig()
 	cfg.Name, cfg.RequireNodeNames = m.self.name(), true
 	cfg.Transport, cfg.Events, cfg.Logger = d, d, log.New(d, "", 0)

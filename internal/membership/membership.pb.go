@@ -268,7 +268,11 @@ type Usage struct {
 	Waiting    uint32   `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,5,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// No UDP packet has reached the store lately, so they are sent by TCP as well.
-	NeedsTcp      bool `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
+	NeedsTcp bool `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
+	// How long the store has lately kept a write waiting.
+	DelayMicros uint32 `protobuf:"varint,7,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	// Stores whose heartbeats have just stopped. The failure detector takes seconds longer.
+	Missed        []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +347,20 @@ func (x *Usage) GetNeedsTcp() bool {
 		return x.NeedsTcp
 	}
 	return false
+}
+
+func (x *Usage) GetDelayMicros() uint32 {
+	if x != nil {
+		return x.DelayMicros
+	}
+	return 0
+}
+
+func (x *Usage) GetMissed() []uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
 }
 
 // Mark is an operator's word about a store.
@@ -790,7 +808,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xa9\x01\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xe4\x01\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -798,7 +816,9 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\x04R\n" +
 	"waitingFor\x12\x1b\n" +
-	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\"|\n" +
+	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\x12!\n" +
+	"\fdelay_micros\x18\a \x01(\rR\vdelayMicros\x12\x16\n" +
+	"\x06missed\x18\b \x03(\x04R\x06missed\"|\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\"'\n" +

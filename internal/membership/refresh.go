@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
@@ -11,6 +12,8 @@ const (
 	// usagePause is between two reports of one store's usage. Every node hears
 	// every report: some 70 a second at most, whatever the cluster's size.
 	usagePause = 15 * time.Millisecond
+	// A report that others should act on goes so many times sooner.
+	startledSooner = 5
 	// leisurePause is between two rounds of passing such reports on.
 	leisurePause = 2 * time.Millisecond
 	// mendPause is before exchanging the failure detector's whole state.
@@ -84,7 +87,11 @@ func (m *Membership) publish(now time.Time) {
 	if e := m.roster.entries[m.self.store]; e != nil && e.Facts != nil {
 		facts.Moved = e.Facts.Moved || e.Facts.Addr != facts.Addr
 	}
-	rested := now.Sub(m.publishedAt) >= time.Duration(len(m.roster.entries))*usagePause
+	pause := time.Duration(len(m.roster.entries)) * usagePause
+	if own != nil && startles(facts.Usage, own.Usage) {
+		pause /= startledSooner
+	}
+	rested := now.Sub(m.publishedAt) >= pause
 	// Pausing between contradictions keeps two nodes with one address from flooding the rest.
 	contested := own != nil && rival > own.Version && now.Sub(m.contestedAt) >= tick
 	if contested {
@@ -102,11 +109,21 @@ func (m *Membership) publish(now time.Time) {
 	}
 }
 
-// differs ignores a change of load within a twentieth.
+// startles reports whether a peer has been missed or found, or the replicas have
+// doubled or halved, as they do only while a cluster grows.
+func startles(now, was *Usage) bool {
+	return !slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
+}
+
+// differs ignores a change of load within a twentieth, and of delay within a
+// quarter and a few milliseconds.
 func differs(now, was *Usage) bool {
 	now = now.CloneVT()
 	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
 		now.Load = was.Load
+	}
+	if high := max(now.DelayMicros, was.DelayMicros); high-min(now.DelayMicros, was.DelayMicros) <= high/4+2000 {
+		now.DelayMicros = was.DelayMicros
 	}
 	return !now.EqualVT(was)
 }

@@ -34,7 +34,7 @@ type place struct {
 type entry struct {
 	*Record
 	position uint64
-	// silentSince is zero while the store is live.
+	// silentSince is zero while the store is live, and not missed.
 	silentSince time.Time
 	// met is set once the store has been live since this node started.
 	met bool
@@ -153,7 +153,22 @@ func (r *roster) live(e *entry) bool {
 	return e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}]
 }
 
-// view judges every store as of now.
+// missed returns the stores whose heartbeats have stopped, by this store's own
+// account or by that of two live ones. One alone may itself be the one cut off.
+func (r *roster) missed() map[uint64]bool {
+	once, missed := map[uint64]bool{}, map[uint64]bool{}
+	for _, e := range r.entries {
+		for _, store := range e.Facts.GetUsage().GetMissed() {
+			if r.live(e) && store != r.self.store {
+				missed[store], once[store] = once[store] || e.Store == r.self.store, true
+			}
+		}
+	}
+	return missed
+}
+
+// view judges every store as of now. Being missed makes a store silent and starts
+// its clock, but only one that the failure detector has lost too is ever dead.
 //
 // Being replaced at an address is worked out afresh each time, never recorded:
 // only a running store raises its version, so it wins in the end, even when it is
@@ -167,10 +182,10 @@ func (r *roster) view(now time.Time) *View {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
-	v := &View{Members: make([]Member, 0, len(r.entries))}
+	v, missed := &View{Members: make([]Member, 0, len(r.entries))}, r.missed()
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
-		if r.live(e) {
+		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}
 		} else if e.silentSince.IsZero() {
 			e.silentSince = now
@@ -180,6 +195,8 @@ func (r *roster) view(now time.Time) *View {
 			m.Status = placement.Gone
 		case e.silentSince.IsZero():
 			m.Status = placement.Live
+		case r.live(e):
+			m.Status = placement.Silent
 		case now.Before(death):
 			m.Status = placement.Silent
 			if v.expires.IsZero() || death.Before(v.expires) {
@@ -198,6 +215,7 @@ func (r *roster) view(now time.Time) *View {
 			ID: m.Store, Life: f.GetLife(), Zone: f.GetZone(), Machine: f.GetMachine(),
 			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
 			Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
+			Delay: time.Duration(u.GetDelayMicros()) * time.Microsecond,
 		}
 	}
 	v.Cluster = placement.NewCluster(stores)

@@ -38,6 +38,28 @@ func TestSilenceTurnsToDeath(t *testing.T) {
 	expectStatus(t, v, 3, placement.Dead)
 }
 
+func TestMissedHeartbeatsStartTheClock(t *testing.T) {
+	r, start := newRoster(place{1, "a"}, time.Minute), time.Now()
+	version := int64(0)
+	report := func(store uint64, missed ...uint64) *View {
+		version++
+		record := facts(store, string(rune('a'+store-1)), version)
+		record.Facts.Usage = &Usage{Missed: missed}
+		r.merge(record)
+		r.alive[place{store, record.Facts.Addr}] = true
+		return r.view(start)
+	}
+	report(4)
+	expectStatus(t, report(2, 4), 4, placement.Live)
+	expectStatus(t, report(3, 4), 4, placement.Silent)
+	expectStatus(t, report(2), 4, placement.Live)
+	expectStatus(t, report(1, 4), 4, placement.Silent)
+
+	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Silent)
+	delete(r.alive, place{4, "d"})
+	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Dead)
+}
+
 func TestOnlyANewStoreReplacesAnother(t *testing.T) {
 	r := newRoster(place{1, "a"}, time.Minute)
 	r.merge(facts(2, "b", 1))

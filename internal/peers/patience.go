@@ -64,6 +64,6 @@ func (t *Table) Refused(store uint64) *Change {
 	if p.refusedAt = now; p.health == Silent {
 		return nil
 	}
-	p.health = Silent
+	p.health, p.missed = Silent, true
 	return &Change{Store: store}
 }

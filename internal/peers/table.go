@@ -68,6 +68,8 @@ type peer struct {
 	adoptedAt time.Duration
 	health    Health
 	lagging   bool
+	// missed is whether it was being watched when it last fell silent.
+	missed bool
 	// heard is the latest reading of its clock, and echo the latest of ours that
 	// it has returned.
 	heard int64
@@ -236,7 +238,7 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 	for _, p := range t.sorted() {
 		p.delay.fade()
 		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {
-			p.health = Silent
+			p.health, p.missed = Silent, now < p.watchUntil
 			changes = append(changes, Change{Store: p.id})
 		}
 		anySick = anySick || p.health == Sick

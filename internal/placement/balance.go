@@ -1,32 +1,45 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// Balancing is diffusion. On each call a range compares one of its stores with
-// one other, and moves with a probability that makes the flow between the two,
-// summed over all ranges, a gain times the gap between them. No leader needs to
-// know what the others do. A gap then decays without overshooting as long as
-// the gain times the delay, from a decision until the facts show its effect,
-// stays near 1/e. The gains are per call, and so per second.
+// Balancing is diffusion. On each call a range compares its stores with three
+// others, and moves with a probability that makes the flow between them, summed
+// over all ranges, a gain times the gap. No leader needs to know what the others
+// do. A gap then decays without overshooting as long as the gain times the delay,
+// from a decision until the facts show its effect, stays near 1/e. The gains are
+// per call, and so per second.
+//
+// Few ranges strike out for a team by themselves. Most follow a neighbor, so that
+// the keyspace lies on the teams in runs, and a merge seldom has to move data.
 const (
-	shiftGain = 0.1
-	// Following is quicker, so that ranges leave a full store in runs.
-	followGain = 0.6
-	// A jump is three moves in a row, so its effect takes longest to show.
-	jumpGain = 0.05
-	// gatherChance is how likely a scattered range is to take its next step.
-	gatherChance = 0.5
+	strikeGain = 0.9
+	followGain = 0.07
+	shiftGain  = 0.1
+	// Beyond promptUpTo stores, gossip slows in proportion to their number.
+	promptUpTo = 250
+	// longestRun is the length of run aimed for, if stores hold several such.
+	longestRun = 12
+	// gatherChance is how likely a scattered range is to look for a team.
+	gatherChance = 0.05
 
-	// A store starts no move for balance with this many snapshots waiting. The
-	// room between the two is kept for its busier ranges.
-	quietBacklog, busyBacklog = 12, 48
+	// A store starts no move for balance with this many under way. The room between
+	// the two is kept for its busier ranges.
+	quietBacklog, busyBacklog = 16, 32
 	maxUrgency                = 10
+	// A store is crowded with this many replicas beyond twice its share.
+	crowdedBeyond = 12
 )
 
 // replicaTolerance is the gap between two stores that is not worth a move.
 func replicaTolerance(s *store) float64 { return max(1.5, 0.08*s.share) }
 
-func (p *plan) chance(probability float64) bool { return p.rnd.Float64() < probability }
+// chance is lower in a large cluster, where the facts are older.
+func (p *plan) chance(probability float64) bool {
+	return p.rnd.Float64() < probability*min(1, promptUpTo/float64(p.c.Len()))
+}
 
 // urgency is how many times busier the range is than the mean of those that its
 // store leads, and at least 1. Where a store sheds ranges the busy ones go first,
@@ -41,33 +54,19 @@ func (p *plan) balance() Step {
 	if step := p.balanceLeaders(); step.Action != Stay {
 		return step
 	}
-	if slices.ContainsFunc(p.voters, p.unsteady) {
+	if !p.mayMove() || p.r.Backlog >= quietBacklog && p.urgency() == 1 {
 		return Step{}
 	}
-	gathering := p.shouldGather()
-	if to := p.newest(); gathering && p.stray(p.leader) && p.leader.Leaders > to.Leaders && p.fit(to) {
-		return Step{Action: Transfer, Store: to.ID, Reason: "to send the other replicas from where they are going"}
+	for _, try := range [...]func(*plan) Step{(*plan).follow, (*plan).strikeOut, (*plan).shedLoad, (*plan).shift} {
+		if step := try(p); step.Action != Stay {
+			return step
+		}
 	}
-	if p.r.Backlog >= busyBacklog || p.r.Backlog >= quietBacklog && p.urgency() == 1 {
-		return Step{}
-	}
-	if gathering {
-		return p.gather()
-	}
-	i := p.rnd.IntN(Replication)
-	var room [Replication]*store
-	from, kept := p.voters[i], append(append(room[:0], p.voters[:i]...), p.voters[i+1:]...)
-	to := p.follow(from, kept)
-	if to == nil {
-		to = p.shift(from, kept)
-	}
-	if to == nil {
-		to = p.jump()
-	}
-	if to == nil {
-		return p.shedLoad()
-	}
-	return Step{Action: AddLearner, Store: to.ID, Reason: "to balance replicas"}
+	return Step{}
+}
+
+func (p *plan) mayMove() bool {
+	return len(p.c.track) > Replication && p.r.Backlog < busyBacklog && !slices.ContainsFunc(p.voters, p.unsteady)
 }
 
 // unsteady voters are waited for before anything moves. One that lags because it
@@ -77,117 +76,147 @@ func (p *plan) unsteady(s *store) bool {
 	return s.place == offRing || !p.reachable(s) || m.Lagging && s.excess() <= replicaTolerance(s)
 }
 
-// flows decides whether this range's replica is part of the flow across a gap.
-// Each of the range's replicas is considered only in one call of three.
-func (p *plan) flows(from, to *store, gap, gain float64) bool {
-	return gap > max(replicaTolerance(from), replicaTolerance(to)) &&
-		p.chance(Replication*gain*gap/float64(max(from.Replicas, 1)))
+// A prospect is a move of the range to three stores, some of which it may be on.
+type prospect struct {
+	to team
+	// These are means: of the stores that it would leave, and of those it would join.
+	leftExcess, joinedExcess, leftLoad, joinedLoad float64
+	tolerance                                      float64
 }
 
-// follow may pick, to replace from, an emptier store that holds a neighbor.
-func (p *plan) follow(from *store, kept []*store) *store {
-	neighbor := p.r.Left
-	if p.rnd.IntN(2) == 0 {
-		neighbor = p.r.Right
-	}
-	if len(neighbor) == 0 {
-		return nil
-	}
-	to := p.c.byID[neighbor[p.rnd.IntN(len(neighbor))]]
-	if to == nil || !p.canAdd(to) || spreadOf(kept, to) < spreadOf(kept, from) || p.neighborsOn(to) < p.neighborsOn(from) {
-		return nil
-	}
-	gap := min(from.excess()-to.excess(), -2*to.excess())
-	if !p.c.ring.around(kept...).has(to) {
-		// This is a jump: the kept ones will have to come too.
-		for _, s := range kept {
-			gap = min(gap, s.excess()-to.excess())
+func (m prospect) gap() float64 { return m.leftExcess - m.joinedExcess }
+
+// consider reports whether the range could move to the stores.
+func (p *plan) consider(to team) (m prospect, ok bool) {
+	m.to = to
+	var moves, leading float64
+	for _, s := range to {
+		switch {
+		case s == nil:
+			return m, false
+		case slices.Contains(p.voters, s):
+			continue
+		case !s.open():
+			return m, false
+		}
+		moves++
+		m.joinedExcess, m.tolerance = m.joinedExcess+s.excess(), max(m.tolerance, replicaTolerance(s))
+		if !p.c.slow(s) {
+			m.joinedLoad, leading = m.joinedLoad+s.Load, leading+1
 		}
 	}
-	if !p.flows(from, to, gap, followGain) {
-		return nil
+	if moves == 0 || spreadOf(to[:], nil) < p.c.attainable {
+		return m, false
 	}
-	return to
-}
-
-// shift may pick, to replace from, an emptier store within reach of the kept ones.
-func (p *plan) shift(from *store, kept []*store) *store {
-	to := p.sample(kept, from)
-	if to == nil || !p.canAdd(to) {
-		return nil
-	}
-	// A store with a vast surplus must not flood the few within its reach.
-	gap := min(from.excess()-to.excess(), 4*(replicaTolerance(to)-to.excess()))
-	if !p.flows(from, to, gap, shiftGain*affinity(p.neighborsOn(to)-p.neighborsOn(from))) {
-		return nil
-	}
-	return to
-}
-
-// sample returns a store within reach of the kept ones that spreads the range
-// as well as from does. That may be from itself, so that the chance of moving
-// to a store does not depend on how many others are ruled out.
-func (p *plan) sample(kept []*store, from *store) *store {
-	near, now := p.c.ring.around(kept...), spreadOf(kept, from)
-	for range 6 {
-		if s := near.at(p.rnd.IntN(near.size)); !slices.Contains(kept, s) && spreadOf(kept, s) >= now {
-			return s
-		}
-	}
-	return nil
-}
-
-// jump may pick a store in an emptier part of the ring, which shifts could
-// reach only through every store on the way. The new replica leaves the range
-// scattered, and gather brings the others after it.
-func (p *plan) jump() *store {
-	if p.c.ring.small() {
-		return nil
-	}
-	to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
-	var excess, replicas float64
 	for _, s := range p.voters {
-		excess += s.excess() / Replication
-		replicas += float64(s.Replicas) / Replication
+		if !slices.Contains(to[:], s) {
+			m.leftExcess, m.leftLoad = m.leftExcess+s.excess()/moves, m.leftLoad+s.Load/moves
+		}
 	}
-	target := max(to.excess(), to.regionExcess)
-	gap := excess - target
-	if gap <= replicaTolerance(to) || target >= 0 || !p.canAdd(to) || !p.chance(p.urgency()*jumpGain*gap/max(replicas, 1)) {
-		return nil
-	}
-	return to
+	m.joinedExcess, m.joinedLoad = m.joinedExcess/moves, m.joinedLoad/max(leading, 1)
+	return m, true
 }
 
-// shouldGather reports whether the range is scattered from a newest voter that
-// has room around it. If that has none, the range had better jump.
-func (p *plan) shouldGather() bool {
-	anchor := p.newest()
-	return anchor.regionExcess <= anchor.share/2 && slices.ContainsFunc(p.voters, p.stray)
+// evens reports whether a move would even out replicas, and not at the cost of load.
+func (p *plan) evens(m prospect) bool { return m.gap() > m.tolerance && !p.burdens(m) }
+
+func (p *plan) burdens(m prospect) bool {
+	return !p.cold() && m.joinedLoad+p.r.Load/Replication > max(m.leftLoad, p.c.meanLoad+p.c.loadTolerance()/2)
 }
 
-func (p *plan) stray(s *store) bool { return p.c.ring.distance(p.newest(), s) > scattered }
+// setOut begins a move. The store that is added first will lead, so it is the
+// one with the least to do, or else any.
+func (p *plan) setOut(to team, reason string) Step {
+	p.rnd.Shuffle(len(to), func(i, j int) { to[i], to[j] = to[j], to[i] })
+	if p.urgency() > 2 {
+		slices.SortStableFunc(to[:], func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
+	}
+	p.goal, p.heading = []uint64{to[0].ID, to[1].ID, to[2].ID}, true
+	step := p.align()
+	step.Reason = reason
+	return step
+}
 
-// gather adds a replica near the newest one, to replace a stray.
-func (p *plan) gather() Step {
-	if !p.chance(gatherChance) {
+// follow may take the range to emptier stores that hold a neighbor.
+func (p *plan) follow() Step {
+	for _, neighbor := range [...][]uint64{p.r.Left, p.r.Right} {
+		if len(neighbor) != Replication {
+			continue
+		}
+		m, ok := p.consider(team{p.c.byID[neighbor[0]], p.c.byID[neighbor[1]], p.c.byID[neighbor[2]]})
+		if !ok || !p.evens(m) || p.c.ring.scatters(m.to) {
+			continue
+		}
+		// Stores with a vast surplus must not flood the few that are next to them.
+		if gap := min(m.gap(), m.tolerance-2*m.joinedExcess); p.chance(followGain * p.runLength() * gap / max(m.to[0].share, 1)) {
+			return p.setOut(m.to, "to balance replicas, beside a neighbor")
+		}
+	}
+	return Step{}
+}
+
+// strikeOut may take the range to an emptier team, where it begins a run. Runs
+// grow for as long as it takes the next range to strike out, so their length goes
+// with the inverse root of the chance.
+func (p *plan) strikeOut() Step {
+	m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+	if !ok || p.burdens(m) {
 		return Step{}
 	}
-	kept := slices.DeleteFunc(slices.Clone(p.voters), p.stray)
-	near, now := p.c.ring.around(kept...), spreadOf(p.voters, nil)
-	var candidates []*store
-	for i := range near.size {
-		// Only what can take a stray's place without loss of spread will do.
-		s := near.at(i)
-		for j, v := range p.voters {
-			if p.stray(v) && spreadOf(slices.Delete(slices.Clone(p.voters), j, j+1), s) >= now {
-				candidates = append(candidates, s)
-				break
-			}
+	if p.c.ring.scatters(team(p.voters)) && m.gap() >= 0 && p.chance(gatherChance/p.runLength()) {
+		return p.setOut(m.to, "to keep the stores' peers few")
+	}
+	run, held := p.runLength(), max(m.leftExcess+p.leader.share, 1)
+	if p.evens(m) && m.joinedExcess < 0 && p.chance(p.urgency()*min(strikeGain/run, shiftGain)/run*m.gap()/held) {
+		return p.setOut(m.to, "to balance replicas")
+	}
+	return Step{}
+}
+
+func (p *plan) runLength() float64 { return min(max(p.leader.share/5, 1), longestRun) }
+
+// escape takes a range that is about to split off a crowded store first. Its
+// parts then begin, and multiply, elsewhere: so a young cluster spreads as fast
+// as it splits, rather than as fast as its founders can send.
+func (p *plan) escape() Step {
+	if float64(p.r.Held) <= 2*p.leader.share+crowdedBeyond || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
+		return Step{}
+	}
+	for range 8 {
+		m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+		if !ok || m.joinedExcess > 0 || slices.Contains(m.to[:], p.leader) {
+			continue
 		}
+		var step Step
+		if p.mayMove() {
+			step = p.setOut(m.to, "to split where there is room")
+		}
+		step.BeforeSplit = true
+		return step
 	}
-	step := p.addBeside(kept, candidates, 0)
-	if step.Action != Stay {
-		step.Reason = "to keep the stores' peers few"
+	return Step{}
+}
+
+// shift may replace one replica by a store within reach. That adds peers, and so
+// is only for a gap that no move to the store's team would close: one between
+// teammates, such as a repair or a single new store leaves.
+func (p *plan) shift() Step {
+	to, near := team(p.voters), p.c.ring.around(p.leader)
+	i, s := p.rnd.IntN(Replication), near[p.rnd.IntN(len(near))]
+	from := to[i]
+	if to[i] = s; slices.Contains(p.voters, s) || from.excess()-s.excess() <= replicaTolerance(s) {
+		return Step{}
 	}
-	return step
+	m, ok := p.consider(to)
+	if !ok || !p.evens(m) || p.c.ring.scatters(to) {
+		return Step{}
+	}
+	if whole, ok := p.consider(p.c.track.teamAt(s.point(p.rnd.Float64()))); ok && whole.gap() > m.gap()/2 {
+		return Step{}
+	}
+	gap := min(m.gap(), 4*(m.tolerance-m.joinedExcess))
+	if !p.chance(Replication * shiftGain / p.runLength() * gap / float64(max(from.Replicas, 1))) {
+		return Step{}
+	}
+	return p.setOut(to, "to balance replicas within a team")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
 // store is a Store and what follows from the facts about all of them.
@@ -14,10 +15,10 @@ type store struct {
 	zone, machine int
 	// place is the store's index in the ring, or offRing.
 	place int
-	// share is how many replicas it would have in a balanced cluster.
-	share float64
-	// regionExcess is the mean excess of the stores within its reach.
-	regionExcess float64
+	// part is the fraction of all ranges that it should hold, and share how many that is.
+	part, share float64
+	// end is where its stretch of the track ends.
+	end float64
 }
 
 // staying stores are expected to keep holding replicas.
@@ -31,14 +32,17 @@ func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 // Cluster is an immutable view of all stores. Making one costs O(n log n), so
 // that asking about a range that needs nothing costs O(1).
 type Cluster struct {
-	byID map[uint64]*store
-	ring ring
+	byID  map[uint64]*store
+	track track
+	ring  ring
 	// open is the stores that may be given replicas, and attainable is the best
 	// spread that they offer.
 	open       []*store
 	attainable spread
-	// The means are over open stores; rangeLoad is over their leaders.
+	// The means are over the stores that may lead; rangeLoad is over their leaders.
 	meanLeaders, meanLoad, rangeLoad float64
+	// slowAbove is the Delay from which a store is slow.
+	slowAbove time.Duration
 }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
@@ -52,7 +56,6 @@ func NewCluster(facts []Store) *Cluster {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
 	})
 	var staying []*store
-	var leaders, load float64
 	for i := range stores {
 		s := &stores[i]
 		if i > 0 {
@@ -64,15 +67,23 @@ func NewCluster(facts []Store) *Cluster {
 		}
 		if s.open() {
 			c.open = append(c.open, s)
-			leaders, load = leaders+float64(s.Leaders), load+s.Load
 		}
 	}
-	open := float64(max(len(c.open), 1))
-	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/open, load/open, load/max(leaders, 1)
+	c.takeMeans()
 	c.attainable = newSpread(len(split(c.open, zoneOf)), len(split(c.open, machineOf)))
 	assignShares(staying)
-	c.ring = newRing(staying)
+	c.track = newTrack(staying)
+	c.ring = newRing(c.track)
 	return c
+}
+
+func (c *Cluster) takeMeans() {
+	c.slowAbove = slowAbove(c.open)
+	var stores, leaders, load float64
+	for _, s := range c.open {
+		stores, leaders, load = stores+float64(oneIf(!c.slow(s))), leaders+float64(s.Leaders), load+s.Load
+	}
+	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/max(stores, 1), load/max(stores, 1), load/max(leaders, 1)
 }
 
 func (s *store) numberAfter(previous *store) {

@@ -41,6 +41,8 @@ type Store struct {
 	Replicas, Leaders int
 	// Load is the requests a second served by the ranges that it leads.
 	Load float64
+	// Delay is how long it has lately taken to get a write onto its disk.
+	Delay time.Duration
 }
 
 // Member is a replica as its leader sees it.
@@ -66,17 +68,22 @@ type Range struct {
 	// Members are in the order in which they were added.
 	Members []Member
 	Load    float64
-	// Left and Right are the stores of the neighbors, where known.
+	// Left and Right are the stores that the neighbors are on or heading for, where known.
 	Left, Right []uint64
 	// Align is the stores that the range must move to in order to merge.
 	Align []uint64
+	// Heading is that of the last step taken.
+	Heading []uint64
 	// Failed is the stores whose learners were lately given up on.
 	Failed []uint64
 	// Settled is false while the range is about to merge or has just changed.
 	// Only a settled range is moved for balance.
 	Settled bool
-	// Backlog is how many snapshots the leader's store has yet to send.
-	Backlog int
+	// Splitting is set if it is due to split, and has not just moved.
+	Splitting bool
+	// Backlog is how many learners and snapshots the leader's store is busy with,
+	// and Held how many replicas it has. Both are first-hand.
+	Backlog, Held int
 }
 
 // Action is a kind of step.
@@ -101,5 +108,11 @@ type Step struct {
 	Store  uint64
 	// Repair marks a step that restores safety, and so goes before any merge.
 	Repair bool
-	Reason string
+	// BeforeSplit marks a step of a move that a split should wait for, or with Stay,
+	// a move that is waiting for its turn.
+	BeforeSplit bool
+	// Heading is the stores that a move of several steps is to end on. The range
+	// must remember it along with the step, as its leader will change on the way.
+	Heading []uint64
+	Reason  string
 }

@@ -1,14 +1,46 @@
 package placement
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // The gains mean what they do in balance.go.
 const (
 	leaderGain = 0.07
 	loadGain   = 0.07
-	// Shedding is a move and then a transfer, and slower to show.
-	shedGain = 0.03
+	shedGain   = 0.07
+	// slowChance is how likely a slow store is to give up each leader.
+	slowChance = 0.2
+
+	// A store is slow if its Delay is slowFactor times the median, and slowFloor.
+	slowFactor = 4
+	slowFloor  = 20 * time.Millisecond
 )
+
+// slowAbove compares the stores with each other, so that a cluster which is slow
+// as a whole, or overloaded, has none to shun.
+func slowAbove(stores []*store) time.Duration {
+	var delays []time.Duration
+	for _, s := range stores {
+		if s.Replicas > 0 {
+			delays = append(delays, s.Delay)
+		}
+	}
+	if len(delays) == 0 {
+		return math.MaxInt64
+	}
+	slices.Sort(delays)
+	return max(slowFloor, slowFactor*delays[len(delays)/2])
+}
+
+// slow stores make poor leaders. As followers they cost little, since a majority
+// does not wait for them.
+func (c *Cluster) slow(s *store) bool { return s.Delay > c.slowAbove }
+
+// cold ranges make no difference to their stores' load.
+func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
 
 // leaderTolerance and loadTolerance are the gaps not worth a transfer.
 func (c *Cluster) leaderTolerance() float64 { return max(1.5, 0.1*c.meanLeaders) }
@@ -36,7 +68,7 @@ func (p *plan) unfitToLead() string {
 // fit reports whether s, a voter, is worth handing over to when there is no need.
 func (p *plan) fit(s *store) bool {
 	m, _ := p.member(s)
-	return s.open() && p.ready(s) && !m.Lagging
+	return s.open() && p.ready(s) && !m.Lagging && s.Delay <= p.c.slowAbove*3/4
 }
 
 // handOver transfers leadership to any voter that is ready for it.
@@ -47,6 +79,9 @@ func (p *plan) handOver(reason string) Step {
 			continue
 		}
 		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
+		if p.c.slow(s) {
+			weight /= 1e3
+		}
 		if p.misaligned(s) || s.Status != Live || s.Full {
 			weight /= 1e6
 		}
@@ -63,12 +98,14 @@ func (p *plan) balanceLeaders() Step {
 		if !p.fit(to) {
 			continue
 		}
-		if gap, ok := p.relieves(to); ok && p.chance(loadGain*gap/from.Load) {
+		if p.c.slow(from) && to.Delay < from.Delay/2 && p.chance(slowChance) {
+			return Step{Action: Transfer, Store: to.ID, Reason: "the store is slow"}
+		}
+		if gap, ok := p.relieves(to.Load); ok && p.chance(loadGain*gap/from.Load) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance load"}
 		}
 		gap := float64(from.Leaders - to.Leaders)
-		cold := load <= p.c.rangeLoad/4
-		if gap <= p.c.leaderTolerance() || !cold && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
+		if gap <= p.c.leaderTolerance() || !p.cold() && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
 			continue
 		}
 		if p.chance(leaderGain * gap / float64(from.Leaders)) {
@@ -78,34 +115,34 @@ func (p *plan) balanceLeaders() Step {
 	return Step{}
 }
 
-// relieves reports whether leading the range from another store would narrow a
+// relieves reports whether leading the range from a store with that load would narrow a
 // gap in load that matters. A range that is most of the gap would only turn it
 // round, and a cool one would unbalance the counts for nothing.
-func (p *plan) relieves(to *store) (gap float64, ok bool) {
-	gap = p.leader.Load - to.Load
+func (p *plan) relieves(load float64) (gap float64, ok bool) {
+	gap = p.leader.Load - load
 	return gap, gap > p.c.loadTolerance() && p.r.Load >= p.c.rangeLoad/2 && p.r.Load < 0.75*gap
 }
 
-// shedLoad gives a busy range a replica on a quiet store, when all of its own
-// are too busy to take its leader. Leadership then follows by itself.
+// shedLoad takes a busy range to a quiet team, when all of its own stores are too
+// busy to take its leader. This is what breaks up a hot run.
 func (p *plan) shedLoad() Step {
-	if p.leader.Load <= p.c.meanLoad+p.c.loadTolerance() {
+	if p.leader.Load <= p.c.meanLoad+p.c.loadTolerance()/2 {
 		return Step{}
 	}
 	for _, s := range p.voters {
-		if _, ok := p.relieves(s); ok && s.open() {
+		if _, ok := p.relieves(s.Load); ok && p.fit(s) {
 			return Step{}
 		}
 	}
-	// Near the end quiet stores are few, and one look would seldom find any.
+	// Near the end quiet teams are few, and one look would seldom find any.
 	for range 4 {
-		to := p.c.ring[p.rnd.IntN(len(p.c.ring))]
-		gap, ok := p.relieves(to)
-		if !ok || to.Load > p.c.meanLoad || !p.canAdd(to) {
+		m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+		gap, relieved := p.relieves(m.joinedLoad)
+		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue
 		}
 		if p.chance(shedGain * gap / p.leader.Load) {
-			return Step{Action: AddLearner, Store: to.ID, Reason: "to balance load"}
+			return p.setOut(m.to, "to balance load")
 		}
 		break
 	}

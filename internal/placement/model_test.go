@@ -115,7 +115,7 @@ func (m *model) tick() {
 			last.CaughtUp = true
 			sent[leader]++
 		}
-		r.Left, r.Right = m.voters(r.Left[:0], i-1), m.voters(r.Right[:0], i+1)
+		r.Left, r.Right = m.bound(r.Left[:0], i-1), m.bound(r.Right[:0], i+1)
 		for steps := 0; ; steps++ {
 			leader = m.index[r.Leader]
 			r.Settled = m.now-r.changed >= m.settle && learners[leader] < m.inFlight
@@ -156,6 +156,14 @@ func (m *model) voters(ids []uint64, i int) []uint64 {
 		}
 	}
 	return ids
+}
+
+// bound returns the stores that a range is heading for, or else is on.
+func (m *model) bound(ids []uint64, i int) []uint64 {
+	if i >= 0 && i < len(m.ranges) && len(m.ranges[i].Heading) > 0 {
+		return append(ids, m.ranges[i].Heading...)
+	}
+	return m.voters(ids, i)
 }
 
 func (m *model) apply(r *modelRange, step Step) {
@@ -235,16 +243,14 @@ func (m *model) peers() (mean, most float64) {
 	return mean, most
 }
 
-// apart is the mean number of moves that it would take to align two neighbors.
-func (m *model) apart() float64 {
-	moves := 0
+// together is the fraction of neighbors that are on the same stores.
+func (m *model) together() float64 {
+	same := 0
 	for i := range m.ranges[1:] {
 		left := m.voters(nil, i)
-		for _, id := range m.voters(nil, i+1) {
-			moves += oneIf(!slices.Contains(left, id))
-		}
+		same += oneIf(!slices.ContainsFunc(m.voters(nil, i+1), func(id uint64) bool { return !slices.Contains(left, id) }))
 	}
-	return float64(moves) / float64(len(m.ranges)-1)
+	return float64(same) / float64(len(m.ranges)-1)
 }
 
 func (m *model) String() string {
@@ -253,8 +259,8 @@ func (m *model) String() string {
 		return fmt.Sprintf("%.0f-%.0f", least, most)
 	}
 	mean, most := m.peers()
-	return fmt.Sprintf("replicas %s, leaders %s, load %s, peers %.1f (at most %.0f), neighbors %.2f moves apart",
-		span(replicas), span(leaders), span(load), mean, most, m.apart())
+	return fmt.Sprintf("replicas %s, leaders %s, load %s, peers %.1f (at most %.0f), %.0f%% of neighbors together",
+		span(replicas), span(leaders), span(load), mean, most, 100*m.together())
 }
 
 // apply takes a step as a range would, and refuses an unsafe one.
@@ -264,6 +270,9 @@ func apply(r *Range, step Step) error {
 		return fmt.Errorf("the step is malformed")
 	}
 	before, _ := tally(r)
+	if step.Action != Transfer {
+		r.Heading = step.Heading
+	}
 	switch step.Action {
 	case AddLearner:
 		r.Members = append(r.Members, Member{Store: step.Store, Learner: true, Reachable: true})

@@ -30,7 +30,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		case m.StalledFor >= learnerPatience, m.StalledFor >= repairPatience && needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
 		case p.misaligned(s) && !needsRepair:
-			return Step{Action: Remove, Store: s.ID, Reason: "the learner is in the way of a merge"}
+			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}
 		case m.Reachable && m.CaughtUp:
 			// One more reachable voter cannot cost a reachable quorum.
 			step = Step{Action: Promote, Store: s.ID, Reason: "the learner has caught up"}
@@ -90,7 +90,7 @@ func (p *plan) dispensable(s *store, rest []*store) [6]int {
 	}
 }
 
-// newest is the voter added last, which marks where the range is heading.
+// newest is the voter added last, which a move without a goal was made for.
 func (p *plan) newest() *store { return p.voters[len(p.voters)-1] }
 
 func oneIf(b bool) int {
@@ -100,6 +100,14 @@ func oneIf(b bool) int {
 	return 0
 }
 
+// mix hashes two numbers, with SplitMix64's finalizer.
+func mix(a, b uint64) uint64 {
+	x := a + (b+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
 // fraction maps a hash to [0, 1).
 func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 
@@ -107,10 +115,14 @@ func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 // do before one that has just failed it, even at the cost of spread.
 func (p *plan) repair() Step {
 	kept := slices.DeleteFunc(slices.Clone(p.voters), p.doomed)
+	failed := func(id uint64) bool { return slices.Contains(p.r.Failed, id) }
 	step := p.align()
-	if step.Action == Stay || slices.Contains(p.r.Failed, step.Store) {
-		untried := slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return slices.Contains(p.r.Failed, s.ID) })
-		step = p.addBeside(kept, untried, 0)
+	if step.Action == Stay || failed(step.Store) {
+		p.heading = false
+		step = p.addBeside(kept, p.likely(kept, failed), p.c.attainable)
+	}
+	if step.Action == Stay {
+		step = p.addBeside(kept, slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return failed(s.ID) }), 0)
 	}
 	if step.Action == Stay {
 		step = p.addBeside(kept, p.c.open, 0)
@@ -120,6 +132,20 @@ func (p *plan) repair() Step {
 	}
 	step.Repair, step.Reason = true, "the range is short of replicas"
 	return step
+}
+
+// likely returns a few stores among which a repair nearly always finds its choice:
+// those within reach, and some others in case these are crowded. Thousands of
+// ranges may be asking, so they cannot each weigh every store.
+func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store) {
+	if len(kept) == 0 || len(p.c.open) == 0 {
+		return nil
+	}
+	stores = slices.Clone(p.c.ring.around(kept[len(kept)-1]))
+	for range 2 * reach {
+		stores = append(stores, p.c.open[p.rnd.IntN(len(p.c.open))])
+	}
+	return slices.DeleteFunc(stores, func(s *store) bool { return failed(s.ID) })
 }
 
 // dropOutvoted frees an outvoted replica's store for its successor, when there is no other.
@@ -134,10 +160,7 @@ func (p *plan) dropOutvoted() Step {
 
 // align adds one of the stores that the range must move to.
 func (p *plan) align() Step {
-	if !p.aligning {
-		return Step{}
-	}
-	for _, id := range p.r.Align {
+	for _, id := range p.goal {
 		if p.canAdd(p.store(id)) {
 			return Step{Action: AddLearner, Store: id, Reason: "to merge with a neighbor"}
 		}
@@ -145,8 +168,21 @@ func (p *plan) align() Step {
 	return Step{}
 }
 
+// carryOn takes the next step of a move for balance. The first replica to arrive
+// leads, and sends the others: the stores that are left send only one copy.
+func (p *plan) carryOn() Step {
+	step := p.align()
+	step.Reason = "to finish a move"
+	if i := slices.IndexFunc(p.voters, func(s *store) bool { return !p.misaligned(s) && p.fit(s) }); i >= 0 && p.misaligned(p.leader) {
+		step = Step{Action: Transfer, Store: p.voters[i].ID, Reason: "to send the other replicas from where they are going"}
+	}
+	step.BeforeSplit = true
+	return step
+}
+
 // widen adds a replica in a zone, or on a machine, that the range lacks.
 func (p *plan) widen() Step {
+	p.goal, p.heading = nil, false
 	step := p.addBeside(p.voters, p.c.open, spreadOf(p.voters, nil)+1)
 	if step.Action != Stay {
 		step.Repair, step.Reason = true, "replicas share a zone or a machine"
@@ -156,17 +192,17 @@ func (p *plan) widen() Step {
 
 // addBeside picks among candidates a store to join the kept ones: for the best
 // spread, which must be at least the given one, then for being within their
-// reach, and then by lot, favoring stores that are short of replicas or hold
+// reach and not crowded, and then by lot, favoring stores that are short of replicas or hold
 // the range's neighbors.
 func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
-	near := p.c.ring.around(kept...)
 	var draw lottery
 	best := 2 * int(least)
 	for _, s := range candidates {
 		if !p.canAdd(s) {
 			continue
 		}
-		rank := 2*int(spreadOf(kept, s)) + oneIf(near.has(s))
+		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach
+		rank := 2*int(spreadOf(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond)
 		if rank < best {
 			continue
 		} else if rank > best {

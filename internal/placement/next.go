@@ -8,10 +8,11 @@ import (
 // Next returns the next step for a range, to be asked again once that is done
 // and otherwise about once a second.
 //
-// Every move is AddLearner, Promote, Remove. Next keeps no state between them,
-// as the leader may change: a learner is a move to finish, and a fourth voter
-// means that the least useful one goes. So a policy only ever picks the store
-// to add, in this order of urgency: repair, Align, spread, balance.
+// Every move is AddLearner, Promote, Remove, once for each store that changes. The
+// leader may change meanwhile, so Next works from what the range itself records: a
+// learner is a move to finish, a fourth voter means that the least useful one goes,
+// and Heading says where it ends. So a policy only ever picks the stores to add,
+// in this order of urgency: repair, Align, Heading, spread, balance.
 func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 	var room [Replication + 1]*store
 	p := plan{c: c, r: &r, rnd: rnd, voters: room[:0]}
@@ -32,7 +33,16 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 			return step
 		}
 	}
-	p.aligning = p.canAlign()
+	p.chooseGoal()
+	step := p.next()
+	if p.heading && step.Action != Stay && !p.arrivesBy(step) {
+		step.Heading = p.goal
+	}
+	return step
+}
+
+func (p *plan) next() Step {
+	r := p.r
 	healthy := p.healthy()
 	needsRepair := healthy < Replication
 	if len(p.voters) < len(r.Members) || len(p.voters) > Replication {
@@ -48,9 +58,17 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 		return p.balanceLeaders()
 	case len(r.Align) > 0:
 		return p.align()
-	case spreadOf(p.voters, nil) < c.attainable:
+	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):
+		return p.carryOn()
+	case spreadOf(p.voters, nil) < p.c.attainable:
 		return p.widen()
-	case r.Settled:
+	}
+	if r.Splitting {
+		if step := p.escape(); step.BeforeSplit {
+			return step
+		}
+	}
+	if r.Settled {
 		return p.balance()
 	}
 	return Step{}
@@ -64,8 +82,10 @@ type plan struct {
 	leader *store
 	// voters are oldest first.
 	voters []*store
-	// aligning is whether Align is set and can be reached.
-	aligning bool
+	// goal is the stores that the range is moving to, if it can reach them: Align,
+	// or if heading is set, those of a move for balance.
+	goal    []uint64
+	heading bool
 }
 
 // store looks up a store. One that gossip has not told of yet counts as Silent,
@@ -118,17 +138,40 @@ func (p *plan) canAdd(s *store) bool {
 	return s.open() && !has
 }
 
-// canAlign rejects a target that repair would undo, or that cannot be reached.
-func (p *plan) canAlign() bool {
-	return len(p.r.Align) == Replication && !slices.ContainsFunc(p.r.Align, func(id uint64) bool {
+// chooseGoal gives up a move for balance at any sign of trouble.
+func (p *plan) chooseGoal() {
+	switch {
+	case len(p.r.Align) > 0:
+		if p.canReach(p.r.Align) {
+			p.goal = p.r.Align
+		}
+	case p.canReach(p.r.Heading) && !slices.ContainsFunc(p.voters, func(s *store) bool { return !p.reachable(s) && !p.doomed(s) }):
+		to := team{p.store(p.r.Heading[0]), p.store(p.r.Heading[1]), p.store(p.r.Heading[2])}
+		failed := slices.ContainsFunc(p.r.Failed, func(id uint64) bool { _, has := p.member(p.store(id)); return !has && slices.Contains(p.r.Heading, id) })
+		if !failed && spreadOf(to[:], nil) >= p.c.attainable {
+			p.goal, p.heading = p.r.Heading, true
+		}
+	}
+}
+
+// canReach rejects a goal that repair would undo, or that cannot be reached.
+func (p *plan) canReach(goal []uint64) bool {
+	return len(goal) == Replication && !slices.ContainsFunc(goal, func(id uint64) bool {
 		s := p.store(id)
 		_, has := p.member(s)
 		return p.doomed(s) || !has && !s.open()
 	})
 }
 
-// misaligned stores are those that an alignment under way leaves out.
-func (p *plan) misaligned(s *store) bool { return p.aligning && !slices.Contains(p.r.Align, s.ID) }
+// misaligned stores are those that the goal leaves out.
+func (p *plan) misaligned(s *store) bool { return p.goal != nil && !slices.Contains(p.goal, s.ID) }
+
+// arrivesBy reports whether a step leaves the range on its goal and nowhere else.
+func (p *plan) arrivesBy(step Step) bool {
+	return step.Action == Remove && !slices.ContainsFunc(p.r.Members, func(m Member) bool {
+		return m.Store != step.Store && !slices.Contains(p.goal, m.Store)
+	})
+}
 
 // lottery draws one of the stores entered, each in proportion to its weight.
 // Always taking the best would send every leader's range to the same store.

@@ -147,6 +147,9 @@ func randomCase(rnd *rand.Rand) (stores []Store, r Range) {
 	for _, i := range rnd.Perm(len(stores))[:min(len(stores), Replication)*rnd.IntN(2)] {
 		r.Align = append(r.Align, stores[i].ID)
 	}
+	if rare() {
+		r.Align, r.Heading = nil, r.Align
+	}
 	return stores, r
 }
 
@@ -169,7 +172,7 @@ func TestAnyRangeConvergesSafely(t *testing.T) {
 			err = fmt.Errorf("a move is unfinished")
 		case p.healthy() < Replication && slices.ContainsFunc(c.open, p.canAdd):
 			err = fmt.Errorf("it is not repaired")
-		case p.canAlign() && slices.ContainsFunc(p.voters, func(s *store) bool { return !slices.Contains(r.Align, s.ID) }):
+		case p.canReach(r.Align) && slices.ContainsFunc(p.voters, func(s *store) bool { return !slices.Contains(r.Align, s.ID) }):
 			err = fmt.Errorf("it is not aligned")
 		case len(r.Align) == 0 && spreadOf(p.voters, nil) < c.attainable:
 			err = fmt.Errorf("it is not spread")
@@ -262,5 +265,51 @@ func TestBusyRangesMoveThroughABacklog(t *testing.T) {
 	}
 	if quiet, busy, late := moves(0, quietBacklog), moves(100, quietBacklog), moves(100, busyBacklog); quiet > 0 || busy == 0 || late > 0 {
 		t.Errorf("a quiet range moved %d times, a busy one %d, and %d behind a long backlog", quiet, busy, late)
+	}
+}
+
+func TestTeamsAreFewAndGiveEachStoreItsShare(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(3, 3))
+	for range 200 {
+		var facts []Store
+		zones, machines := 1+rnd.IntN(5), 1+rnd.IntN(9)
+		for i := range Replication + rnd.IntN(40) {
+			facts = append(facts, Store{ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(zones)), Machine: fmt.Sprint(rnd.IntN(machines))})
+		}
+		c, teams, held := NewCluster(facts), map[team]bool{}, map[*store]float64{}
+		const points = 1009
+		for i := range points {
+			abreast := c.track.teamAt((float64(i) + 0.3) / points)
+			if spreadOf(abreast[:], nil) < c.attainable || abreast[0] == abreast[1] || abreast[1] == abreast[2] {
+				t.Fatalf("a team is badly spread among %+v", facts)
+			}
+			for _, s := range abreast {
+				teams[abreast], held[s] = true, held[s]+1.0/points
+			}
+		}
+		for _, s := range c.track {
+			if math.Abs(held[s]-s.part) > 2.0/points || len(teams) > len(facts) {
+				t.Fatalf("store %d is in %v of %d teams, not %v, among %+v", s.ID, held[s], len(teams), s.part, facts)
+			}
+		}
+	}
+}
+
+// The founders of 1,008 nodes once kept 5,000 ranges, which split faster than they left.
+func TestRangeLeavesACrowdedStoreBeforeItSplits(t *testing.T) {
+	c, rnd := NewCluster(parseStores("a1 b2 c3 a4 b5 c6")), rand.New(rand.NewPCG(1, 1))
+	r := parseRange("1 2 3")
+	if r.Splitting, r.Held = true, crowdedBeyond; Next(c, r, rnd).Action != Stay {
+		t.Error("it moved from a store with room")
+	}
+	r.Held++
+	step := Next(c, r, rnd)
+	if !step.BeforeSplit || apply(&r, step) != nil {
+		t.Fatalf("it took the step %+v", step)
+	}
+	r.Splitting, r.Members[Replication].CaughtUp = false, true
+	steps, err := converge(c, &r, rnd)
+	if err != nil || len(r.Heading) > 0 || slices.ContainsFunc(r.Members, func(m Member) bool { return m.Store <= 3 }) {
+		t.Errorf("after %s (%v) it is %+v", steps, err, r)
 	}
 }

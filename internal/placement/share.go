@@ -29,7 +29,8 @@ func assignShares(stores []*store) {
 	divide(float64(copies), zones, zoneLimit, func(zone []*store, copies float64) {
 		divide(copies, split(zone, machineOf), machineLimit, func(machine []*store, copies float64) {
 			for _, s := range machine {
-				s.share = ranges * copies / float64(len(machine))
+				s.part = copies / float64(len(machine))
+				s.share = ranges * s.part
 			}
 		})
 	})

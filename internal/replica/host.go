@@ -35,7 +35,8 @@ type Env struct {
 	// MergePace spreads a storm of merges out, for the sake of other traffic.
 	MergePace *rate.Limiter
 
-	space atomic.Int32
+	space    atomic.Int32
+	learners learnerPace
 	// comparedUntil is when the comparisons begun so far will have been within their rate.
 	comparedUntil atomic.Int64
 }
@@ -87,6 +88,8 @@ type Host interface {
 	OfferSnapshot(r *Replica, store uint64)
 	// SnapshotBacklog is how many offered snapshots have not ended yet.
 	SnapshotBacklog() int
+	// Held is how many replicas the store has.
+	Held() int
 	// NextRangeID returns an unused ID, or false while more are being fetched.
 	NextRangeID() (uint64, bool)
 	// GrantIDs delivers a block of IDs to the store that asked.

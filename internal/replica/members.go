@@ -28,15 +28,18 @@ func (r *Replica) nextPlacement() placement.Step {
 	l, desc, now := r.raft.leader, r.desc(), r.host.Now()
 	facts := placement.Range{
 		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
-		Left:    Voters(r.env.Directory.Before(desc.Start).GetRange()),
+		Left:    boundFor(r.env.Directory.Before(desc.Start).GetRange()),
 		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt,
-		Backlog: r.host.SnapshotBacklog(),
+		Backlog: max(r.host.SnapshotBacklog(), r.env.learners.note(now, r.rangeID, learnerStore(desc))),
+		Held:    r.host.Held(),
 	}
 	if len(desc.End) > 0 {
-		facts.Right = Voters(r.env.Directory.Lookup(desc.End).GetRange())
+		facts.Right = boundFor(r.env.Directory.Lookup(desc.End).GetRange())
 	}
 	if r.engagedTo() != 0 {
 		facts.Align = l.talks.align
+	} else {
+		facts.Heading, facts.Splitting = desc.Heading, (l.movedAt == 0 || now >= l.movedAt+unsettledFor) && r.steady() && r.dueToSplit()
 	}
 	for _, m := range desc.Members {
 		member := placement.Member{Store: m.Store, Learner: m.Learner, Reachable: true, CaughtUp: true, Outvoted: m.Replica == r.layout.Outvoted}
@@ -52,6 +55,22 @@ func (r *Replica) nextPlacement() placement.Step {
 		facts.Members = append(facts.Members, member)
 	}
 	return placement.Next(r.env.Cluster(), facts, r.host.Rand())
+}
+
+// boundFor returns the stores that a range is on its way to, or else is on.
+func boundFor(desc *seampb.Descriptor) []uint64 {
+	if heading := desc.GetHeading(); len(heading) > 0 {
+		return heading
+	}
+	return Voters(desc)
+}
+
+// learnerStore returns 0 if the range has no learner.
+func learnerStore(desc *seampb.Descriptor) uint64 {
+	if i := slices.IndexFunc(desc.Members, (*seampb.Member).GetLearner); i >= 0 {
+		return desc.Members[i].Store
+	}
+	return 0
 }
 
 // stalledFor is how long a learner has got nowhere. Waiting for a snapshot does
@@ -79,12 +98,16 @@ func (r *Replica) takeStep(step placement.Step) bool {
 	if step.Action == placement.Transfer {
 		return r.handOver(r.desc().OnStore(step.Store).Replica)
 	}
-	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store}
+	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Heading: step.Heading}
 	if store, ok := r.env.Cluster().Store(step.Store); ok {
 		change.Life = store.Life
 	}
 	conf := r.confChange(change)
 	if conf == nil {
+		return false
+	}
+	if step.Action == placement.AddLearner && !r.env.learners.admit(r.host.Now(), r.rangeID, step.Store, step.Repair) {
+		r.tendIn(r.jitter(tendInterval / 2)) // so that those who wait do not all ask at once
 		return false
 	}
 	conf.Context = encodeEntry(changeTag, &wire.Change{Generation: r.desc().Generation, Members: change})
@@ -93,7 +116,7 @@ func (r *Replica) takeStep(step placement.Step) bool {
 	}
 	r.changeProposed(r.noteProposed())
 	l := r.raft.leader
-	l.settledAt = r.host.Now() + unsettledFor
+	l.movedAt, l.settledAt = r.host.Now(), r.host.Now()+unsettledFor
 	if step.Action == placement.Remove && r.desc().OnStore(step.Store).Learner {
 		l.failed = append(l.failed[max(0, len(l.failed)+1-maxFailed):], step.Store)
 	}
@@ -136,6 +159,7 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	desc := r.editLayout().Range
 	desc.Generation++
 	desc.ChangeIndex, desc.ChangeTerm = r.applied.index, r.applied.term
+	desc.Heading = change.Heading
 	switch change.Kind {
 	case wire.MemberChange_ADD_LEARNER:
 		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true, Life: change.Life})

@@ -10,8 +10,12 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
-// searchAgain is the pause after finding a range that cannot be split.
-const searchAgain = 5 * time.Second
+const (
+	// searchAgain is the pause after finding a range that cannot be split.
+	searchAgain = 5 * time.Second
+	// overgrowth is how far a range may outgrow its limit while it waits to move.
+	overgrowth = 8 << 20
+)
 
 // splitSearch is the leader's search for the key that halves the range.
 type splitSearch struct {
@@ -27,6 +31,16 @@ func (r *Replica) wantsSplit() bool {
 	s := &r.raft.leader.search
 	return r.data.LiveBytes > r.env.Settings.RangeMaxBytes && !r.sizeStale() &&
 		!s.running && s.found == nil && r.host.Now() >= s.notBefore
+}
+
+// dueToSplit reports whether the range is too large, or a caller wants it split.
+func (r *Replica) dueToSplit() bool {
+	return r.data.LiveBytes > r.env.Settings.RangeMaxBytes && !r.sizeStale() || r.splitKeyByHand() != nil
+}
+
+// splitCanWait reports whether the range may stay whole until it has moved.
+func (r *Replica) splitCanWait() bool {
+	return r.dueToSplit() && r.splitKeyByHand() == nil && r.data.LiveBytes < r.env.Settings.RangeMaxBytes+overgrowth
 }
 
 // tendSplit proposes a split, by hand, by size or by load, and reports whether one is under way.

@@ -18,8 +18,9 @@ type chores struct {
 	tendAt time.Duration
 	// changeIndex is the latest change proposed. One is in flight at a time.
 	changeIndex uint64
-	// settledAt is when the range may next be moved for balance.
-	settledAt time.Duration
+	// settledAt is when the range may next be moved for balance, and movedAt when
+	// this leader last changed its members.
+	settledAt, movedAt time.Duration
 	// handingOver is the replica that is being made leader, until handOverBy.
 	handingOver uint64
 	handOverBy  time.Duration
@@ -76,11 +77,12 @@ func (r *Replica) tend() {
 		return
 	}
 	step := r.nextPlacement()
-	hasLearner := len(Voters(r.desc())) < len(r.desc().Members)
 	switch {
-	case step.Repair && r.takeStep(step):
+	case (step.Repair || step.BeforeSplit) && r.takeStep(step):
 	case step.Repair && r.reshaping(): // one split after another would keep it waiting
-	case !hasLearner && r.layout.Outvoted == 0 && r.tendSplit():
+	case step.BeforeSplit && r.splitCanWait():
+		r.tendIn(r.jitter(tendInterval / 4))
+	case learnerStore(r.desc()) == 0 && r.layout.Outvoted == 0 && r.tendSplit():
 	case r.takeStep(step):
 	case r.raiseHorizons():
 	case r.compare():

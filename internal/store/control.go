@@ -81,6 +81,7 @@ func (c *control) run() (next time.Duration) {
 func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
+	s.delay.tick(s.Pressure())
 	heartbeats, changes := s.env.Peers.Tick(c.sick())
 	for _, b := range heartbeats {
 		s.network.Send(b)

@@ -35,6 +35,7 @@ func (w *worker) AfterLog(fn func())                         { w.afterLog = appe
 func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
 
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
+func (w *worker) Held() int                             { return w.store.index.len() }
 func (w *worker) Resubmit(c replica.Call)               { w.resubmits = append(w.resubmits, c) }
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
 

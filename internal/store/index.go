@@ -49,6 +49,12 @@ func (x *index) get(rangeID uint64) *replica.Replica {
 	return x.replicas[rangeID]
 }
 
+func (x *index) len() int {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return len(x.replicas)
+}
+
 // all returns the replicas in the order of their ranges' IDs.
 func (x *index) all() []*replica.Replica {
 	x.mu.RLock()

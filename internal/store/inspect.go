@@ -23,6 +23,9 @@ func (s *Store) Now() int64 { return s.env.Peers.Now() }
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 
+// Missed returns the stores whose heartbeats have just stopped.
+func (s *Store) Missed() []uint64 { return s.env.Peers.Missed() }
+
 // Engine is for metrics and for reclaiming space. Its data is the replicas'.
 func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
 

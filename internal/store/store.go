@@ -48,6 +48,7 @@ type Store struct {
 
 	// logBusySince is when the log's current sync began, or 0.
 	logBusySince atomic.Int64
+	delay        delay
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	// visitors counts the calls of Submit that are under way.

@@ -27,7 +27,9 @@ func (s *Store) flushLog() {
 func (s *Store) logSynced(sequence uint64) {
 	s.testify(sequence)
 	if since := s.logBusySince.Load(); since != 0 {
-		s.logBusySince.CompareAndSwap(since, int64(s.runtime.Mono()))
+		now := int64(s.runtime.Mono())
+		s.logBusySince.CompareAndSwap(since, now)
+		s.delay.lastSync.Store(now - since)
 	}
 }
 

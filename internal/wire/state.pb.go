@@ -1035,10 +1035,12 @@ func (x *Commit) GetLast() int64 {
 }
 
 type MemberChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          MemberChange_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.wire.v1.MemberChange_Kind" json:"kind,omitempty"`
-	Store         uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	Life          uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  MemberChange_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.wire.v1.MemberChange_Kind" json:"kind,omitempty"`
+	Store uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Life  uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	// Becomes the descriptor's.
+	Heading       []uint64 `protobuf:"varint,4,rep,packed,name=heading,proto3" json:"heading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,13 @@ func (x *MemberChange) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *MemberChange) GetHeading() []uint64 {
+	if x != nil {
+		return x.Heading
+	}
+	return nil
 }
 
 type Horizons struct {
@@ -1284,11 +1293,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06Commit\x12,\n" +
 	"\x06freeze\x18\x01 \x01(\v2\x14.seam.wire.v1.FreezeR\x06freeze\x12)\n" +
 	"\x05right\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05right\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x10R\x04last\"\x9f\x01\n" +
+	"\x04last\x18\x03 \x01(\x10R\x04last\"\xb9\x01\n" +
 	"\fMemberChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.seam.wire.v1.MemberChange.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"0\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x18\n" +
+	"\aheading\x18\x04 \x03(\x04R\aheading\"0\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\v\n" +
 	"\aPROMOTE\x10\x01\x12\n" +

@@ -1,0 +1,93 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+const (
+	// reach is how far along the ring one replica may go by itself, in a repair or
+	// to make up for what teams cannot even out.
+	reach = 9
+	// scattered is how far apart a range's replicas may drift, as stores come and
+	// go, before it is worth moving to a team.
+	scattered = 15
+
+	offRing = -1
+)
+
+// A team is three stores that are meant to hold ranges together. Ranges move from
+// team to team, so a store has two to four peers however large the cluster is.
+type team [Replication]*store
+
+// track lays the staying stores end to end, in order of zone and machine, each as
+// long as the part of all ranges that it should hold. That makes three laps of
+// length 1, and the stores that are abreast at any point are a team.
+//
+// No zone or machine is longer than the copies that it may hold, so every team is
+// as well spread as can be. And if ranges are even along the lap, every store has
+// exactly its share.
+type track []*store
+
+func newTrack(stores []*store) track {
+	var end float64
+	for _, s := range stores {
+		end += s.part
+		s.end = end
+	}
+	return stores
+}
+
+// teamAt takes a point in [0, 1). There must be enough stores for a team.
+func (t track) teamAt(point float64) (abreast team) {
+	for lap := range abreast {
+		abreast[lap] = t[sort.Search(len(t)-1, func(i int) bool { return t[i].end > point+float64(lap) })]
+	}
+	return abreast
+}
+
+// point returns a point of the lap that s covers: from its end, back by a fraction of its length.
+func (s *store) point(back float64) float64 {
+	point := s.end - s.part*back
+	return point - float64(int(point))
+}
+
+// ring is the same stores in the order in which one lap passes them. A store that
+// comes or goes shifts the others by only a few places.
+type ring []*store
+
+func newRing(t track) ring {
+	g := ring(slices.Clone(t))
+	slices.SortStableFunc(g, func(a, b *store) int { return cmp.Compare(a.point(0.5), b.point(0.5)) })
+	for i, s := range g {
+		s.place = i
+	}
+	return g
+}
+
+// distance is the shorter way between two stores, or 0 if either is off the ring.
+func (g ring) distance(a, b *store) int {
+	if a.place == offRing || b.place == offRing {
+		return 0
+	}
+	apart := max(a.place-b.place, b.place-a.place)
+	return min(apart, len(g)-apart)
+}
+
+// scatters reports whether three stores are too far apart to be kept together.
+func (g ring) scatters(t team) bool {
+	return max(g.distance(t[0], t[1]), g.distance(t[1], t[2]), g.distance(t[2], t[0])) > scattered
+}
+
+// around returns the stores within reach of s.
+func (g ring) around(s *store) []*store {
+	if len(g) <= 2*reach+1 || s.place == offRing {
+		return g
+	}
+	first, last := s.place-reach, s.place+reach+1
+	if first >= 0 && last <= len(g) {
+		return g[first:last]
+	}
+	return slices.Concat(g[(first+len(g))%len(g):], g[:last%len(g)])
+}
