@@ -202,7 +202,7 @@ func (cn *conn) read() error {
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
-			cn.windows[resp.Tag%kinds].answered()
+			cn.windows.answered(resp, cn.watch.roundTrip)
 		}
 		released := cn.windows.release()
 		cn.mu.Unlock()

@@ -12,6 +12,9 @@ const (
 	checkEvery = 25 * time.Millisecond
 	pingAfter  = 2 * checkEvery
 	lateAfter  = 4 * checkEvery
+	// Slack loses one part in slackFade at each check.
+	maxSlack  = 500 * time.Millisecond
+	slackFade = 64
 	// A node answers every request within a few seconds, if only with an error.
 	attemptTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
@@ -29,10 +32,14 @@ var (
 // Silence is counted in checks, not read from the clock, so a pause of this
 // process is not held against the node. It is guarded by conn.mu.
 type watch struct {
-	timer     *time.Timer
-	awake     bool // checks run every checkEvery, not after idleTimeout
-	owed      bool // something was sent since the node was last heard
-	quiet     time.Duration
+	timer   *time.Timer
+	awake   bool // checks run every checkEvery, not after idleTimeout
+	owed    bool // something was sent since the node was last heard
+	quiet   time.Duration
+	checked time.Duration // when the last check ran
+	// slack is for a node that has lately been slow to answer pings, and yet did.
+	// To ask others as well would only add to an overload.
+	slack     time.Duration
 	roundTrip time.Duration // of the first ping
 	earned    time.Duration // patience beyond minPatience, which wears off
 	ping      bool          // the writer is to send one
@@ -57,7 +64,9 @@ func (w *watch) expect() {
 // heard runs under mu, and takes in what a batch says besides its responses.
 func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	cn.n.c.observeClock(batch.Now)
-	cn.watch.owed, cn.watch.quiet = false, 0
+	w := &cn.watch
+	w.slack = max(w.slack, min(2*(w.quiet-pingAfter-w.roundTrip), maxSlack))
+	w.owed, w.quiet = false, 0
 	if cn.n.shunned.Load() != batch.Avoid {
 		cn.n.shunned.Store(batch.Avoid)
 	}
@@ -81,7 +90,9 @@ func (w *watch) takePing() bool {
 // check runs on the watch's timer.
 func (cn *conn) check() {
 	cn.mu.Lock()
-	refused := cn.windows.age(cn.n.c.mono(), cn.watch.roundTrip)
+	now := cn.n.c.mono()
+	refused := cn.windows.age(now, now-cn.watch.checked)
+	cn.watch.checked = now
 	calls, failure, reason := cn.inspect()
 	cn.mu.Unlock()
 	if reason == errSilent {
@@ -103,7 +114,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	case !w.awake:
 		return nil, nil, errIdle
 	case !w.owed && len(cn.pending) == 0:
-		w.awake = false
+		w.awake, w.slack = false, 0
 		cn.windows.reset()
 		w.timer.Reset(idleTimeout)
 		return nil, nil, nil
@@ -116,7 +127,8 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	if w.earned > 0 && w.quiet < pingAfter && now-time.Duration(cn.n.dialed.Load()) > patienceMemory {
 		w.earned = 0
 	}
-	overdue := w.quiet - 2*w.roundTrip
+	w.slack -= w.slack / slackFade
+	overdue := w.quiet - 2*w.roundTrip - w.slack
 	late := cn.open && overdue >= lateAfter
 	if late {
 		cn.n.shunned.Store(true)

@@ -1,15 +1,19 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
 
 const (
-	// A node may owe as many answers as it has lately given in queueTime, plus minWindow.
+	// A node may owe as many answers as it gives in queueTime, plus minWindow.
 	queueTime = 150 * time.Millisecond
 	minWindow = 512
+	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
+	// that opened by a whole burst would make each larger than the last.
+	rateMemory = time.Second
 	// maxHold is how long a call is held back before it is refused for overload.
 	maxHold = time.Second
 )
@@ -45,14 +49,12 @@ var errHeld = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the node ha
 // served are served in time. It is guarded by conn.mu.
 type window struct {
 	owed int
-	// recent counts answers, and decays.
-	recent float64
+	// earned is the window beyond minWindow. Answers add to it, and it decays.
+	earned float64
 	held   []*call
 }
 
-func (w *window) room() int { return minWindow + int(w.recent) - w.owed }
-
-func (w *window) answered() { w.owed, w.recent = max(w.owed-1, 0), w.recent+1 }
+func (w *window) room() int { return minWindow + int(w.earned) - w.owed }
 
 // letGo has the calls that are held try again. They were never sent, so none is in doubt.
 func (w *window) letGo() {
@@ -63,6 +65,21 @@ func (w *window) letGo() {
 }
 
 type windows [kinds]window
+
+// answered takes a response. A refusal for overload is quick, but is no reason to
+// send more. Nor is a read while writes are held: reads are cheap, and would take
+// ever more of the node. If it is only the disk that is slow, minWindow is ample for them.
+func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
+	kind, worth := resp.Tag%kinds, 2*roundTrip
+	w := &ws[kind]
+	if w.owed = max(w.owed-1, 0); resp.Error.GetCode() == seampb.Error_OVERLOADED {
+		return
+	}
+	if kind == writeKind || len(ws[writeKind].held) == 0 {
+		worth += queueTime
+	}
+	w.earned += min(float64(worth)/float64(rateMemory), 1)
+}
 
 // release returns the calls that there is now room for, to be attempted again.
 func (ws *windows) release() (calls []*call) {
@@ -76,11 +93,12 @@ func (ws *windows) release() (calls []*call) {
 	return calls
 }
 
-// age lets checkEvery pass, and returns the calls that have been held too long.
-func (ws *windows) age(now, roundTrip time.Duration) (refused []*call) {
+// age lets some time pass, and returns the calls that have been held too long.
+func (ws *windows) age(now, passed time.Duration) (refused []*call) {
+	decay := math.Exp(-float64(passed) / float64(rateMemory))
 	for i := range ws {
 		w := &ws[i]
-		w.recent *= 1 - float64(checkEvery)/float64(queueTime+2*roundTrip)
+		w.earned *= decay
 		for len(w.held) > 0 && (now-w.held[0].sent > maxHold || w.held[0].expired(now) != nil) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// burst fills a window, has it all answered after a pause, and returns how many were sent.
+func (ws *windows) burst(kind uint64, pause time.Duration, refusal *seampb.Error) int {
+	sent := ws[kind].room()
+	ws[kind].owed += sent
+	ws.age(0, pause)
+	for range sent {
+		ws.answered(&seampb.Response{Tag: kind, Error: refusal}, 0)
+	}
+	return sent
+}
+
+// A node's round takes the longer, the more it was sent, and ends in one burst of answers.
+func TestWindowSettlesAtANodeThatAnswersInBursts(t *testing.T) {
+	for _, rate := range []int{3_000, 300_000} {
+		var ws windows
+		var took time.Duration
+		for range 200 {
+			took = time.Duration(ws[writeKind].room()) * time.Second / time.Duration(rate)
+			ws.burst(writeKind, took, nil)
+		}
+		if took < queueTime || took > 3*queueTime {
+			t.Errorf("at %d answers a second, a round takes %v", rate, took)
+		}
+	}
+}
+
+func TestRefusalsOpenNoWindow(t *testing.T) {
+	var ws windows
+	ws.burst(writeKind, 0, &seampb.Error{Code: seampb.Error_OVERLOADED})
+	if room := ws[writeKind].room(); room != minWindow {
+		t.Errorf("there is room for %d", room)
+	}
+}
+
+func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
+	var ws windows
+	ws[writeKind].held = []*call{{}}
+	for _, kind := range []uint64{writeKind, currentKind, otherKind} {
+		ws.answered(&seampb.Response{Tag: kind}, 0)
+		if earned := ws[kind].earned > 0; earned != (kind == writeKind) {
+			t.Errorf("kind %d earned: %t", kind, earned)
+		}
+	}
+}
