@@ -8,16 +8,16 @@ import "time"
 // echoes that did arrive in the end. Death shows none of these, so a cluster that
 // was well is not slowed by them. See journal/overload.md.
 const (
-	// usualDelay and usualEcho are the most that a well store shows.
-	usualDelay = 25 * time.Millisecond
+	// The timeouts have room for usualDelay and usualEcho as they are.
+	usualDelay = 75 * time.Millisecond
 	usualEcho  = 3*Interval + usualDelay
 	// slackFactor turns one delay into slack, as a round trip has several of them.
-	slackFactor = 6
+	slackFactor = 8
 	// maxSlack keeps failover within a few seconds, whatever was seen.
 	maxSlack = 3 * time.Second
 	// maxDelay is what a longer delay counts for. That may have been a pause,
 	// which says little about the next second.
-	maxDelay = 400 * time.Millisecond
+	maxDelay = 450 * time.Millisecond
 	// A peak loses one part in fadeTicks at each tick: half of it in about 3 s.
 	fadeTicks = 48
 )
@@ -51,7 +51,21 @@ func (t *Table) slack(peerDelay time.Duration) time.Duration {
 
 // overdue reports whether a peer's last echo is too old to count.
 func (t *Table) overdue(p *peer, now time.Duration) bool {
-	return p.echo < p.refusedAt || now-p.echo >= timeout+t.slack(p.delay.Duration)
+	limit := timeout
+	if p.echo != p.doubtedEcho {
+		limit += t.slack(p.delay.Duration)
+	}
+	return p.echo < p.refusedAt || now-p.echo >= limit
+}
+
+// Doubt takes the news that another store has given up on one, which then gets no
+// slack until it is next heard. Otherwise the first to give up would win every election.
+func (t *Table) Doubt(store uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[store]; p != nil {
+		p.doubtedEcho = p.echo
+	}
 }
 
 // Refused takes the news that a store's address turns connections away, which is

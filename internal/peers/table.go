@@ -78,6 +78,8 @@ type peer struct {
 	delay peak
 	// Only an echo from after refusedAt shows it to be alive.
 	refusedAt time.Duration
+	// doubtedEcho is what echo was when another store last gave up on it.
+	doubtedEcho time.Duration
 	// wallOffset is its wall clock less our monotonic one.
 	wallOffset int64
 

@@ -213,6 +213,19 @@ func TestDelaysEarnSlackForAWhile(t *testing.T) {
 	}
 }
 
+func TestSecondOpinionEndsTheSlack(t *testing.T) {
+	w := newWorld(0, 0)
+	w.stores[0].NoteDelay(time.Hour)
+	w.stores[0].Doubt(2)
+	if took := w.silentAfter(); took > timeout {
+		t.Errorf("a doubted peer was given up on in %v", took)
+	}
+	w.run(3 * Interval)
+	if took := w.silentAfter(); took < 2*timeout {
+		t.Errorf("one that was heard since was given up on in %v", took)
+	}
+}
+
 func TestRefusalOutweighsEarlierEchoesOnly(t *testing.T) {
 	w := newWorld(0, 0)
 	a, b := w.stores[0], w.stores[1]

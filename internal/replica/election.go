@@ -177,6 +177,7 @@ func (r *Replica) stepVoteRequest(m *wire.Message) {
 			return
 		case g.lead != 0:
 			g.deferred = m
+			r.env.Peers.Doubt(r.storeOf(g.lead))
 			r.probeLeader()
 			return
 		case !theirs.Before(r.lastEntry()):

@@ -146,28 +146,35 @@ func (l *link) retire() bool {
 	return true
 }
 
+// run dials again after a hang-up even with nothing to send, so that all the peers
+// of a dead process learn of it at once.
 func (l *link) run() {
-	for !l.retire() {
+	for hungUp := false; hungUp && l.judge != nil || !l.retire(); {
 		l.dials.Add(1)
 		began := time.Now()
 		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to)
 		l.noteDial(err)
 		if err != nil {
 			l.dropped.Add(int64(len(l.take(nil))))
+			hungUp = l.refusals == 1
 			sleep(l.e.ctx, redialPause)
 			continue
 		}
 		// A slow opening suggests a long round trip.
 		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
-		l.pump(&watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack})
+		c := &watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack}
+		l.pump(c)
+		hungUp = c.sent > 0 && isHangUp(c.ended)
 	}
 }
+
+func isHangUp(err error) bool { return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) }
 
 // noteDial tells the judge of a refusal. A hang-up is one too, if it happens twice:
 // that is how a proxy says that nothing is behind it.
 func (l *link) noteDial(err error) {
 	refused := errors.Is(err, syscall.ECONNREFUSED)
-	if !refused && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, io.EOF) {
+	if !refused && !isHangUp(err) {
 		l.refusals = 0
 		return
 	}
@@ -220,6 +227,8 @@ type watchedConn struct {
 	*Conn
 	idle, stall time.Duration
 	slack       func() time.Duration
+	// ended is why watch returned.
+	ended error
 
 	mu   sync.Mutex
 	sent uint64
@@ -250,7 +259,7 @@ func (c *watchedConn) watch() {
 		}
 		c.SetReadDeadline(time.Now().Add(patience))
 		c.mu.Unlock()
-		if _, err := io.ReadFull(c, receipt[:]); err != nil {
+		if _, c.ended = io.ReadFull(c, receipt[:]); c.ended != nil {
 			if tcp, ok := c.raw.(*net.TCPConn); ok {
 				tcp.SetLinger(0) // or the kernel would deliver a stalled backlog long after
 			}

@@ -169,7 +169,7 @@ func (f fakeStore) Refused(store uint64) {
 
 func TestStoreIsToldOfRefusals(t *testing.T) {
 	for name, die := range map[string]func(*Endpoint){
-		"nothing listens": func(e *Endpoint) { e.port.Close() },
+		"nothing listens": func(e *Endpoint) { e.port.Close(); e.Close() },
 		"it hangs up":     (*Endpoint).Close,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -177,10 +177,11 @@ func TestStoreIsToldOfRefusals(t *testing.T) {
 			a.SetAddrOf(2, b.Addr())
 			st := fakeStore{refused: make(chan uint64, 1)}
 			network := NewNetwork(a, st)
+			got := make(chan *wire.Batch)
+			NewNetwork(b, fakeStore{receive: func(batch *wire.Batch) { got <- batch }})
+			network.Send(&wire.Batch{From: 1, To: 2})
+			next(t, got)
 			die(b)
-			for began := time.Now(); len(st.refused) == 0 && time.Since(began) < patience; time.Sleep(time.Millisecond) {
-				network.Send(&wire.Batch{From: 1, To: 2})
-			}
 			if store := next(t, st.refused); store != 2 {
 				t.Errorf("told of store %d", store)
 			}
