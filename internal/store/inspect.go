@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
@@ -64,6 +65,8 @@ type Stats struct {
 	Replicas, Leaders, Waiting int
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64
+	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
+	Pressure, Rested time.Duration
 }
 
 // Stats takes time in proportion to the number of replicas.
@@ -76,6 +79,7 @@ func (s *Store) Stats() Stats {
 		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),
+		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(),
 	}
 	for _, r := range s.index.all() {
