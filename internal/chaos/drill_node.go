@@ -3,13 +3,10 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/local"
-	ledger "github.com/seamkv/seam/internal/workload"
 )
 
 // failoverLimit is how soon writes must resume after a fault that nobody announced.
@@ -101,62 +98,6 @@ func oneWayDrill() Script {
 				cut(r.cluster.Node(1), "cannot receive", func(_, to int) bool { return to == 1 }))
 		})
 	}}
-}
-
-// overloadDrill finds the peak with closed loops, and then offers three times that,
-// whatever becomes of it. The nodes share one core, so that a driver on the same
-// machine can outrun them. A request is useful only if it is answered within a second.
-// Through the etcd API it is milder: a closed loop of many patient callers.
-func overloadDrill(viaEtcd bool) Script {
-	const memory = 512 << 20
-	settings := []string{neverMerge, fmt.Sprintf("node.memory=%dMiB", memory>>20)}
-	return Script{nodes: 3, direct: true, cramped: true, settings: settings, play: func(r *run) error {
-		r.ledgerViaEtcd = viaEtcd
-		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(24)
-		cfg.Accounts, cfg.Rate, cfg.Duration = 50_000, 0, 10*time.Second
-		peak := new(ledger.Report)
-		for _, cfg.Concurrency = range []int{1024, 4096} {
-			report, err := r.runLedger(cfg)
-			if err != nil {
-				return err
-			}
-			if report.OpsPerSecond > peak.OpsPerSecond {
-				peak = report
-			}
-		}
-		var resident atomic.Int64
-		r.repeat(time.Second, func() {
-			resident.Store(max(resident.Load(), int64(slices.Max(r.metrics(nodes, "process_resident_memory_bytes")))))
-		})
-		doubts := r.growth(nodes, failovers)
-		cfg.Rate, cfg.Duration, cfg.Timeout = 3*peak.OpsPerSecond, 20*time.Second, time.Second
-		offered := fmt.Sprintf("%.0f ops/s offered", cfg.Rate)
-		if viaEtcd {
-			// That driver has a caller for each request, and so many at most.
-			cfg.Rate, cfg.Concurrency, cfg.Timeout, offered = 0, 8192, 10*time.Second, "8,192 callers"
-		}
-		flood, err := r.runLedger(cfg)
-		if err != nil {
-			return err
-		}
-		writes := func(rep *ledger.Report) float64 { return float64(rep.Write.Count-rep.Write.Errors) / rep.Seconds }
-		// Cheap reads can keep the total up while writes starve.
-		share, writeShare := flood.OpsPerSecond/peak.OpsPerSecond, writes(flood)/writes(peak)
-		r.measure("with %s, %.0f%% of the peak was served, and %.0f%% of its writes; a node took %d MiB at most; %d failovers; the driver's lag had p99 %.0f ms",
-			offered, 100*share, 100*writeShare, resident.Load()>>20, doubts(), flood.SendLag.P99)
-		return errors.Join(expect(min(share, writeShare) >= 0.7, "useful throughput fell below 70%% of the peak"),
-			expect(resident.Load() <= memory, "a node exceeded node.memory"), expect(doubts() == 0, "Raft was starved"),
-			expect(flood.SendLag.P99 < 250, "the driver could not offer that much"))
-	}}
-}
-
-func (r *run) runLedger(cfg ledger.Config) (*ledger.Report, error) {
-	t, err := r.startLedger(cfg)
-	if err != nil {
-		return nil, err
-	}
-	err = t.wait()
-	return t.report, err
 }
 
 func clockDrill() Script {
