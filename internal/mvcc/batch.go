@@ -13,33 +13,19 @@ import (
 // deletion slows every read until it is flushed, so small spans do without.
 const maxPointClear = 2048
 
-// maxIdleArena is the most memory that a batch keeps for its next use.
-const maxIdleArena = 1 << 20
+// maxIdleBatch is the most memory that a batch keeps for its next use.
+const maxIdleBatch = 1 << 20
 
 // Batch is a set of changes that commit atomically. Its reads see its own
 // writes. It is used by one goroutine; batches that are open at the same time
 // must change different keys.
 type Batch struct {
 	e *Engine
-	// Pebble's batches in memory cannot fail, so their errors are ignored.
-	writes  *pebble.Batch
+	changes
 	cleared []clearing
+	added   int64 // how many keys and records are new
 	finder
-	key []byte // scratch
-
-	// The versions that were put, for the batch's own reads and then the cache.
-	puts   []put
-	latest map[uint64]int // by the hash of the key
-	arena  []byte
-	// The hashes of the records that were put, and how many keys are new.
-	records []uint64
-	added   int64
-}
-
-type put struct {
-	hash         uint64
-	timestamp    int64
-	key, version []byte
+	stored, encoded []byte // scratch
 }
 
 type clearing struct {
@@ -48,80 +34,90 @@ type clearing struct {
 }
 
 // NewBatch returns an empty batch, which holds nothing that must be released.
-func (e *Engine) NewBatch() *Batch {
-	return &Batch{e: e, writes: e.db.NewIndexedBatch(), latest: map[uint64]int{}}
-}
+func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 
 // Empty reports whether Commit would do nothing.
-func (b *Batch) Empty() bool { return b.writes.Empty() }
+func (b *Batch) Empty() bool { return len(b.list) == 0 }
 
-// Commit makes the changes visible, though not yet durable, and empties b.
-func (b *Batch) Commit() error { return b.commit(pebble.NoSync) }
-
-func (b *Batch) commit(durability *pebble.WriteOptions) error {
-	if b.Empty() {
+// Commit makes the changes visible, though not yet durable, and empties b. It is
+// cheap, unless b clears a span or the engine has fallen behind.
+func (b *Batch) Commit() (err error) {
+	switch {
+	case b.Empty():
 		return nil
+	case len(b.cleared) > 0:
+		err = b.writeThrough(pebble.NoSync)
+	default:
+		err = b.e.buffer(&b.changes)
 	}
-	if err := b.e.commit(b.writes, durability); err != nil {
+	if err == nil {
+		b.announce()
+		b.reset(maxIdleBatch)
+		b.cleared, b.added = nil, 0
+	}
+	return err
+}
+
+// writeThrough gives the changes straight to Pebble, after all earlier ones.
+func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
+	if err := b.e.drain(); err != nil {
 		return err
 	}
-	b.announce()
-	b.reset()
+	through := b.e.db.NewBatch()
+	defer through.Close()
+	for i := range b.list {
+		b.write(through, &b.list[i])
+	}
+	if err := b.e.commit(through, durability); err != nil {
+		return err
+	}
+	for _, c := range b.cleared {
+		b.e.removed.add(c.removal)
+	}
 	return nil
 }
 
 // announce tells the cache and the census what was committed.
 func (b *Batch) announce() {
-	for _, p := range b.puts {
-		b.e.census.add(p.hash)
-		b.e.cache.committed(p.hash, p.key, p.timestamp, p.version)
+	for i := range b.list {
+		c := &b.list[i]
+		stored := b.key(c)
+		at := kindOffset(stored)
+		if c.op != opSet || at < 0 {
+			continue
+		}
+		b.e.census.add(c.hash)
+		if stored[at] == kindVersion {
+			b.stored = appendUserKey(b.stored[:0], stored[:at])
+			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c))
+		}
 	}
-	for _, hash := range b.records {
-		b.e.census.add(hash)
+	if b.added > 0 {
+		b.e.census.count.Add(b.added)
 	}
-	b.e.census.count.Add(b.added)
 	for _, c := range b.cleared {
 		b.e.cache.void(c.span)
-		b.e.removed.add(c.removal)
-	}
-}
-
-func (b *Batch) reset() {
-	b.writes.Reset()
-	b.records, b.added = b.records[:0], 0
-	clear(b.latest)
-	clear(b.puts)
-	b.puts, b.arena, b.cleared = b.puts[:0], b.arena[:0], nil
-	if cap(b.arena) > maxIdleArena {
-		b.arena = nil
 	}
 }
 
 // SetMeta stores a value in a small keyspace apart from the versioned one.
-func (b *Batch) SetMeta(key, value []byte) {
-	b.key = appendMetaKey(b.key[:0], key)
-	_ = b.writes.Set(b.key, value, nil)
-}
+func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(opSet, key, value) }
 
 // DeleteMeta undoes SetMeta.
-func (b *Batch) DeleteMeta(key []byte) {
-	b.key = appendMetaKey(b.key[:0], key)
-	_ = b.writes.Delete(b.key, nil)
+func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
+
+func (b *Batch) changeMeta(op op, key, value []byte) {
+	b.stored = appendMetaKey(b.stored[:0], key)
+	b.add(op, b.e.cache.hash(b.stored), b.stored, value)
 }
 
 // Put adds a version, which must be the key's newest.
 func (b *Batch) Put(key []byte, v Version) {
-	start := len(b.arena)
-	b.arena = appendVersion(append(b.arena, key...), v)
-	p := put{b.e.cache.hash(key), v.Timestamp, b.arena[start:][:len(key)], b.arena[start+len(key):]}
-	b.latest[p.hash] = len(b.puts)
-	b.puts = append(b.puts, p)
+	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
+	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
 	if v.Count == 1 {
 		b.added++
 	}
-
-	b.key = appendVersionKey(b.key[:0], p.key, v.Timestamp)
-	_ = b.writes.Set(b.key, p.version, nil)
 }
 
 // Get returns what key held at a timestamp, or the zero Version. Its Value is
@@ -132,17 +128,25 @@ func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error
 }
 
 func (b *Batch) newest(key []byte, at int64) (Version, error) {
-	if len(b.cleared) == 0 {
-		hash := b.e.cache.hash(key)
-		i, written := b.latest[hash]
-		if !written {
-			return b.committed(b.e, hash, key, at)
-		}
-		if p := b.puts[i]; p.timestamp <= at && bytes.Equal(p.key, key) {
-			return decodeVersion(p.timestamp, p.version)
-		}
+	hash := b.e.cache.hash(key)
+	b.target = appendVersionKey(b.target[:0], key, at)
+	if ts, settled, err := b.seekOwn(hash); settled {
+		return b.decode(ts, err)
 	}
-	return b.version(b.writes, key, at)
+	return b.committed(b.e, hash, key, at)
+}
+
+// seekOwn is seek, if the batch's own changes have a say in the answer.
+func (b *Batch) seekOwn(hash uint64) (ts int64, settled bool, err error) {
+	if len(b.cleared) == 0 {
+		ts = b.seekChanges(&b.changes, hash)
+		return ts, ts != 0, nil
+	}
+	it, err := b.e.iterate(b.target, prefixEnd(b.target[:prefixLen(b.target)]), &b.changes)
+	if err != nil {
+		return 0, true, err
+	}
+	return b.take(it.Iterator, it.First()), true, it.Close()
 }
 
 // LiveKey is a key that has a value.
@@ -154,7 +158,8 @@ type LiveKey struct {
 // LiveKeys lists the keys in span that have a value now. It gives up, and ok is
 // false, if anything is stored under more than limit keys, live or not.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
-	it, err := iterate(b.writes, span)
+	lower, upper := storedSpan(span)
+	it, err := b.e.iterateOften(lower, upper, &b.changes)
 	if err != nil {
 		return nil, false, err
 	}
@@ -171,7 +176,8 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 
 // Clear deletes everything that is stored under span by now.
 func (b *Batch) Clear(span keys.Span) error {
-	it, err := iterate(b.writes, span)
+	lower, upper := storedSpan(span)
+	it, err := b.e.iterate(lower, upper, &b.changes)
 	if err != nil {
 		return err
 	}
@@ -188,17 +194,16 @@ func (b *Batch) Clear(span keys.Span) error {
 		b.e.cache.void(span) // it may still hold what a sweep removed
 		return nil
 	}
-	lower, upper := storedSpan(span)
 	if len(stored) > maxPointClear {
 		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
 		if err != nil {
 			return err
 		}
 		size = max(size, int64(onDisk))
-		_ = b.writes.DeleteRange(lower, upper, nil)
+		b.add(opDeleteRange, 0, lower, upper)
 	} else {
 		for _, key := range stored {
-			_ = b.writes.Delete(key, nil)
+			b.add(opDelete, 0, key, nil)
 		}
 	}
 	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})

@@ -24,9 +24,9 @@ const (
 // If it holds a key, it holds the newest committed version, and any older ones
 // without a gap. Three rules keep that true:
 //
-//   - Whoever changes Pebble tells the cache afterwards, before returning.
+//   - Whoever commits a change tells the cache afterwards, before returning.
 //   - A key enters with a version that was just committed, or by a fill with the
-//     newest that a reader found in Pebble.
+//     newest that a reader found beneath.
 //   - A fill has no effect if the cache was told of the key since the miss.
 //
 // Tombstones are applied to what it returns, as to what Pebble does.

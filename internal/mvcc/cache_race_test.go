@@ -121,7 +121,7 @@ func (r *racedKeys) read(t *testing.T) {
 // The small cache evicts all the time, and the large one keeps what is stale.
 func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 	for _, cacheBytes := range []int64{3 << 10, 12 << 10, 1 << 20} {
-		r := &racedKeys{e: must(Open(vfs.NewMem(), "db", Options{CacheBytes: cacheBytes, MemTableBytes: 64 << 10}))}
+		r := &racedKeys{e: must(Open(vfs.NewMem(), "db", Options{CacheBytes: cacheBytes, MemTableBytes: 64 << 10, Go: inBackground}))}
 		r.view.Store(&racedView{horizon: 1, states: make([][12]string, 1)})
 		var over atomic.Bool
 		var readers sync.WaitGroup

@@ -23,7 +23,7 @@ const (
 //
 // It is not stored. A recount builds it after Open, and again when deleted keys
 // have crowded it; until the first is over, any key may exist. As with the
-// cache, whoever writes to Pebble tells it afterwards, before returning: so a
+// cache, whoever commits tells it afterwards, before returning: so a
 // key is either seen by the recount or added to its filter by the writer.
 type census struct {
 	words   int
@@ -106,6 +106,9 @@ func (e *Engine) recount(entries int) error {
 		f = &filters{current: f.current, next: newFilter(c.words)}
 		c.filters.Store(f)
 		c.from, c.counted = []byte{dataPrefix}, 0
+		if err := e.drain(); err != nil {
+			return err
+		}
 	}
 
 	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: c.from, UpperBound: []byte{dataPrefix + 1}})

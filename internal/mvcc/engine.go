@@ -5,8 +5,9 @@
 // export or sweep it. An Import receives an export, and Engine.Install puts it
 // in place of whatever was there.
 //
-// Commits are not synced, since the Raft log can repeat them, but they become
-// durable in order: a crash loses only a suffix.
+// Commits are not synced, since the Raft log can repeat them, and reach Pebble
+// only later, many at a time. But they become durable in order: a crash loses
+// only a suffix.
 package mvcc
 
 import (
@@ -34,11 +35,15 @@ type Options struct {
 	// Fatal is called once, from any goroutine, if the disk fails or is found
 	// corrupt. It must not block. From then on every write returns that error.
 	Fatal func(error)
+	// Go runs some milliseconds of work in the background. Nobody waits for it to
+	// begin. By default the caller does the work.
+	Go func(work func())
 }
 
 // Engine is one store's data. It is safe for concurrent use.
 type Engine struct {
 	db      *pebble.DB
+	behind  writeBehind
 	cache   *cache
 	census  *census
 	fs      vfs.FS
@@ -70,6 +75,8 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
+	e.behind.filling, e.behind.spare = new(buffer), new(buffer)
+	e.behind.batch = db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBacklog * e.opts.bufferBytes()))
 	if err := e.recount(recountAtOpen); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -79,6 +86,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
+	_ = e.drain() // an error has failed the engine
 	e.janitor.stop()
 	err := e.db.Close()
 	e.wal.settle()
@@ -87,6 +95,9 @@ func (e *Engine) Close() error {
 
 // Sync makes durable everything that was committed before the call.
 func (e *Engine) Sync() error {
+	if err := e.drain(); err != nil {
+		return err
+	}
 	b := e.db.NewBatch()
 	defer b.Close()
 	if err := b.LogData(nil, nil); err != nil {
@@ -132,7 +143,7 @@ func (e *Engine) err() error {
 // arguments are valid only during the call.
 func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
 	lower := appendMetaKey(nil, prefix)
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: prefixEnd(lower)})
+	it, err := e.iterateOften(lower, prefixEnd(lower), nil)
 	if err != nil {
 		return err
 	}
@@ -154,16 +165,11 @@ func prefixEnd(prefix []byte) []byte {
 
 // HasData reports whether anything at all is stored under span.
 func (e *Engine) HasData(span keys.Span) (bool, error) {
-	it, err := iterate(e.db, span)
+	lower, upper := storedSpan(span)
+	it, err := e.iterate(lower, upper, nil)
 	if err != nil {
 		return false, err
 	}
 	found := it.First()
 	return found, it.Close()
-}
-
-// iterate opens an iterator over everything stored under span.
-func iterate(r pebble.Reader, span keys.Span) (*pebble.Iterator, error) {
-	lower, upper := storedSpan(span)
-	return r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 }

@@ -94,10 +94,11 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e := must(Open(fs, "db", Options{}))
 	fill(t, e, "a", 2*recountAtOpen, 1) // so that Open does not get as far
+	check(t, flush(e))
 	lower, upper := storedSpan(everything)
 	check(t, e.db.Compact(t.Context(), lower, upper, false))
 	fill(t, e, "k", 1000, 1)
-	check(t, e.db.Flush())
+	check(t, flush(e))
 	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables())[0][0].BackingSSTNum)
 	check(t, e.Close())
 	must(fs.UnsafeGetFileDataBuffer(damaged))[50_000] ^= 1 // past the first block, which any scan loads
@@ -190,7 +191,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			for ts := range int64(4) {
 				fill(t, e, "k", n, 1+ts)
 			}
-			check(t, e.db.Flush())
+			check(t, flush(e))
 			equal(t, e.Metrics().TableBytes > 4*n*100, true)
 
 			c.remove(t, e)
@@ -210,7 +211,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 // meanwhile, a read at a committed timestamp finds exactly that version.
 func TestConcurrentReadsSeeWhatWasCommitted(t *testing.T) {
 	const writers, keysEach, rounds = 3, 40, 150
-	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 16 << 10}))
+	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 16 << 10, Go: inBackground}))
 	defer e.Close()
 	var last [writers]atomic.Int64
 	var wg sync.WaitGroup

@@ -24,7 +24,7 @@ func writeTwice(fs vfs.FS) (synced int, err error) {
 			b.SetMeta(fmt.Appendf(nil, "%05d%4000s", synced, ""), nil)
 			if err = errors.Join(b.Commit(), e.Sync()); err == nil {
 				synced++
-				err = e.db.Flush()
+				err = flush(e)
 			}
 		}
 		if err := errors.Join(err, e.Close()); err != nil {

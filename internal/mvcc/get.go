@@ -37,7 +37,7 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 		if !e.census.mayHave(hash) {
 			return Version{}, nil
 		}
-		newest, err := f.version(e.db, key, never)
+		newest, err := f.version(e, hash, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err
 		}
@@ -45,30 +45,53 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 			return newest, nil
 		}
 	}
-	return f.version(e.db, key, at)
+	return f.version(e, hash, key, at)
 }
 
-// version is committed without the cache, on any reader.
-func (f *finder) version(r pebble.Reader, key []byte, at int64) (Version, error) {
+// version is committed without the cache.
+func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
 	f.target = appendVersionKey(f.target[:0], key, at)
-	ts, err := f.seek(r)
+	return f.decode(f.seek(e, hash))
+}
+
+// decode takes the outcome of a seek for a version.
+func (f *finder) decode(ts int64, err error) (Version, error) {
 	if err != nil || ts == 0 {
 		return Version{}, err
 	}
 	return decodeVersion(ts, f.found)
 }
 
-// seek finds the first entry at or after the target that differs from it only in
-// its timestamp, and returns that, or 0.
-func (f *finder) seek(r pebble.Reader) (ts int64, err error) {
-	it, err := r.NewIter(&pointLookup)
+// seek finds the first committed entry at or after the target that differs from
+// it only in its timestamp, and returns that, or 0.
+func (f *finder) seek(e *Engine, hash uint64) (ts int64, err error) {
+	if ts := f.seekBuffers(&e.behind, hash); ts != 0 {
+		return ts, nil
+	}
+	it, err := e.db.NewIter(&pointLookup)
 	if err != nil {
 		return 0, err
 	}
-	if it.SeekPrefixGE(f.target) {
-		ts, f.found = timestampOf(it.Key()), append(f.found[:0], it.Value()...)
+	return f.take(it, it.SeekPrefixGE(f.target)), it.Close()
+}
+
+// take keeps the entry that an iterator has found, if any, and returns its timestamp.
+func (f *finder) take(it *pebble.Iterator, found bool) int64 {
+	if !found {
+		return 0
 	}
-	return ts, it.Close()
+	f.found = append(f.found[:0], it.Value()...)
+	return timestampOf(it.Key())
+}
+
+// seekChanges is seek within some changes.
+func (f *finder) seekChanges(cs *changes, hash uint64) int64 {
+	c := cs.find(hash, f.target)
+	if c == nil {
+		return 0
+	}
+	f.found = append(f.found[:0], cs.value(c)...)
+	return timestampOf(cs.key(c))
 }
 
 // pointLookup uses the bottom level's filters too, since every insert looks for

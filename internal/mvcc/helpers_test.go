@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -41,6 +42,11 @@ func openEngine(t testing.TB, fs vfs.FS) *Engine {
 	t.Cleanup(func() { check(t, e.Close()) })
 	return e
 }
+
+func inBackground(work func()) { go work() }
+
+// flush puts all that is committed in tables.
+func flush(e *Engine) error { return errors.Join(e.drain(), e.db.Flush()) }
 
 func numbered(prefix string, i int) []byte { return fmt.Appendf(nil, "%s%06d", prefix, i) }
 

@@ -48,7 +48,10 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := b.Clear(clear); err != nil {
 		return err
 	}
-	err := eachEntry(i.small, func(stored, value []byte) error { return b.writes.Set(stored, value, nil) })
+	err := eachEntry(i.small, func(stored, value []byte) error {
+		b.add(opSet, 0, stored, value)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 			b.SetMeta(m.Key, m.Value)
 		}
 	}
-	return b.commit(pebble.Sync)
+	return b.writeThrough(pebble.Sync)
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {

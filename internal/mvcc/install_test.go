@@ -78,7 +78,7 @@ func testInstallCrashes(t *testing.T, old, incoming int, flushed bool) {
 	check(t, b.Commit())
 	check(t, e.Sync())
 	if flushed {
-		check(t, e.db.Flush())
+		check(t, flush(e))
 	}
 	state := func(e *Engine) string { return metadata(t, e, "") + contents(t, e, span("", "z")) }
 	before := state(e)
@@ -112,7 +112,7 @@ func TestViewSurvivesClearAndInstall(t *testing.T) {
 	eachPairOfSizes(t, func(t *testing.T, old, incoming int) {
 		e := openEngine(t, vfs.NewMem())
 		fill(t, e, "k", old, 1)
-		check(t, e.db.Flush())
+		check(t, flush(e))
 		fill(t, e, "kk", 5, 1)
 		want := contents(t, e, everything)
 		beforeInstall := must(e.Pin(everything, Tombstones{}))
@@ -146,7 +146,7 @@ func TestSmallInstallsStayInTheMemTable(t *testing.T) {
 		check(t, e.Install(i, span("k", "z"), []MetaWrite{{[]byte("range"), []byte("new")}}))
 	}
 	equal(t, e.Metrics().Flushes, 0)
-	check(t, e.db.Flush())
+	check(t, flush(e))
 	equal(t, e.db.Metrics().Keys.TombstoneCount, 0)
 }
 

@@ -61,6 +61,7 @@ type world struct {
 	model         model
 	tombstones    Tombstones
 	last, horizon int64
+	pending       []func()
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {
@@ -74,7 +75,7 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 			w := &world{T: t, rnd: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), model: model{}}
 			w.open()
 			defer func() { check(t, w.e.Close()) }()
-			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb}
+			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb, w.catchUp}
 			for range 120 {
 				steps[w.rnd.IntN(len(steps))]()
 			}
@@ -86,8 +87,18 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 
 func (w *world) open() {
 	// Small enough for evictions, flushes and ingests.
-	w.e = must(Open(w.fs, "db", Options{CacheBytes: 16 << (8 + w.rnd.IntN(8)), MemTableBytes: 32 << 10}))
+	w.e = must(Open(w.fs, "db", Options{CacheBytes: 16 << (8 + w.rnd.IntN(8)), MemTableBytes: 32 << 10 << (4 * w.rnd.IntN(2)), Go: w.later}))
 	w.b = w.e.NewBatch()
+}
+
+// later puts off the engine's background work until catchUp, or for ever.
+func (w *world) later(work func()) { w.pending = append(w.pending, work) }
+
+func (w *world) catchUp() {
+	for _, work := range w.pending {
+		work()
+	}
+	w.pending = nil
 }
 
 func (w *world) key() string { return awkwardKeys[w.rnd.IntN(1+w.rnd.IntN(len(awkwardKeys)))] }
@@ -127,6 +138,10 @@ func (w *world) write() {
 		}
 		w.b.Put([]byte(key), v)
 		w.model[key] = append(w.model[key], v)
+		if old := w.model[key][w.rnd.IntN(len(w.model[key]))]; old.Nonce != 0 && old.Timestamp > w.horizon {
+			equal(w, must(w.b.FindNonce([]byte(key), old.Nonce, w.horizon)), old.Timestamp)
+			equal(w, must(w.b.FindNonce([]byte(key), old.Nonce, old.Timestamp)), 0)
+		}
 	}
 	check(w, w.b.Commit())
 }
@@ -233,7 +248,7 @@ func (w *world) splitAndJoin() {
 func (w *world) disturb() {
 	switch w.rnd.IntN(3) {
 	case 0:
-		check(w, w.e.db.Flush())
+		check(w, flush(w.e))
 	case 1:
 		check(w, w.e.Reclaim(w.Context()))
 	case 2:

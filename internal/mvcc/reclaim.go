@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -67,7 +68,7 @@ func (rs *removals) take(enough, written, quiet int64) []removal {
 // It compacts only while few writes are coming. Otherwise Pebble gets there by
 // itself, and at less cost, since a compaction by hand first forces a flush.
 func (e *Engine) Reclaim(ctx context.Context) error {
-	if err := e.recount(recountStep); err != nil {
+	if err := errors.Join(e.drain(), e.recount(recountStep)); err != nil {
 		return err
 	}
 	m, memTable := e.db.Metrics(), e.opts.MemTableBytes

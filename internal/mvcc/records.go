@@ -1,9 +1,6 @@
 package mvcc
 
-import (
-	"errors"
-	"slices"
-)
+import "errors"
 
 // FindNonce returns the timestamp of the version of key, later than after, that
 // has a nonce, or 0.
@@ -11,13 +8,13 @@ func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) 
 	if v, err := b.newest(key, never); err != nil || v.Timestamp <= after {
 		return 0, err
 	}
-	it, err := b.writes.NewIter(&pointLookup)
+	lower := appendVersionKey(nil, key, never)
+	it, err := b.e.iterateOften(lower, appendVersionKey(nil, key, after), &b.changes)
 	if err != nil {
 		return 0, err
 	}
-	b.key = appendVersionKey(b.key[:0], key, never)
-	for ok := it.SeekPrefixGE(b.key); ok && timestampOf(it.Key()) > after; ok = it.Next() {
-		v, err := versionAt(it)
+	for ok := it.SeekPrefixGE(lower); ok; ok = it.Next() {
+		v, err := versionAt(it.Iterator)
 		if err != nil || v.Nonce == nonce {
 			return v.Timestamp, errors.Join(err, it.Close())
 		}
@@ -44,9 +41,8 @@ func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
 // PutRecord stores a record. It does not overwrite an expired one of the same
 // name, which a sweep may be about to delete.
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
-	b.key = appendRecordKey(b.key[:0], key, id, ts)
-	_ = b.writes.Set(b.key, data, nil)
-	b.records = append(b.records, b.e.censusHash(b.key))
+	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
+	b.add(opSet, b.e.censusHash(b.stored), b.stored, data)
 	b.added++
 }
 
@@ -54,9 +50,10 @@ func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 // data is valid until the next read from b.
 func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
 	b.target = appendRecordKey(b.target[:0], key, id, never)
-	if hash := b.e.censusHash(b.target); !b.e.census.mayHave(hash) && !slices.Contains(b.records, hash) {
-		return nil, false, nil
+	hash := b.e.censusHash(b.target)
+	ts, settled, err := b.seekOwn(hash)
+	if !settled && b.e.census.mayHave(hash) {
+		ts, err = b.seek(b.e, hash)
 	}
-	ts, err := b.seek(b.writes)
 	return b.found, ts > max(after, 0), err
 }

@@ -70,10 +70,16 @@ func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error)
 	if s.done {
 		return g, true, nil
 	}
+	// Collect must come after what it deletes, and after the horizon that allows it.
+	if s.next == nil {
+		if err := v.e.drain(); err != nil {
+			return nil, false, err
+		}
+	}
 	g.extent.lower, g.extent.upper = storedSpan(v.span)
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
-		if err := s.visit(v.it, v.tombstones, opts, g); err != nil {
+		if err := s.visit(v.it.Iterator, v.tombstones, opts, g); err != nil {
 			return nil, false, err
 		}
 		ok = v.it.Next()

@@ -25,6 +25,9 @@ func (o Options) withDefaults() Options {
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
 	}
+	if o.Go == nil {
+		o.Go = func(work func()) { work() }
+	}
 	return o
 }
 

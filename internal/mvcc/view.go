@@ -16,6 +16,7 @@ import (
 // It is an open iterator, because a pebble.Snapshot silently loses a span that
 // is excised.
 type View struct {
+	e *Engine
 	cursor
 	span       keys.Span
 	tombstones Tombstones
@@ -25,18 +26,19 @@ type View struct {
 
 // Pin opens a view, which must be closed.
 func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
-	it, err := iterate(e.db, span)
+	lower, upper := storedSpan(span)
+	it, err := e.iterateOften(lower, upper, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &View{cursor: cursor{it: it}, span: span, tombstones: tombstones}, nil
+	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones}, nil
 }
 
 // Close releases the view. It may be called again.
 func (v *View) Close() {
-	if v.it != nil {
+	if v.it.Iterator != nil {
 		_ = v.it.Close() // the call that met an error has returned it
-		v.it = nil
+		v.it = iterator{}
 	}
 }
 
@@ -70,7 +72,7 @@ func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err erro
 
 // cursor walks an iterator key by key.
 type cursor struct {
-	it          *pebble.Iterator
+	it          iterator
 	key, target []byte // scratch
 }
 
@@ -94,7 +96,7 @@ func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) e
 		}
 		var v Version
 		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
-			if v, err = versionAt(c.it); err != nil {
+			if v, err = versionAt(c.it.Iterator); err != nil {
 				return err
 			}
 		}

@@ -76,9 +76,12 @@ const (
 	TaskRead
 	TaskSnapshot
 	TaskSweep
+	TaskDrain
 )
 
-func (t Task) String() string { return [...]string{"log", "sync", "read", "snapshot", "sweep"}[t] }
+func (t Task) String() string {
+	return [...]string{"log", "sync", "read", "snapshot", "sweep", "drain"}[t]
+}
 
 // Network carries batches to other stores, whose Receive is then called.
 type Network interface {
