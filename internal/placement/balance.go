@@ -124,13 +124,14 @@ func (p *plan) burdens(m prospect) bool {
 	return !p.cold() && m.joinedLoad+p.r.Load/Replication > max(m.leftLoad, p.c.meanLoad+p.c.loadTolerance()/2)
 }
 
-// setOut begins a move. The store that is added first will lead, so it is the
-// one with the least to do, or else any.
+// setOut begins a move. The store that is added first will lead, so it is not a
+// slow one, and for a busy range is the one with the least to do.
 func (p *plan) setOut(to team, reason string) Step {
 	p.rnd.Shuffle(len(to), func(i, j int) { to[i], to[j] = to[j], to[i] })
 	if p.urgency() > 2 {
 		slices.SortStableFunc(to[:], func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
 	}
+	slices.SortStableFunc(to[:], func(a, b *store) int { return oneIf(p.c.slow(a)) - oneIf(p.c.slow(b)) })
 	p.goal, p.heading = []uint64{to[0].ID, to[1].ID, to[2].ID}, true
 	step := p.align()
 	step.Reason = reason

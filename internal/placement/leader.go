@@ -11,7 +11,7 @@ const (
 	leaderGain = 0.07
 	loadGain   = 0.07
 	shedGain   = 0.07
-	// slowChance is how likely a slow store is to give up each leader.
+	// slowChance is how likely a slow store is to give up each leader, the busy ones sooner.
 	slowChance = 0.2
 
 	// A store is slow if its Delay is slowFactor times the median, and slowFloor.
@@ -80,7 +80,7 @@ func (p *plan) handOver(reason string) Step {
 		}
 		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
 		if p.c.slow(s) {
-			weight /= 1e3
+			weight /= 1e9
 		}
 		if p.misaligned(s) || s.Status != Live || s.Full {
 			weight /= 1e6
@@ -98,7 +98,7 @@ func (p *plan) balanceLeaders() Step {
 		if !p.fit(to) {
 			continue
 		}
-		if p.c.slow(from) && to.Delay < from.Delay/2 && p.chance(slowChance) {
+		if p.c.slow(from) && to.Delay < from.Delay/2 && p.chance(slowChance*p.urgency()) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "the store is slow"}
 		}
 		if gap, ok := p.relieves(to.Load); ok && p.chance(loadGain*gap/from.Load) {

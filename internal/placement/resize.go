@@ -40,6 +40,16 @@ func (u Usage) Eager(s *settings.Settings) bool {
 	return u.LiveBytes < s.RangeMinBytes && u.SinceLarge >= s.RangeMergeAfter && u.Unwilling(s) == ""
 }
 
+// SplitLoad is the load above which a range splits. In a large cluster that can be
+// less than range.split-load, as stores cannot be balanced with ranges that are
+// each most of a store's load.
+func (c *Cluster) SplitLoad(s *settings.Settings) int64 {
+	if len(c.open) <= 2*Replication {
+		return s.RangeSplitLoad
+	}
+	return min(s.RangeSplitLoad, max(int64(c.meanLoad/2), s.RangeSplitLoad/10, 4*s.RangeColdLoad))
+}
+
 // TooLarge says why two ranges are too large to merge, or "". The result must
 // have room to grow, or it would soon split again.
 func TooLarge(s *settings.Settings, left, right int64) string {

@@ -64,3 +64,16 @@ func TestSmallerRangeMovesIfItCan(t *testing.T) {
 	}
 	expect(Blocked, side(1, 1, 2, silent), side(2, 1, 2, full))
 }
+
+func TestLargeClustersSplitRangesThatDwarfAStore(t *testing.T) {
+	s := settings.Default()
+	for _, c := range [][3]int64{{3, 1500, 20_000}, {300, 1500, 2000}, {48, 19_000, 9500}, {12, 90_000, 20_000}} {
+		stores := make([]Store, c[0])
+		for i := range stores {
+			stores[i] = Store{ID: uint64(i + 1), Load: float64(c[1])}
+		}
+		if got := NewCluster(stores).SplitLoad(&s); got != c[2] {
+			t.Errorf("%d stores with a load of %d split at %d, want %d", c[0], c[1], got, c[2])
+		}
+	}
+}

@@ -229,6 +229,7 @@ func (r *Replica) afterApply(before *View) {
 		r.host.Collect(r)
 	}
 	r.unpark()
+	r.takeOver()
 	if r.serving() && (changed || !before.serving || r.wantsSplit()) {
 		r.tendNow()
 	}

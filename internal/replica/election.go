@@ -32,6 +32,8 @@ type election struct {
 	probedAt, pokedAt time.Duration
 	// deferred is a pre-vote that came while the leader was still trusted.
 	deferred *wire.Message
+	// summons is the leader's request to take over, until takeOver acts on it.
+	summons *wire.Message
 
 	campaignAt time.Duration
 	campaigns  int

@@ -229,8 +229,21 @@ func (r *Replica) checkHandOver() {
 	case r.host.Now() < l.handOverBy:
 		r.tendIn(l.handOverBy - r.host.Now())
 	default:
+		r.logger().Info("the hand-over timed out", "replica", l.handingOver)
 		l.handingOver = 0
 		r.raft.node.TransferLeader(r.id) // this calls it off
 		r.unpark()
+	}
+}
+
+// takeOver campaigns at the leader's request, once all that is committed is applied.
+// Raft would ignore the request while a change of members is not, and the range
+// would pause until handOverTimeout; and any other backlog would pause it afterwards.
+func (r *Replica) takeOver() {
+	if g := r.raft; g != nil && g.summons != nil && r.applied.index >= r.meta.Commit {
+		if !r.behindFloor() {
+			r.stepRaft(g.summons.ToRaft())
+		}
+		g.summons = nil
 	}
 }

@@ -85,9 +85,9 @@ func (r *Replica) stepPeer(m *wire.Message) {
 		r.stepRaft(m.ToRaft())
 		r.Advance() // a winner must know it before its followers answer
 	case raftpb.MsgTimeoutNow:
-		if !r.behindFloor() {
-			r.stepRaft(m.ToRaft())
-		}
+		r.Advance() // takes in the commit index that came before it
+		r.raft.summons = m
+		r.takeOver()
 	}
 	if newTerm {
 		r.Advance() // so r.meta.Term and r.leads are never out of date
@@ -157,6 +157,8 @@ func (r *Replica) outgoing(m *raftpb.Message) *wire.Message {
 		out.Stuck = r.stuckAt()
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.introduce(out)
+	case raftpb.MsgTimeoutNow:
+		r.heartbeat(out.To) // it may not know yet that it was promoted
 	}
 	return out
 }

@@ -61,7 +61,7 @@ func (m *meter) count(key []byte) {
 func (m *meter) load() float64 { return float64(m.rate.Load()) }
 
 // sample works out the load, about once a second.
-func (m *meter) sample(now time.Duration, s *settings.Settings) {
+func (m *meter) sample(now time.Duration, env *Env) {
 	elapsed := now - m.countedAt
 	if elapsed < 900*time.Millisecond {
 		return
@@ -70,10 +70,10 @@ func (m *meter) sample(now time.Duration, s *settings.Settings) {
 	rate := int64(float64(total-m.counted) / elapsed.Seconds())
 	m.counted, m.countedAt = total, now
 	m.rate.Store(uint64(rate))
-	if rate > s.RangeColdLoad {
+	if rate > env.Settings.RangeColdLoad {
 		m.busyAt = now
 	}
-	if hot := rate > s.RangeSplitLoad; m.hot.Swap(hot) != hot {
+	if hot := rate > env.Cluster().SplitLoad(env.Settings); m.hot.Swap(hot) != hot {
 		m.restartSamples(now)
 	}
 }

@@ -55,7 +55,7 @@ func (r *Replica) tick() {
 	if r.state >= Destroyed {
 		return
 	}
-	r.meter.sample(r.host.Now(), r.env.Settings)
+	r.meter.sample(r.host.Now(), r.env)
 	r.expireCalls()
 	switch {
 	case r.recovery != nil:
