@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/seamkv/seam/internal/frame"
 	"github.com/seamkv/seam/internal/transport"
 )
 
@@ -171,7 +172,7 @@ func (d *detector) WriteToAddress(packet []byte, to memberlist.Address) (time.Ti
 	p := parsePlace(to.Name)
 	member, _ := d.m.View().Member(p.store)
 	if sent := d.m.cfg.Endpoint.SendPacket(p.addr, packet); !sent || member.Facts.GetUsage().GetNeedsTcp() {
-		d.links.Send(p.store, transport.Bytes(packet))
+		d.links.Send(p.store, frame.Bytes(packet))
 	}
 	return time.Now(), nil
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/frame"
 )
 
 func cpuTime() time.Duration {
@@ -28,11 +30,11 @@ func echo(b *testing.B, window, size int) {
 	near, far := attach(b, 1, "127.0.0.1:0", nil), attach(b, 2, "127.0.0.1:0", nil)
 	near.SetAddrOf(2, far.Addr())
 	var back *Links
-	back = far.NewLinks(Lane_STORE, time.Minute, func(from uint64, frame []byte) error {
-		back.Send(from, Bytes(frame))
+	back = far.NewLinks(Lane_STORE, time.Minute, func(from uint64, echo []byte) error {
+		back.Send(from, frame.Bytes(echo))
 		return nil
 	})
-	message := make(Bytes, size)
+	message := make(frame.Bytes, size)
 	for i := range message {
 		message[i] = byte(rand.Uint32())
 	}

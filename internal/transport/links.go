@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/seamkv/seam/internal/frame"
 )
 
 // A link's receiver says how many bytes it has read, ackDelay after reading
@@ -79,7 +81,7 @@ func (ls *Links) Stats() Stats {
 }
 
 // Send queues m for a store, or drops it. It encodes m before it returns.
-func (ls *Links) Send(to uint64, m Message) {
+func (ls *Links) Send(to uint64, m frame.Message) {
 	found, ok := ls.links.Load(to)
 	if !ok {
 		found, _ = ls.links.LoadOrStore(to, &link{Links: ls, to: to, wake: make(chan struct{}, 1)})
@@ -100,7 +102,7 @@ type link struct {
 	running bool
 }
 
-func (l *link) enqueue(m Message) {
+func (l *link) enqueue(m frame.Message) {
 	size := m.SizeVT()
 	l.mu.Lock()
 	backlog := len(l.queue)
@@ -109,7 +111,7 @@ func (l *link) enqueue(m Message) {
 		l.dropped.Add(int64(size))
 		return
 	}
-	l.queue = appendFrame(l.queue, m, size)
+	l.queue = frame.Append(l.queue, m, size)
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
@@ -272,13 +274,13 @@ func (c *watchedConn) watch() {
 func (ls *Links) serve(c *Conn, receive func(from uint64, frame []byte) error) error {
 	frames := bufio.NewReaderSize(newAckingReader(c, ls.idle), readBuffer)
 	for {
-		frame, err := readFrame(frames, maxFrame)
-		if errors.Is(err, errOversized) || errors.Is(err, errDamaged) {
+		body, err := frame.Read(frames, maxFrame)
+		if errors.Is(err, frame.ErrOversized) || errors.Is(err, frame.ErrDamaged) {
 			return err
 		} else if err != nil || ls.e.isBanned(c.Peer.Store) {
 			return nil
 		}
-		if err := receive(c.Peer.Store, frame); err != nil {
+		if err := receive(c.Peer.Store, body); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/frame"
 	"github.com/seamkv/seam/internal/transport/proxytest"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -75,7 +76,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 func insist(t *testing.T, from, to *peer, text string) {
 	t.Helper()
 	eventually(t, text, func() bool {
-		from.Send(to.Store(), Bytes(text))
+		from.Send(to.Store(), frame.Bytes(text))
 		for len(to.got) > 0 {
 			if <-to.got == text {
 				return true
@@ -90,14 +91,14 @@ func TestFramesArriveInOrderAndTeachTheWayBack(t *testing.T) {
 	var want []string
 	for i := range 500 {
 		want = append(want, strings.Repeat(string(rune('a'+i%26)), i*i%9000+i/499*3*readBuffer))
-		a.Send(2, Bytes(want[i]))
+		a.Send(2, frame.Bytes(want[i]))
 	}
 	for i := range want {
 		if got := next(t, b.got); got != want[i] {
 			t.Fatalf("frame %d has %d bytes, want %d", i, len(got), len(want[i]))
 		}
 	}
-	b.Send(1, Bytes("back"))
+	b.Send(1, frame.Bytes("back"))
 	next(t, a.got)
 }
 
@@ -110,7 +111,7 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	insist(t, a, b, "before")
 	proxy.Cut()
 	eventually(t, "a redial", func() bool {
-		a.Send(2, Bytes("lost"))
+		a.Send(2, frame.Bytes("lost"))
 		return a.Stats().Dials > 1
 	})
 	proxy.Heal() // connections that were cut stay dead
@@ -121,7 +122,7 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t, 300*time.Millisecond)
 	for _, text := range []string{"first", "second"} {
-		a.Send(2, Bytes(text))
+		a.Send(2, frame.Bytes(text))
 		if got := next(t, b.got); got != text {
 			t.Fatalf("got %q", got)
 		}
@@ -145,7 +146,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	proxy.Cut()
 	a.SetAddrOf(2, proxy.Addr())
 	for range 3 * maxQueued >> 20 {
-		a.Send(2, make(Bytes, 1<<20))
+		a.Send(2, make(frame.Bytes, 1<<20))
 	}
 	if dropped := a.Stats().DroppedBytes; dropped < maxQueued {
 		t.Errorf("dropped only %d bytes", dropped)
@@ -235,11 +236,13 @@ func TestNonsenseEndsOnlyItsConnection(t *testing.T) {
 	var hello bytes.Buffer
 	writeHello(&hello, &Hello{Lane: Lane_STORE, Cluster: "test", Store: 9})
 	opened := hello.String()[:len(magic)+1]
-	header := func(size int) string { return string(appendFrame(nil, make(Bytes, size), size)[:headerSize]) }
+	header := func(size int) string {
+		return string(frame.Append(nil, make(frame.Bytes, size), size)[:frame.HeaderSize])
+	}
 	for name, opening := range map[string]string{
 		"a newer version":    magic + "\x03",
 		"an oversized hello": opened + header(maxHello+1),
-		"a malformed hello":  opened + string(appendFrame(nil, Bytes{0xff}, 1)),
+		"a malformed hello":  opened + string(frame.Append(nil, frame.Bytes{0xff}, 1)),
 		"an oversized frame": hello.String() + header(maxFrame+1),
 	} {
 		conn, err := net.Dial("tcp", b.Addr())
@@ -260,15 +263,15 @@ func TestAnyFlippedBitEndsTheConnection(t *testing.T) {
 	a, b := pair(t, time.Minute)
 	flips := int64(0)
 	for _, size := range []int{3, 2 * readBuffer} {
-		for at := range headerSize + 3 {
+		for at := range frame.HeaderSize + 3 {
 			conn, err := a.Dial(t.Context(), Lane_STORE, 2, b.Addr())
 			if err != nil {
 				t.Fatal(err)
 			}
-			frame := appendFrame(nil, make(Bytes, size), size)
-			frame[at] ^= 1 << (at % 8)
+			sent := frame.Append(nil, make(frame.Bytes, size), size)
+			sent[at] ^= 1 << (at % 8)
 			conn.SetDeadline(time.Now().Add(patience))
-			conn.Write(frame)
+			conn.Write(sent)
 			io.Copy(io.Discard, conn)
 			conn.Close()
 			if flips++; b.Stats().BadFrames != flips || len(b.got) > 0 {
@@ -323,7 +326,7 @@ func TestPacketsStayInTheirCluster(t *testing.T) {
 func FuzzOpening(f *testing.F) {
 	var hello bytes.Buffer
 	writeHello(&hello, &Hello{Lane: Lane_BULK, Cluster: "c", Store: 1, Addr: "a:1"})
-	f.Add(appendFrame(hello.Bytes()[len(magic):], Bytes("a frame longer than the buffer"), 30))
+	f.Add(frame.Append(hello.Bytes()[len(magic):], frame.Bytes("a frame longer than the buffer"), 30))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
 		if _, err := readHello(r); err != nil {
@@ -331,13 +334,13 @@ func FuzzOpening(f *testing.F) {
 		}
 		rest := data[len(data)-r.Len():]
 		for frames := bufio.NewReaderSize(r, 16); ; {
-			frame, err := readFrame(frames, 1<<10)
+			body, err := frame.Read(frames, 1<<10)
 			if err != nil {
 				return
 			}
 			var whole bool
-			if rest, whole = bytes.CutPrefix(rest, appendFrame(nil, Bytes(frame), len(frame))); !whole {
-				t.Fatalf("read a frame that was not sent: %q", frame)
+			if rest, whole = bytes.CutPrefix(rest, frame.Append(nil, frame.Bytes(body), len(body))); !whole {
+				t.Fatalf("read a frame that was not sent: %q", body)
 			}
 		}
 	})

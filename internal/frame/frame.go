@@ -1,0 +1,119 @@
+// Package frame cuts a connection into checksummed messages, between nodes and
+// between a node and the Go client.
+//
+// A frame is three 32-bit big-endian numbers and a body: the body's length, the
+// CRC32C of the length, and that of the body. The length has its own so that a
+// damaged one is noticed at once, and not after waiting for megabytes.
+package frame
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+// HeaderSize is what a frame adds to its body.
+const HeaderSize = 12
+
+// These mean that the other side, or the way from it, is at fault.
+var (
+	ErrOversized = errors.New("oversized frame")
+	ErrDamaged   = errors.New("damaged frame")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// Message is anything that can be put in a frame.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// Bytes is a Message that is its own encoding.
+type Bytes []byte
+
+func (b Bytes) SizeVT() int                                    { return len(b) }
+func (b Bytes) MarshalToSizedBufferVT(buf []byte) (int, error) { return copy(buf, b), nil }
+
+// Append adds a frame that holds m, whose size is known, to buf.
+func Append(buf []byte, m Message, size int) []byte {
+	start := len(buf)
+	buf = slices.Grow(buf, HeaderSize+size)[:start+HeaderSize+size]
+	header, body := buf[start:], buf[start+HeaderSize:]
+	if _, err := m.MarshalToSizedBufferVT(body); err != nil {
+		panic(fmt.Sprintf("frame: encoding a %T: %v", m, err))
+	}
+	binary.BigEndian.PutUint32(header, uint32(size))
+	binary.BigEndian.PutUint32(header[4:], checksum(header[:4]))
+	binary.BigEndian.PutUint32(header[8:], checksum(body))
+	return buf
+}
+
+// parseHeader returns the size and the checksum of the body that follows.
+func parseHeader(header []byte, limit int) (size int, sum uint32, err error) {
+	switch size := binary.BigEndian.Uint32(header); {
+	case checksum(header[:4]) != binary.BigEndian.Uint32(header[4:]):
+		return 0, 0, ErrDamaged
+	case size > uint32(limit):
+		return 0, 0, fmt.Errorf("%w: %d bytes, of %d allowed", ErrOversized, size, limit)
+	default:
+		return int(size), binary.BigEndian.Uint32(header[8:]), nil
+	}
+}
+
+// readBody reads a body into memory of its own.
+func readBody(r io.Reader, size int, sum uint32) ([]byte, error) {
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return nil, err
+	}
+	return verified(body, sum)
+}
+
+func verified(body []byte, sum uint32) ([]byte, error) {
+	if checksum(body) != sum {
+		return nil, ErrDamaged
+	}
+	return body, nil
+}
+
+// Read returns the next frame's body, which is valid until r is used again.
+func Read(r *bufio.Reader, limit int) ([]byte, error) {
+	header, err := r.Peek(HeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	size, sum, err := parseHeader(header, limit)
+	if err != nil {
+		return nil, err
+	}
+	r.Discard(HeaderSize)
+	if size > r.Size() {
+		return readBody(r, size, sum)
+	}
+	body, err := r.Peek(size)
+	if err != nil {
+		return nil, err
+	}
+	r.Discard(size)
+	return verified(body, sum)
+}
+
+// ReadExactly is Read for a connection of which not a byte more may be taken.
+func ReadExactly(r io.Reader, limit int) ([]byte, error) {
+	var header [HeaderSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	size, sum, err := parseHeader(header[:], limit)
+	if err != nil {
+		return nil, err
+	}
+	return readBody(r, size, sum)
+}
