@@ -7,6 +7,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testcluster"
 )
 
 func TestEtcdctl(t *testing.T) {
@@ -36,6 +39,24 @@ func TestEtcdctl(t *testing.T) {
 		cmd.Stdin = strings.NewReader(step.stdin)
 		out, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil || !regexp.MustCompile(step.want).Match(out) {
+			t.Errorf("etcdctl %s: %v\n%s\nwant %s", step.args, err, out, step.want)
+		}
+	}
+}
+
+func TestEtcdctlOverTLS(t *testing.T) {
+	var dir string
+	cluster := testcluster.Start(t, testcluster.Config{Secure: true, Prepare: func(_ int, cfg *node.Config) { dir = cfg.CertsDir }})
+	const client = "--cacert ca.crt --cert client.crt --key client.key "
+	for _, step := range []struct{ args, want string }{
+		{client + "put a 1", `^OK\n$`},
+		{client + "endpoint health --cluster", `(?s)(https://\S+ is healthy.*){3}`},
+		{"--cacert ca.crt --command-timeout 1s put a 2", `Error:`},
+		{client + "get a", `^a\n1\n$`},
+	} {
+		cmd := exec.CommandContext(t.Context(), "etcdctl", strings.Fields(step.args)...)
+		cmd.Dir, cmd.Env = dir, []string{"ETCDCTL_API=3", "ETCDCTL_ENDPOINTS=https://" + cluster.Endpoints()[1]}
+		if out, err := cmd.CombinedOutput(); !regexp.MustCompile(step.want).Match(out) {
 			t.Errorf("etcdctl %s: %v\n%s\nwant %s", step.args, err, out, step.want)
 		}
 	}

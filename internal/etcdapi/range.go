@@ -141,6 +141,8 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.
 		options = append(options, client.Limit(sel.room+1))
 	}
 	resp := &pb.RangeResponse{Header: s.node.header(0)}
+	held := claim{budget: s.budget}
+	defer held.release()
 	for page, err := range s.c.Pages(ctx, r.Key, endOf(r.Key, r.RangeEnd), options...) {
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
@@ -149,6 +151,9 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.
 		resp.Count += int64(len(page.Items))
 		if sel.add(page.Items); sel.bytes > maxResponseBytes {
 			return nil, errResponseTooLarge
+		}
+		if err := held.resize(sel.bytes); err != nil {
+			return nil, err
 		}
 		if flush != nil && len(sel.kvs) > 0 {
 			if err := flush(&pb.RangeResponse{Kvs: sel.take()}); err != nil {

@@ -24,6 +24,8 @@ type Node struct {
 	Addr string
 	// TLS says whether the members' URLs are https.
 	TLS bool
+	// Budget bounds the bytes of the large calls that are being served.
+	Budget int64
 	// IDs goes into every response, and must be cheap.
 	IDs       func() (cluster, store uint64)
 	DiskBytes func() int64
@@ -33,15 +35,16 @@ type Node struct {
 // Register adds the KV service to a server, and the parts of the Maintenance
 // and Cluster services that tools call before they start.
 func Register(s grpc.ServiceRegistrar, c *client.Client, node Node) {
-	pb.RegisterKVServer(s, &kvServer{c: c, node: node})
+	pb.RegisterKVServer(s, &kvServer{c: c, node: node, budget: &budget{limit: node.Budget}})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }
 
 type kvServer struct {
 	pb.UnimplementedKVServer
-	c    *client.Client
-	node Node
+	c      *client.Client
+	node   Node
+	budget *budget
 }
 
 // Compact refuses rather than pretends: old versions would still be there.

@@ -47,6 +47,11 @@ func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
+	held := claim{budget: s.budget}
+	defer held.release()
+	if err := held.resize(len(r.Value)); err != nil {
+		return nil, err
+	}
 	put, err := s.c.Put(ctx, r.Key, r.Value, withPrevious(r.PrevKv))
 	if err != nil {
 		return nil, statusOf(ctx, err)

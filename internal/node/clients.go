@@ -24,7 +24,7 @@ func (n *Node) serveClients() (err error) {
 		return err
 	}
 	etcdapi.Register(n.server.GRPC(), n.client, etcdapi.Node{
-		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses,
+		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, Budget: max(n.cfg.Settings.NodeMemory/16, 16<<20),
 		IDs: func() (cluster, store uint64) {
 			in := n.instance.Load()
 			return xxhash.Sum64String(in.members().ClusterID()), in.id

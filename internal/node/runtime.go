@@ -14,7 +14,10 @@ import (
 // cores is how many the process may use, before TuneRuntime adds processors.
 var cores = runtime.GOMAXPROCS(0)
 
-const spareProcessors = 2
+const (
+	spareProcessors = 2
+	programBytes    = 64 << 20
+)
 
 // collectEvery is the aim, in seconds, for the time between garbage collections.
 // One slows requests for some milliseconds, so this keeps them out of the p99.
@@ -30,9 +33,10 @@ func TuneRuntime(s settings.Settings) {
 		runtime.GOMAXPROCS(cores + spareProcessors)
 	}
 	// With cgo the engine's cache and memtables, nearly half, are outside Go's heap.
+	// So are the program itself, and what malloc keeps.
 	limit := s.NodeMemory
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		limit /= 2
+		limit = max(limit/2-programBytes, limit/4)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
