@@ -14,12 +14,17 @@ import (
 
 // A current read is answered only after a majority has said, since the read was
 // done, that it has voted for no later leader (R2). That is Raft's ReadIndex,
-// except that one message asks a peer about all the ranges of a batch of reads,
-// and is answered from atomics, so neither end involves a worker.
+// except that one message asks a peer about the reads of many ranges, and is
+// answered from atomics, so neither end involves a worker.
+//
+// Reads gather while a peer has a round to answer. So rounds grow with the load,
+// and a slow peer is not asked about reads that another has confirmed meanwhile.
 
 const (
 	// confirmTimeout is when the reads of an unanswered round are refused, but for any slack.
 	confirmTimeout = 500 * time.Millisecond
+	// gatherFor is how long an unanswered round holds back the next.
+	gatherFor = time.Millisecond
 	// Responses of up to smallResponse bytes are bounded by the number of requests.
 	smallResponse = 512
 )
@@ -27,10 +32,34 @@ const (
 type confirmer struct {
 	mu        sync.Mutex
 	lastRound uint64
-	rounds    map[uint64]*round
+	rounds    map[uint64]round
+	voters    map[uint64]*voter
+
 	// held is the size of the larger responses that await confirmation.
 	held  atomic.Int64
 	limit int64
+}
+
+// unconfirmed is a read that needs some more voters to vouch for it, of those
+// that have yet to answer. It is settled once needs is 0.
+type unconfirmed struct {
+	replica.Reading
+	needs, unanswered int
+}
+
+// voter is another store, and the reads that it is yet to be asked about.
+type voter struct {
+	store    uint64
+	gathered []*unconfirmed
+	// round is its latest, until that is answered.
+	round   uint64
+	askedAt time.Duration
+}
+
+type round struct {
+	store uint64
+	at    time.Duration
+	reads []*unconfirmed
 }
 
 // hold counts a response until release, unless the limit has been reached.
@@ -44,84 +73,81 @@ func (c *confirmer) hold(resp *seampb.Response) bool {
 }
 
 func (c *confirmer) release(resp *seampb.Response) {
+	if c.held.Load() == 0 {
+		return
+	}
 	if size := int64(resp.SizeVT()); size > smallResponse {
 		c.held.Add(-size)
 	}
 }
 
-func (c *confirmer) respond(reading replica.Reading) {
-	c.release(reading.Response)
-	reading.Call.Respond(reading.Response)
-}
-
-type round struct {
-	at    time.Duration
-	reads []replica.Reading
-	// needs is how many more peers must vouch for each read.
-	needs []int8
-	// open counts the reads that still need any.
-	open int
-	asks []ask
-}
-
-// ask is the claims put to one peer; reads says which read each is for.
-type ask struct {
-	store  uint64
-	claims []uint64
-	reads  []int32
-}
-
-func (s *Store) confirm(reads []replica.Reading) {
+// confirm answers the reads once they are confirmed. It keeps the slice.
+func (s *Store) confirm(reads []unconfirmed) {
 	if len(reads) == 0 {
 		return
 	}
-	rd := &round{at: s.runtime.Mono(), reads: reads, needs: make([]int8, len(reads))}
-	for i, reading := range reads {
-		if rd.plan(s.env.Store, i) == 0 {
-			s.confirmer.respond(reading)
+	c, now := &s.confirmer, s.runtime.Mono()
+	var few [4]*voter
+	asked := few[:0]
+	var out outcome
+	c.mu.Lock()
+	for i := range reads {
+		read := &reads[i]
+		for _, m := range read.View.Layout.Range.Members {
+			if m.Learner || m.Store == s.env.Store {
+				continue
+			}
+			at := slices.IndexFunc(asked, func(v *voter) bool { return v.store == m.Store })
+			if at < 0 {
+				at, asked = len(asked), append(asked, c.voter(m.Store))
+			}
+			asked[at].gathered = append(asked[at].gathered, read)
+			read.unanswered++
+		}
+		if read.needs = (read.unanswered + 1) / 2; read.needs == 0 {
+			out.confirmed = append(out.confirmed, read)
 		}
 	}
-	if rd.open == 0 {
-		return
+	for _, v := range asked {
+		c.ask(v, now, &out)
 	}
-	asks := slices.Clone(rd.asks)
-	c := &s.confirmer
-	c.mu.Lock()
-	c.lastRound++
-	id := c.lastRound
-	if c.rounds == nil {
-		c.rounds = map[uint64]*round{}
-	}
-	c.rounds[id] = rd
 	c.mu.Unlock()
-	for _, a := range asks {
-		s.send(&wire.Batch{To: a.store, Confirm: &wire.Confirm{Round: id, Claims: a.claims}})
-	}
+	s.carryOut(&out)
 }
 
-// plan adds the claims for one read, and returns how many peers must vouch for it.
-func (rd *round) plan(self uint64, read int) int8 {
-	view := rd.reads[read].View
-	desc, voters := view.Layout.Range, 0
-	for _, m := range desc.Members {
-		if m.Learner {
-			continue
-		}
-		if voters++; m.Store == self {
-			continue
-		}
-		i := slices.IndexFunc(rd.asks, func(a ask) bool { return a.store == m.Store })
-		if i < 0 {
-			room := min(len(rd.reads)-read, 64)
-			i, rd.asks = len(rd.asks), append(rd.asks, ask{m.Store, make([]uint64, 0, 3*room), make([]int32, 0, room)})
-		}
-		a := &rd.asks[i]
-		a.claims, a.reads = append(a.claims, desc.Id, m.Replica, view.Term), append(a.reads, int32(read))
+func (c *confirmer) voter(store uint64) *voter {
+	v := c.voters[store]
+	if v == nil {
+		v = &voter{store: store}
+		c.voters[store] = v
 	}
-	if rd.needs[read] = int8(voters / 2); voters > 1 {
-		rd.open++
+	return v
+}
+
+// outcome is what is left to do once the confirmer is unlocked.
+type outcome struct {
+	questions          []*wire.Batch
+	confirmed, refused []*unconfirmed
+}
+
+// ask begins a round for what has gathered, unless it is too soon.
+func (c *confirmer) ask(v *voter, now time.Duration, out *outcome) {
+	if v.round != 0 && now < v.askedAt+gatherFor {
+		return
 	}
-	return rd.needs[read]
+	reads := slices.DeleteFunc(v.gathered, func(read *unconfirmed) bool { return read.needs == 0 })
+	if v.gathered = reads; len(reads) == 0 {
+		return
+	}
+	claims := make([]uint64, 0, 3*len(reads))
+	for _, read := range reads {
+		desc := read.View.Layout.Range
+		claims = append(claims, desc.Id, desc.OnStore(v.store).Replica, read.View.Term)
+	}
+	c.lastRound++
+	c.rounds[c.lastRound] = round{v.store, now, reads}
+	v.gathered, v.round, v.askedAt = make([]*unconfirmed, 0, len(reads)), c.lastRound, now
+	out.questions = append(out.questions, &wire.Batch{To: v.store, Confirm: &wire.Confirm{Round: v.round, Claims: claims}})
 }
 
 // vouch answers a peer's claims.
@@ -139,73 +165,89 @@ func (s *Store) vouch(from uint64, c *wire.Confirm) {
 }
 
 func (s *Store) takeConfirmed(from uint64, answer *wire.Confirmed) {
-	c := &s.confirmer
+	c, now, denied := &s.confirmer, s.runtime.Mono(), answer.Denied
+	var out outcome
 	c.mu.Lock()
-	rd := c.rounds[answer.Round]
-	if rd == nil {
-		c.mu.Unlock()
-		return
-	}
-	confirmed := rd.count(from, answer.Denied)
-	over := rd.open == 0 || len(rd.asks) == 0
-	if over {
+	if rd := c.rounds[answer.Round]; rd.store == from {
 		delete(c.rounds, answer.Round)
+		out.confirmed = rd.reads[:0]
+		for position, read := range rd.reads {
+			vouched := len(denied) == 0 || int(denied[0]) != position
+			if !vouched {
+				denied = denied[1:]
+			}
+			out.count(read, vouched)
+		}
+		v := c.voter(from)
+		if v.round == answer.Round {
+			v.round = 0
+		}
+		c.ask(v, now, &out)
 	}
 	c.mu.Unlock()
-	for _, i := range confirmed {
-		c.respond(rd.reads[i])
-	}
-	if over {
-		s.refuseRest(rd)
-	}
+	s.carryOut(&out)
 }
 
-// count takes a peer's answer, once, and returns the reads that it completes.
-func (rd *round) count(from uint64, denied []uint32) []int32 {
-	i := slices.IndexFunc(rd.asks, func(a ask) bool { return a.store == from })
-	if i < 0 {
-		return nil
-	}
-	reads := rd.asks[i].reads
-	rd.asks = slices.Delete(rd.asks, i, i+1)
-	confirmed := reads[:0]
-	for position, read := range reads {
-		if len(denied) > 0 && int(denied[0]) == position {
-			denied = denied[1:]
-		} else if rd.needs[read]--; rd.needs[read] == 0 {
-			confirmed = append(confirmed, read)
+// count takes one voter's word on a read.
+func (out *outcome) count(read *unconfirmed, vouched bool) {
+	switch read.unanswered--; {
+	case read.needs == 0:
+	case vouched:
+		if read.needs--; read.needs == 0 {
+			out.confirmed = append(out.confirmed, read)
 		}
-	}
-	rd.open -= len(confirmed)
-	return confirmed
-}
-
-// refuseRest ends a round. The leaders that were not vouched for look into it.
-func (s *Store) refuseRest(rd *round) {
-	for i, reading := range rd.reads {
-		if rd.needs[i] > 0 {
-			r := reading.Replica
-			s.confirmer.release(reading.Response)
-			s.env.Counters.Refused.Add(1)
-			reading.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
-			s.workerOf(r.RangeID()).Post(r.Doubt)
-		}
+	case read.needs > read.unanswered:
+		read.needs, out.refused = 0, append(out.refused, read)
 	}
 }
 
+// carryOut lets go of each response, since a round that nobody answers keeps its reads.
+func (s *Store) carryOut(out *outcome) {
+	for _, b := range out.questions {
+		s.send(b)
+	}
+	for _, read := range out.confirmed {
+		s.confirmer.release(read.Response)
+		read.Call.Respond(read.Response)
+		read.Reading = replica.Reading{}
+	}
+	for _, read := range out.refused {
+		r := read.Replica
+		s.confirmer.release(read.Response)
+		s.env.Counters.Refused.Add(1)
+		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
+		read.Reading = replica.Reading{}
+		s.workerOf(r.RangeID()).Post(r.Doubt)
+	}
+}
+
+// expireRounds gives up on old rounds, and asks about the reads that one held back.
 func (s *Store) expireRounds(now time.Duration) {
 	c := &s.confirmer
-	var expired []*round
+	var out outcome
 	timeout := confirmTimeout + s.env.Peers.Slack(s.env.Store)
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
 		if rd := c.rounds[id]; now >= rd.at+timeout {
-			expired = append(expired, rd)
 			delete(c.rounds, id)
+			for _, read := range rd.reads {
+				out.count(read, false)
+			}
+		}
+	}
+	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+		v := c.voters[store]
+		if c.ask(v, now, &out); now >= v.askedAt+timeout {
+			delete(c.voters, store)
 		}
 	}
 	c.mu.Unlock()
-	for _, rd := range expired {
-		s.refuseRest(rd)
-	}
+	s.carryOut(&out)
+}
+
+// abandonRounds refuses every read that awaits confirmation.
+func (s *Store) abandonRounds() {
+	now := s.runtime.Mono()
+	s.expireRounds(now + time.Hour) // this begins rounds for those that had gathered
+	s.expireRounds(now + 2*time.Hour)
 }

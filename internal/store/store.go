@@ -71,6 +71,7 @@ func Open(cfg Config) (*Store, error) {
 	s.confirmer.limit = max(cfg.Settings.NodeMemory/32, 16<<20)
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1
+	s.confirmer.rounds, s.confirmer.voters = map[uint64]round{}, map[uint64]*voter{}
 	s.confirmer.lastRound = random.Uint64() >> 32
 
 	err := s.openFiles(cfg, random)
@@ -213,7 +214,7 @@ func (s *Store) Close() error {
 	for _, r := range s.index.all() {
 		r.Abandon()
 	}
-	s.expireRounds(s.runtime.Mono() + time.Hour)
+	s.abandonRounds()
 	s.control.close()
 	return s.closeFiles()
 }

@@ -46,7 +46,7 @@ func (s *Store) route(calls []replica.Call) {
 	s.enqueue(queued) // writes have further to go, so they leave first
 
 	queued = queued[:0]
-	var current []replica.Reading
+	var current []unconfirmed
 	now := s.Now()
 	for _, c := range calls {
 		if c.Request.Read == nil {
@@ -85,12 +85,12 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 }
 
 // conclude answers a read, or adds it to those that must be confirmed first.
-func (s *Store) conclude(reading replica.Reading, current []replica.Reading) []replica.Reading {
+func (s *Store) conclude(reading replica.Reading, current []unconfirmed) []unconfirmed {
 	switch {
 	case reading.Call.Request.Read.Mode != seampb.Read_CURRENT:
 		reading.Call.Respond(reading.Response)
 	case s.confirmer.hold(reading.Response):
-		return append(current, reading)
+		return append(current, unconfirmed{Reading: reading})
 	default:
 		s.env.Counters.Refused.Add(1)
 		reading.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")

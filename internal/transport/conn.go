@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/socket"
 )
 
 // Each side opens with magic, one byte of version, and a frame that holds a
@@ -26,7 +27,8 @@ type Conn struct {
 	// Peer is the other side's hello.
 	Peer *Hello
 
-	raw    net.Conn // under TLS
+	raw    net.Conn     // under TLS
+	out    *socket.Conn // between the two, if this end dialled
 	frames *bufio.Reader
 	forget func() bool // undoes the endpoint's hold on the connection
 }

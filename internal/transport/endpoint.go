@@ -185,9 +185,10 @@ func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr strin
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: raw, raw: raw}
+	out := socket.Wrap(raw)
+	c := &Conn{Conn: out, raw: raw, out: out}
 	if e.port.certs != nil {
-		c.Conn = tls.Client(raw, e.port.certs.Peer())
+		c.Conn = tls.Client(out, e.port.certs.Peer())
 	}
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	err = e.introduce(c, lane, store)

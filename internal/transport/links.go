@@ -80,34 +80,38 @@ func (ls *Links) Stats() Stats {
 	return Stats{ls.sent.Load(), ls.dropped.Load(), ls.dials.Load(), ls.open.Load(), ls.bad.Load()}
 }
 
-// Send queues m for a store, or drops it. It encodes m before it returns.
+// Send sends m to a store, or drops it. It encodes m before it returns, and never waits.
 func (ls *Links) Send(to uint64, m frame.Message) {
 	found, ok := ls.links.Load(to)
 	if !ok {
-		found, _ = ls.links.LoadOrStore(to, &link{Links: ls, to: to, wake: make(chan struct{}, 1)})
+		found, _ = ls.links.LoadOrStore(to, &link{Links: ls, to: to})
 	}
 	found.(*link).enqueue(m)
 }
 
-// link is the way to one peer. Its writer runs while it has a connection or a backlog.
+// link is the way to one peer. Its keeper runs while it has a connection or a backlog.
 type link struct {
 	*Links
-	to   uint64
-	wake chan struct{}
-	// refusals counts the dials in a row that were turned away. It is the writer's.
+	to uint64
+	// refusals counts the dials in a row that were turned away. It is the keeper's.
 	refusals int
 
-	mu      sync.Mutex
-	queue   []byte // whole frames
-	running bool
+	mu           sync.Mutex
+	conn         *watchedConn
+	queue, spare []byte // whole frames
+	// writing is set while somebody is in flush.
+	running, writing bool
 }
 
 func (l *link) enqueue(m frame.Message) {
 	size := m.SizeVT()
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	backlog := len(l.queue)
+	if l.conn != nil {
+		backlog += l.conn.out.Unsent()
+	}
 	if backlog >= maxQueued || size > maxFrame {
-		l.mu.Unlock()
 		l.dropped.Add(int64(size))
 		return
 	}
@@ -115,36 +119,49 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	l.mu.Unlock()
-	if backlog == 0 {
-		l.rouse()
-	}
+	l.flush()
 }
 
-func (l *link) rouse() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+// flush writes the queue, unless another caller is at it and will. The connection
+// is eager, so this never waits. The caller holds mu.
+func (l *link) flush() {
+	if l.writing {
+		return
 	}
+	l.writing = true
+	for l.conn != nil && len(l.queue) > 0 {
+		conn, frames := l.conn, l.queue
+		l.queue, l.spare = l.spare[:0], nil
+		l.mu.Unlock()
+		if err := conn.write(frames); err != nil {
+			l.dropped.Add(int64(len(frames)))
+			conn.raw.Close()
+		} else {
+			l.sent.Add(int64(len(frames)))
+		}
+		l.mu.Lock()
+		if cap(frames) <= maxSpare {
+			l.spare = frames
+		}
+	}
+	l.writing = false
 }
 
-// take returns the backlog, and makes spare the next.
-func (l *link) take(spare []byte) []byte {
+func (l *link) dropQueue() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	backlog := l.queue
-	l.queue = spare[:0]
-	return backlog
+	l.dropped.Add(int64(len(l.queue)))
+	l.queue = nil
 }
 
-// retire ends the writer's run unless there is a backlog.
+// retire ends the keeper's run unless there is a backlog.
 func (l *link) retire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) > 0 && l.e.ctx.Err() == nil {
 		return false
 	}
-	l.queue, l.running = nil, false
+	l.queue, l.spare, l.running = nil, nil, false
 	return true
 }
 
@@ -157,7 +174,7 @@ func (l *link) run() {
 		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to)
 		l.noteDial(err)
 		if err != nil {
-			l.dropped.Add(int64(len(l.take(nil))))
+			l.dropQueue()
 			hungUp = l.refusals == 1
 			sleep(l.e.ctx, redialPause)
 			continue
@@ -165,7 +182,7 @@ func (l *link) run() {
 		// A slow opening suggests a long round trip.
 		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
 		c := &watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack}
-		l.pump(c)
+		l.use(c)
 		hungUp = c.sent > 0 && isHangUp(c.ended)
 	}
 }
@@ -192,35 +209,22 @@ func (l *link) slack() time.Duration {
 	return l.judge.Slack(l.to)
 }
 
-// pump writes until the connection ends. Whatever was queued during one write
-// goes out in the next, so batches grow with load and no frame waits for a timer.
-func (l *link) pump(c *watchedConn) {
+// use lets senders write to a connection until it ends.
+func (l *link) use(c *watchedConn) {
 	l.open.Add(1)
 	defer l.open.Add(-1)
-	var ended atomic.Bool
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		c.watch()
-		ended.Store(true)
-		l.rouse()
-	})
-	defer watcher.Wait()
-	defer c.Close()
+	c.out.MakeEager()
+	l.setConn(c)
+	c.watch()
+	l.dropped.Add(int64(c.out.Unsent()))
+	l.setConn(nil)
+}
 
-	var buf []byte
-	for ; !ended.Load(); <-l.wake {
-		if buf = l.take(buf); len(buf) == 0 {
-			continue
-		}
-		if err := c.write(buf); err != nil {
-			l.dropped.Add(int64(len(buf)))
-			return
-		}
-		l.sent.Add(int64(len(buf)))
-		if cap(buf) > maxSpare {
-			buf = nil
-		}
-	}
+func (l *link) setConn(c *watchedConn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conn = c
+	l.flush()
 }
 
 // watchedConn is a sender's connection. Its read deadline is when it will count

@@ -1,0 +1,79 @@
+package socket
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Conn is a connection that can be made eager: its Write then never waits. What the
+// kernel does not take at once is kept, and sent by a goroutine that lasts as long.
+// So whoever has something to say writes it, and no other thread must wake first.
+type Conn struct {
+	net.Conn
+	eager atomic.Bool
+	// unsent counts the backlog, and the part of it that is being written.
+	unsent atomic.Int64
+
+	mu      sync.Mutex
+	direct  directWriter
+	backlog []byte
+	err     error
+}
+
+// Wrap returns a connection that behaves as conn does, until MakeEager.
+func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+
+// MakeEager must not be called during a Write. The caller must bound Unsent from
+// then on, and Close discards it.
+func (c *Conn) MakeEager() {
+	if s, ok := c.Conn.(syscall.Conn); ok {
+		if raw, err := s.SyscallConn(); err == nil {
+			c.direct.attach(raw)
+		}
+	}
+	c.eager.Store(true)
+}
+
+// Unsent is how many written bytes the kernel has not taken yet.
+func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if !c.eager.Load() {
+		return c.Conn.Write(p)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return 0, c.err
+	}
+	rest, draining := p, c.Unsent() > 0
+	if !draining {
+		rest = p[c.direct.write(p):]
+	}
+	if len(rest) > 0 {
+		c.backlog = append(c.backlog, rest...)
+		c.unsent.Add(int64(len(rest)))
+		if !draining {
+			go c.drain()
+		}
+	}
+	return len(p), nil
+}
+
+// drain also meets the errors, which a direct write only takes for a full buffer.
+func (c *Conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var taken []byte
+	for len(c.backlog) > 0 && c.err == nil {
+		taken, c.backlog = c.backlog, taken[:0]
+		c.mu.Unlock()
+		_, err := c.Conn.Write(taken)
+		c.mu.Lock()
+		c.err = err
+		c.unsent.Add(-int64(len(taken)))
+	}
+	c.backlog = nil
+}
