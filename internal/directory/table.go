@@ -21,7 +21,7 @@ import (
 // concurrent use, and lookups take no lock. Routes passed to it or returned by
 // it must not be changed.
 type Table struct {
-	index atomic.Pointer[index] // replaced under mu
+	index atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
 
 	mu      sync.Mutex
 	entries map[*seampb.Route]*entry // the routes in the index
@@ -43,7 +43,7 @@ func New() *Table {
 		entries: make(map[*seampb.Route]*entry),
 		bySeq:   btree.NewG(16, func(a, b *entry) bool { return a.seq < b.seq }),
 	}
-	t.index.Store(newIndex(leavesOf([]piece{{}})))
+	t.index.Store(keys.NewMap[*seampb.Route]())
 	return t
 }
 
@@ -79,11 +79,11 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	t.bySeq.ReplaceOrInsert(t.entries[route])
 
 	span, x := route.Range.Span(), t.index.Load()
-	old := slices.Collect(x.overlapping(span))
+	old := slices.Collect(x.Overlapping(span))
 	replacement := overlay(old, route)
 	t.count(replacement, +1)
 	t.count(old, -1)
-	t.index.Store(x.with(span, replacement))
+	t.index.Store(x.With(span, replacement))
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
@@ -91,11 +91,14 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	return true
 }
 
-func (p piece) yieldsTo(route *seampb.Route) bool { return p.route == nil || Newer(route, p.route) }
+// A piece is a span and the newest route known for it, or nil.
+type piece = keys.Piece[*seampb.Route]
+
+func yields(p piece, route *seampb.Route) bool { return p.Value == nil || Newer(route, p.Value) }
 
 func (t *Table) isNews(route *seampb.Route) bool {
-	for p := range t.index.Load().overlapping(route.Range.Span()) {
-		if p.yieldsTo(route) {
+	for p := range t.index.Load().Overlapping(route.Range.Span()) {
+		if yields(p, route) {
 			return true
 		}
 	}
@@ -106,21 +109,21 @@ func (t *Table) isNews(route *seampb.Route) bool {
 func overlay(pieces []piece, route *seampb.Route) (result []piece) {
 	span := route.Range.Span()
 	for _, p := range pieces {
-		if !p.yieldsTo(route) {
+		if !yields(p, route) {
 			result = append(result, p)
 			continue
 		}
 		if bytes.Compare(p.Start, span.Start) < 0 {
-			result = append(result, piece{keys.Span{Start: p.Start, End: span.Start}, p.route})
+			result = append(result, piece{Span: keys.Span{Start: p.Start, End: span.Start}, Value: p.Value})
 		}
 		won := p.Intersect(span)
-		if last := len(result) - 1; last >= 0 && result[last].route == route {
+		if last := len(result) - 1; last >= 0 && result[last].Value == route {
 			result[last].End = won.End
 		} else {
-			result = append(result, piece{won, route})
+			result = append(result, piece{Span: won, Value: route})
 		}
 		if keys.CompareEnds(span.End, p.End) < 0 {
-			result = append(result, piece{keys.Span{Start: span.End, End: p.End}, p.route})
+			result = append(result, piece{Span: keys.Span{Start: span.End, End: p.End}, Value: p.Value})
 		}
 	}
 	return result
@@ -129,9 +132,9 @@ func overlay(pieces []piece, route *seampb.Route) (result []piece) {
 // count notes that pieces have come or gone, and forgets routes that have none left.
 func (t *Table) count(pieces []piece, delta int) {
 	for _, p := range pieces {
-		if e := t.entries[p.route]; e != nil {
+		if e := t.entries[p.Value]; e != nil {
 			if e.pieces += delta; e.pieces == 0 {
-				delete(t.entries, p.route)
+				delete(t.entries, p.Value)
 				t.bySeq.Delete(e)
 			}
 		}
@@ -139,7 +142,7 @@ func (t *Table) count(pieces []piece, delta int) {
 }
 
 // Lookup returns the newest known route that covers key, or nil.
-func (t *Table) Lookup(key []byte) *seampb.Route { return t.index.Load().find(key, false) }
+func (t *Table) Lookup(key []byte) *seampb.Route { return t.index.Load().At(key) }
 
 // Before returns the newest known route that covers the keys just before key,
 // or nil. Nothing comes before the empty key.
@@ -147,7 +150,7 @@ func (t *Table) Before(key []byte) *seampb.Route {
 	if len(key) == 0 {
 		return nil
 	}
-	return t.index.Load().find(key, true)
+	return t.index.Load().Before(key).Value
 }
 
 // Span returns the routes that are the newest for some key of span, each once,
@@ -158,14 +161,14 @@ func (t *Table) Span(span keys.Span, limit int) (routes []*seampb.Route) {
 		return nil
 	}
 	cut := make(map[*seampb.Route]bool) // seen, and may have another piece further on
-	for p := range t.index.Load().overlapping(span) {
-		if p.route == nil || cut[p.route] {
+	for p := range t.index.Load().Overlapping(span) {
+		if p.Value == nil || cut[p.Value] {
 			continue
 		}
-		if !bytes.Equal(p.End, p.route.Range.End) {
-			cut[p.route] = true
+		if !bytes.Equal(p.End, p.Value.Range.End) {
+			cut[p.Value] = true
 		}
-		if routes = append(routes, p.route); len(routes) == limit {
+		if routes = append(routes, p.Value); len(routes) == limit {
 			break
 		}
 	}

@@ -137,9 +137,6 @@ func TestManyLeaves(t *testing.T) {
 			t.Fatalf("step %d: Changes and Span disagree", step)
 		}
 	}
-	if leaves := len(table.index.Load().leaves); leaves > 4 {
-		t.Errorf("%d leaves are left", leaves)
-	}
 }
 
 func tiled(n int, generation uint64, table *Table) *Table {

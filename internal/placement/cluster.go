@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -43,6 +44,7 @@ type Cluster struct {
 	meanLeaders, meanLoad, rangeLoad float64
 	// slowAbove is the Delay from which a store is slow.
 	slowAbove time.Duration
+	calm      bool
 }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
@@ -74,7 +76,17 @@ func NewCluster(facts []Store) *Cluster {
 	assignShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
+	c.calm = !slices.ContainsFunc(stores, c.wantsChange)
 	return c
+}
+
+// Calm reports whether every store is well, and has about its share. Nothing that
+// an idle range could do is then urgent.
+func (c *Cluster) Calm() bool { return c.calm }
+
+func (c *Cluster) wantsChange(s store) bool {
+	return s.Status != Gone && (!s.open() || c.slow(&s) ||
+		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance())
 }
 
 func (c *Cluster) takeMeans() {

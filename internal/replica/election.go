@@ -16,6 +16,7 @@ import (
 const (
 	commitOverdue = 500 * time.Millisecond
 	auditInterval = 10 * time.Second
+	auditPatrols  = 4
 	probeRetry    = 250 * time.Millisecond
 	probeTimeout  = time.Second
 
@@ -69,7 +70,7 @@ func (r *Replica) shuns(store uint64) bool {
 func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) == peers.Healthy }
 
 func (r *Replica) watchLeader() {
-	g, quiet := r.raft, auditInterval
+	g, quiet := r.raft, max(auditInterval, auditPatrols*r.patrolInterval())
 	if r.log.LastIndex() > r.meta.Commit || r.state == Uninitialized {
 		quiet = commitOverdue
 	}

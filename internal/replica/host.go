@@ -23,6 +23,8 @@ type Env struct {
 	// Accompanied means that the node was told of other nodes, so its cluster
 	// may have grown, whatever an old copy of its disk says (R19).
 	Accompanied bool
+	// PatrolShare is what each replica adds to the time between an idle range's checks.
+	PatrolShare time.Duration
 
 	Settings  *settings.Settings
 	Engine    *mvcc.Engine

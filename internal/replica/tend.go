@@ -9,8 +9,12 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
-// tendInterval is how often a leader looks its range over when nothing prompts it.
-const tendInterval = time.Second
+const (
+	// tendInterval is how often a leader looks its range over when nothing prompts it.
+	tendInterval = time.Second
+	// longestPatrol is the same for an idle range among thousands.
+	longestPatrol = 8 * time.Second
+)
 
 // chores is what a leader is doing to its range. There is no master: each leader
 // decides its own splits, merges and moves.
@@ -48,33 +52,57 @@ func (r *Replica) tendNow() {
 	r.tend()
 }
 
-// tend does the most urgent thing that the range needs: finish a merge, restore
-// its replicas, split, move, and last of all merge.
 func (r *Replica) tend() {
 	l := r.raft.leader
 	if !r.due(l.tendAt) {
 		return
 	}
-	l.tendAt = r.host.Now() + tendInterval
+	l.tendAt = r.host.Now() + r.patrolInterval()
+	if !r.doChores() || r.meter.load() > float64(r.env.Settings.RangeColdLoad) {
+		l.tendAt = min(l.tendAt, r.host.Now()+tendInterval)
+	}
 	r.wakeAt(l.tendAt)
+}
+
+// patrolInterval is how long a range that needs nothing is left alone. It grows
+// with the store's replicas, so that an idle store's cost does not; but only while
+// the cluster is calm, and Rouse ends it when that is no longer so.
+func (r *Replica) patrolInterval() time.Duration {
+	if !r.env.Cluster().Calm() {
+		return tendInterval
+	}
+	return min(max(time.Duration(r.host.Held())*r.env.PatrolShare, tendInterval), longestPatrol)
+}
+
+// Rouse has a leader look its range over soon. Call it on the worker.
+func (r *Replica) Rouse() {
+	if r.leads() && r.raft.leader.tendAt > r.host.Now()+tendInterval {
+		r.tendIn(time.Duration(r.host.Rand().Int64N(int64(tendInterval))))
+	}
+}
+
+// doChores does the most urgent thing that the range needs: finish a merge, restore
+// its replicas, split, move, and last of all merge. It reports whether it needs nothing.
+func (r *Replica) doChores() (idle bool) {
+	l := r.raft.leader
 	r.countQuorum()
 	l.full = r.majorityFull()
 	r.collectIfObsolete()
 	r.checkHandOver()
 	if !r.serving() {
 		r.learnChange()
-		return
+		return false
 	}
 	if !l.quorum || r.outlived() {
-		return
+		return false
 	}
 	r.closeSplits()
 	if r.changing() || r.state == Frozen {
-		return
+		return false
 	}
 	if r.layout.Merge != nil {
 		r.driveMerge()
-		return
+		return false
 	}
 	step := r.nextPlacement()
 	switch {
@@ -88,7 +116,9 @@ func (r *Replica) tend() {
 	case r.compare():
 	case r.steady():
 		r.seekMerge()
+		return step.Action == placement.Stay && l.comparison == nil && r.engagedTo() == 0 && !r.eager()
 	}
+	return false
 }
 
 // changing reports whether the leader must wait before it proposes a change.

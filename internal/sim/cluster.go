@@ -24,6 +24,8 @@ type Config struct {
 	Keys []string
 	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
 	Still bool
+	// PatrolShare lets a few ranges be left alone for as long as thousands would be.
+	PatrolShare time.Duration
 	// CheckEvery is how often every replica is looked over.
 	CheckEvery time.Duration
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.

@@ -67,7 +67,7 @@ func (n *Node) Start() {
 	p.store, err = store.Open(store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
-		Cluster: func() *placement.Cluster { return p.view.cluster },
+		Cluster: func() *placement.Cluster { return p.view.cluster }, PatrolShare: c.config.PatrolShare,
 		Witness: func(id uint64) (store.Witness, error) { return witnessOf{p, id}, nil },
 	})
 	if err != nil {

@@ -89,7 +89,7 @@ func randomConfig(seed uint64) Config {
 	}
 	return Config{
 		Seed: seed, Nodes: pick(c, 3, 3, 3, 4, 5), Workers: pick(c, 1, 2, 3), Zones: pick(c, 1, 3),
-		Settings: s, Keys: keys, Pace: pace,
+		Settings: s, Keys: keys, Pace: pace, PatrolShare: time.Duration(seed%2) * time.Second,
 	}
 }
 

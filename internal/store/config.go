@@ -50,6 +50,9 @@ type Config struct {
 	// Accompanied is set if the node was told of other nodes. On a disk that is not
 	// shown to be current, it then serves nothing until it has found one.
 	Accompanied bool
+	// PatrolShare is what each replica adds to the time between an idle range's
+	// checks; 0 is a millisecond.
+	PatrolShare time.Duration
 }
 
 // Runtime gives a store time and threads.

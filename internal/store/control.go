@@ -32,6 +32,7 @@ type control struct {
 
 	now, tickAt time.Duration
 	ticks       int
+	calm        bool
 	maintaining atomic.Bool
 	hung        atomic.Bool
 	stalled     atomic.Bool
@@ -88,6 +89,10 @@ func (c *control) tick() {
 	}
 	for _, change := range changes {
 		s.announce(change)
+	}
+	wasCalm := c.calm
+	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
+		s.visitAll((*replica.Replica).Rouse)
 	}
 	s.expireRounds(c.now)
 	c.receiver.Tick()

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/google/btree"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/replica"
@@ -18,7 +16,8 @@ import (
 type index struct {
 	mu       sync.RWMutex
 	replicas map[uint64]*replica.Replica
-	holdings *btree.BTreeG[holding]
+	// holders is replaced under mu, and read without it.
+	holders atomic.Pointer[keys.Map[*replica.Replica]]
 }
 
 type holding struct {
@@ -28,7 +27,7 @@ type holding struct {
 
 func (x *index) init() {
 	x.replicas = map[uint64]*replica.Replica{}
-	x.holdings = btree.NewG(16, func(a, b holding) bool { return bytes.Compare(a.span.Start, b.span.Start) < 0 })
+	x.holders.Store(keys.NewMap[*replica.Replica]())
 }
 
 func (x *index) add(r *replica.Replica) {
@@ -55,60 +54,65 @@ func (x *index) len() int {
 	return len(x.replicas)
 }
 
+// unordered returns the replicas, for a use on which their order has no effect.
+func (x *index) unordered() []*replica.Replica {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return slices.AppendSeq(make([]*replica.Replica, 0, len(x.replicas)), maps.Values(x.replicas))
+}
+
 // all returns the replicas in the order of their ranges' IDs.
 func (x *index) all() []*replica.Replica {
-	x.mu.RLock()
-	all := slices.Collect(maps.Values(x.replicas))
-	x.mu.RUnlock()
+	all := x.unordered()
 	slices.SortFunc(all, func(a, b *replica.Replica) int { return cmp.Compare(a.RangeID(), b.RangeID()) })
 	return all
 }
 
 // holder returns the replica that holds a key, or nil.
-func (x *index) holder(key []byte) *replica.Replica {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.at(key).replica
-}
-
-func (x *index) at(key []byte) (found holding) {
-	x.holdings.DescendLessOrEqual(holding{span: keys.Span{Start: key}}, func(h holding) bool {
-		if keys.Before(key, h.span.End) {
-			found = h
-		}
-		return false
-	})
-	return found
-}
+func (x *index) holder(key []byte) *replica.Replica { return x.holders.Load().At(key) }
 
 // overlapping returns the holdings that have keys in a span, from left to right.
 func (x *index) overlapping(span keys.Span) (found []holding) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if first := x.at(span.Start); first.replica != nil {
-		span.Start = first.span.Start
-	}
-	x.holdings.AscendGreaterOrEqual(holding{span: span}, func(h holding) bool {
-		inside := keys.Before(h.span.Start, span.End)
-		if inside {
-			found = append(found, h)
+	for p := range x.holders.Load().Overlapping(span) {
+		if p.Value != nil {
+			found = append(found, holding{p.Span, p.Value})
 		}
-		return inside
-	})
+	}
 	return found
 }
 
 // assign takes away some replicas' keys and makes new holdings, in one step. A
-// new holding replaces the one with the same start.
+// new holding replaces the one that its replica had.
 func (x *index) assign(losers []*replica.Replica, holdings ...holding) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	holders := x.holders.Load()
 	for _, r := range losers {
-		if h := x.at(r.View().Start); h.replica == r {
-			x.holdings.Delete(h)
-		}
+		holders = release(holders, r.View().Start, r)
 	}
 	for _, h := range holdings {
-		x.holdings.ReplaceOrInsert(h)
+		holders = release(holders, h.span.Start, h.replica).Assign(h.span, h.replica)
 	}
+	x.holders.Store(holders)
+}
+
+// release frees what a replica holds from its start on, and joins that to any free
+// keys beside it, so that gaps do not pile up.
+func release(holders *keys.Map[*replica.Replica], start []byte, r *replica.Replica) *keys.Map[*replica.Replica] {
+	if holders.At(start) != r {
+		return holders
+	}
+	free := keys.Span{Start: start}
+	if len(start) > 0 {
+		if left := holders.Before(start); left.Value == nil {
+			free.Start = left.Start
+		}
+	}
+	for p := range holders.Overlapping(keys.Span{Start: start}) {
+		if p.Value != nil && p.Value != r {
+			break
+		}
+		free.End = p.End
+	}
+	return holders.Assign(free, nil)
 }

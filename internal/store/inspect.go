@@ -82,7 +82,7 @@ func (s *Store) Stats() Stats {
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(),
 	}
-	for _, r := range s.index.all() {
+	for _, r := range s.index.unordered() {
 		v := r.View()
 		if v.State >= replica.Destroyed {
 			continue

@@ -88,12 +88,17 @@ func (s *Store) announce(c peers.Change) {
 	if c.Health == peers.Silent || c.Restarted {
 		s.control.Post(func() { s.control.lost(c.Store) })
 	}
+	s.visitAll(func(r *replica.Replica) { r.PeerChanged(c) })
+}
+
+// visitAll has each replica's worker call visit.
+func (s *Store) visitAll(visit func(*replica.Replica)) {
 	all := s.index.all()
 	for _, w := range s.workers {
 		w.Post(func() {
 			for _, r := range all {
 				if s.workerOf(r.RangeID()) == w {
-					r.PeerChanged(c)
+					visit(r)
 				}
 			}
 		})

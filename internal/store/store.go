@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -62,7 +63,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Accompanied = cfg.Accompanied
+	s.env.Accompanied, s.env.PatrolShare = cfg.Accompanied, cmp.Or(cfg.PatrolShare, time.Millisecond)
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -175,7 +176,7 @@ func (s *Store) fail(err error) {
 func (s *Store) Bootstrap() error {
 	s.world.Lock()
 	defer s.world.Unlock()
-	if len(s.index.all()) > 0 {
+	if s.index.len() > 0 {
 		return errors.New("the store already has replicas")
 	}
 	w := s.workerOf(replica.FirstRange)

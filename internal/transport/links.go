@@ -135,7 +135,6 @@ func (l *link) flush() {
 		l.mu.Unlock()
 		if err := conn.write(frames); err != nil {
 			l.dropped.Add(int64(len(frames)))
-			conn.raw.Close()
 		} else {
 			l.sent.Add(int64(len(frames)))
 		}
@@ -183,7 +182,7 @@ func (l *link) run() {
 		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
 		c := &watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack}
 		l.use(c)
-		hungUp = c.sent > 0 && isHangUp(c.ended)
+		hungUp = c.hungUp()
 	}
 }
 
@@ -251,6 +250,13 @@ func (c *watchedConn) write(buf []byte) error {
 	c.mu.Unlock()
 	_, err := c.Write(buf)
 	return err
+}
+
+// hungUp reports whether the peer ended a connection that had been used.
+func (c *watchedConn) hungUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sent > 0 && isHangUp(c.ended)
 }
 
 // watch reads receipts, and closes the connection when they stop.
