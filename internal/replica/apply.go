@@ -22,6 +22,9 @@ type applyOutcome struct {
 	changed bool
 }
 
+// Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
+func (r *Replica) Awaited() bool { return len(r.proposed)+len(r.parked) > 0 }
+
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {
@@ -101,11 +104,11 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
 	case p.writes != nil:
 		return r.applyWrites(b, p.writes, p.calls)
 	case len(e.Data) > 0:
-		var writes wire.Writes
-		if err := writes.UnmarshalVTUnsafe(e.Data[1:]); err != nil {
+		writes, err := r.host.Decoder().Decode(e.Data[1:])
+		if err != nil {
 			return fmt.Errorf("%w: range %d, entry %d: %w", ErrSenseless, r.rangeID, e.GetIndex(), err)
 		}
-		return r.applyWrites(b, &writes, nil)
+		return r.applyWrites(b, writes, nil)
 	}
 	return nil
 }

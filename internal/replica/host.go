@@ -67,6 +67,7 @@ type Host interface {
 	SendAfterLog(store uint64, m *wire.Message)
 	AfterLog(func())
 	LogBatch() *raftlog.Batch
+	Decoder() *wire.WritesDecoder
 	// AfterSync waits until all that is committed to the engine is durable.
 	// AfterCheckpoint is the same, but in no hurry.
 	AfterSync(func())

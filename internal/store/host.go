@@ -32,6 +32,7 @@ func (w *worker) Post(fn func()) {
 func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(store, m) }
 func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
 func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
+func (w *worker) Decoder() *wire.WritesDecoder               { return &w.decoder }
 func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
 
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }

@@ -49,7 +49,7 @@ func TestLargeReadsAwaitingConfirmationAreBounded(t *testing.T) {
 	if !c.ask(write) {
 		t.Fatal("the write failed")
 	}
-	for _, end := range []func(){c.runTasks, func() { s.expireRounds(c.now + time.Hour) }} {
+	for _, end := range []func(){c.runTasks, s.abandonRounds} {
 		refused := 0
 		for range flood {
 			s.Submit([]*seampb.Request{{Read: &seampb.Read{Key: []byte("key")}}}, responder(func(r *seampb.Response) {

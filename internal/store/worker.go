@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/raftlog"
 	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/wire"
 )
 
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
@@ -37,6 +38,7 @@ type worker struct {
 	// taken is the round's calls that no replica has yet. A disk error may leave some.
 	taken []assignedCall
 
+	decoder  wire.WritesDecoder
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
 	outbox   outbox
@@ -122,18 +124,17 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		r.Advance()
 	}
 	w.flush() // the followers and the disk get to work while this store applies
-	for _, r := range w.active {
-		if err := r.Apply(w.batch); err != nil {
-			return nil, 0, err
+	awaited := 0
+	for i, r := range w.active {
+		if r.Awaited() {
+			w.active[i], w.active[awaited] = w.active[awaited], r
+			awaited++
 		}
 	}
-	if !w.batch.Empty() {
-		if err := w.batch.Commit(); err != nil {
+	for _, replicas := range [...][]*replica.Replica{w.active[:awaited], w.active[awaited:]} {
+		if err := w.apply(replicas); err != nil {
 			return nil, 0, err
 		}
-	}
-	for _, r := range w.active {
-		r.Publish()
 	}
 	w.flush()
 
@@ -143,6 +144,22 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	steps, w.exclusive = w.exclusive, nil
 	w.sleepsTil = w.nextRound()
 	return steps, w.sleepsTil, nil
+}
+
+// apply applies what is committed, and answers those who waited for it.
+func (w *worker) apply(replicas []*replica.Replica) error {
+	for _, r := range replicas {
+		if err := r.Apply(w.batch); err != nil {
+			return err
+		}
+	}
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	for _, r := range replicas {
+		r.Publish()
+	}
+	return nil
 }
 
 // takeInputs returns when the first of them arrived, or 0.
@@ -174,8 +191,7 @@ func (w *worker) takeInputs() time.Duration {
 // flush hands on what the replicas have produced.
 func (w *worker) flush() {
 	s := w.store
-	w.outbox.send(s)
-	if w.hasLogWork() {
+	if w.hasLogWork() { // first, since it takes the longest
 		acks, callbacks := w.acks, w.afterLog
 		w.acks, w.afterLog = nil, nil
 		s.writeLog(w.logBatch, func() {
@@ -185,6 +201,7 @@ func (w *worker) flush() {
 			}
 		})
 	}
+	w.outbox.send(s)
 	if calls := w.resubmits; len(calls) > 0 {
 		w.resubmits = nil
 		s.runtime.Go(TaskRead, func() { s.route(calls) })
