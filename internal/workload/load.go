@@ -14,8 +14,11 @@ import (
 const (
 	// Each of the workers loads or verifies a stretch of keys in order.
 	workers = 32
-	// loadBatch is how many writes a worker has in flight.
-	loadBatch = 256
+	// A worker has one batch of writes in flight, whose size it keeps between these
+	// so that a batch takes about batchTime: a fast cluster is kept busy, and a
+	// slow one is not flooded.
+	minBatch, maxBatch = 256, 2048
+	batchTime          = 100 * time.Millisecond
 )
 
 // load writes the shard's accounts and old spans. A range is split off only when
@@ -27,6 +30,7 @@ func (r *run) load(ctx context.Context) error {
 		return err
 	}
 	err := spread(ctx, l.count, func(ctx context.Context, from, to int64) error {
+		batch := int64(minBatch)
 		for from < to {
 			starts, next := r.accountRange(l.first + from)
 			if starts {
@@ -35,7 +39,7 @@ func (r *run) load(ctx context.Context) error {
 				}
 			}
 			end := min(to, next-l.first)
-			if err := r.fill(ctx, record, from, end); err != nil {
+			if err := r.fill(ctx, record, from, end, &batch); err != nil {
 				return err
 			}
 			from = end
@@ -51,12 +55,13 @@ func (r *run) load(ctx context.Context) error {
 		}
 	}
 	return spread(ctx, spans, func(ctx context.Context, from, to int64) (err error) {
+		batch := int64(minBatch)
 		for i := from; i < to && err == nil; i++ {
 			if start, _ := l.oldSpan(i); r.Archive {
 				err = r.split(ctx, start)
 			}
 			if err == nil {
-				err = r.fill(ctx, old, i*l.spanEntries, (i+1)*l.spanEntries)
+				err = r.fill(ctx, old, i*l.spanEntries, (i+1)*l.spanEntries, &batch)
 			}
 		}
 		return err
@@ -102,13 +107,16 @@ func spread(ctx context.Context, n int64, work func(ctx context.Context, from, t
 	return context.Cause(ctx)
 }
 
-// fill gives a stretch of a family's keys their first values.
-func (r *run) fill(ctx context.Context, family int, from, to int64) error {
-	for ; from < to && ctx.Err() == nil; from += loadBatch {
-		n := min(loadBatch, to-from)
+// fill gives a stretch of a family's keys their first values, and adjusts the size of a batch.
+func (r *run) fill(ctx context.Context, family int, from, to int64, batch *int64) error {
+	for from < to && ctx.Err() == nil {
+		n, began := min(*batch, to-from), r.now()
 		if err := r.persist(ctx, func(ctx context.Context) error { return r.fillBatch(ctx, family, from, n) }); err != nil {
 			return err
 		}
+		fitting := n * int64(batchTime) / int64(max(r.now()-began, 1))
+		*batch = min(max(fitting, minBatch), 2**batch, maxBatch)
+		from += n
 		r.monitor.done.Add(n)
 	}
 	return ctx.Err()
@@ -127,7 +135,7 @@ func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 		key := r.layout.appendKey(text, k)
 		value := r.layout.appendValue(key[len(key):], k, 0)
 		text = value[len(value):]
-		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline, Sender: int(from / loadBatch)}
+		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline, Sender: int(mix(uint64(from)) >> 40)}
 		r.store.Send(req, func(res Result) {
 			if errs[i] = res.Err; res.Refused && !bytes.Equal(res.Item.Value, req.Value) {
 				r.judge(req.Key, errors.New("a new key could not be inserted"))
