@@ -142,6 +142,16 @@ ask. The range stayed on two copies until its next write, and nothing said so.
 A leader now stays awake for a follower whose appends are not known to be accepted, as it does for one that is behind.
 A rejection that comes late no longer marks a follower so, or that range would never sleep again.
 
+## Found by using the commands
+
+- **`seam init` on a wiped node with paused peers founded a second cluster** (`TestFoundingWithMissingSeeds`). See
+  [membership.md](membership.md#a-wiped-node-that-hears-nothing).
+- **`/metrics` hung with the disk** (`TestProbesAnswerWhileTheDiskHangs`). The engine's metrics wait for a lock that is held while its
+  manifest is synced. They and the free space are now read by one goroutine each, which a scrape waits for only briefly. `/readyz`
+  also said that such a node was ready.
+- **`seam check` said "OK: their replicas agree" of replicas that it had not seen** (`TestNodesDown`). It now says `PARTIAL`. It still
+  exits with 0 unless `--strict` is given, as a node being down is the business of `seam status`.
+
 ## Found by reading
 
 A reader who had not written the core went through it for what the storms cannot reach. Each test named here was seen to fail

@@ -27,7 +27,7 @@ someone who did not write it. These were checked that way.
 | A sweep may go on after the horizon rises (de0dda8) | Right. A sweep removes only what was garbage at the horizon that it pinned, and horizons only rise. The test is exact both ways, and a rise still waits for readers. |
 | The 8,000-range test crashes harder and drops cancellations; scripts fill more (085ad9e, 5c65c6f) | Stricter. |
 | `record` samples metrics less often above 25 nodes (b78452e) | As strict: a missed sample can only lower the counts that a run must reach. |
-| `record` accepts fewer `--endpoints` than `--http` (b78452e) | As strict when every node is named. **Weaker when not**, at any size, and the report does not say so; see below. |
+| `record` accepts fewer `--endpoints` than `--http` (b78452e) | As strict when every node is named. **Weaker when not**, at any size; see below. The report did not say so, and now does. |
 
 The second's wait was taken out again at e12d4ca, for 1,000 seeds. Three failed in the window that it hides. A fourth found
 a new bug: a staged file stayed for good if one attempt to remove it failed.
@@ -48,3 +48,21 @@ still 250 ms up to 25 nodes, the counts are only lower bounds, and staged bytes 
 A replica now remembers that a change of members is committed, so C, restarted, applied its own removal again and had
 nothing to answer. The script loses that entry on its way to C, which is then collected on the descriptor alone and comes back as a
 member, as the test intends. The expected answer is unchanged.
+
+## A second reader on 2f5febe
+
+That commit made four of the mendings in the table. Each is at least as strict as what it replaced.
+
+| test | finding |
+| --- | --- |
+| drill `corrupt` | Stricter: the old condition stays, and two are added. At that commit it passes, with 72 snapshots refused; with the chunks' checksum taken out it fails, with none refused. One run each. |
+| drill `overload` | Stricter: the same 70% now binds the lesser of two shares. No rate, time or limit changed. By reading. |
+| the placement model | Stricter: dropping an outvoted voter is excused only from three voters, where it was from any number. By reading. |
+| `schedule8` | Stricter: it gains a line of expected output, and loses none. The copy is still taken before the wait, and the partition still ends after the election. The four mutants that it must catch were run again, at d168dbc, and are caught. |
+
+Since frames got a checksum of their own (fb410c5), they stop a garbled snapshot first, and the drill passes without the
+chunks' checksum (one run). That one is now held only by `TestImportRefusesDamage`.
+
+## The ledger's `errors` now counts failed follower reads (d168dbc)
+
+The drills subtract those again, so each fails on exactly what it did: a failed write, current read or archival.

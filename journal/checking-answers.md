@@ -66,3 +66,28 @@ Measured with the Go client against a throwaway in-memory server, the driver on 
 - **Pacing** sleeps on a timerfd, for at least 100 µs, and never spins. The median request left 0.09-0.11 ms late at 5,000,
   30,000 and 120,000 a second. That delay is counted in the latencies, and reported as `send_lag`.
 - **With etcd's client** the driver took 127 µs for each request, against etcd's 223 µs on its three members.
+
+## What the report counts
+Failed follower reads were at first left out of `errors`, since they have a limit of their own. A run with `history.keep=1s`
+then answered none of them and reported no error. Now every failure counts, and the share is still given apart.
+
+Who answered a follower read is told by the answer itself. The nodes' counter would miss a restart and count other
+clients' reads, and the client's route may name a leader that has since changed. Scans and the etcd API do not tell.
+
+Archival works on a backlog that is loaded beforehand. A ledger archives what is old, and a run's own entries are seconds old
+and spread among live accounts, so deleting them would empty no range. The backlog's spans are split off by hand, where a real
+ledger's would have split by size; what is measured after that (scan, delete, merge, reads of what was just deleted) is the same.
+
+## Loading
+32 workers each fill a stretch of keys in order, and split a range off just before they fill it. Splitting everything first was not
+tried: a range that waits empty for `range.merge-after` is merged away again. A worker's batch was 256 writes, so 8,192 in flight, which
+caps the load at 400,000 keys a second if a batch takes 20 ms. It now grows to 2,048 while batches take under 100 ms.
+
+That is arithmetic, not a measured gain. On the four shared cores at hand the CPU was the limit, and alternating runs showed no difference:
+
+| seconds to load | 256 | up to 2,048 |
+| --- | --- | --- |
+| 1.5 million accounts, 3 nodes of 1 core | 18.0, 19.0, 13.4 | 16.5, 14.3, 14.3 |
+| 2.4 million, 1 node of 3 cores | 19.1, 16.2, 19.4 | 15.0, 18.2, 20.8 |
+
+The driver took 410 to 520 MiB in all of them, most of it room for the collector. The oracle adds 8 bytes an account.

@@ -49,5 +49,26 @@ committed, so peers refuse its connections, and when it learns why it sets its d
 ## Founding once
 `init` surveys every node that it can reach through seeds and through those who named it as a seed, then claims them in
 order of store ID. Two founders who share any node cannot both finish, and cannot deadlock. Two who share none cannot be
-told from two clusters. Neither can a wiped node whose peers are all out of reach: `init` there founds a second cluster,
-which the first refuses to talk to.
+told from two clusters.
+
+### A wiped node that hears nothing
+At first `init` waited 3 s for seeds and then went on. On a wiped node whose two peers were paused it founded a second
+cluster, without a word; clients that reached that node got an empty store. From inside, that is very like the first
+`init` of a cluster whose other nodes have not started, which people do, and which must work.
+
+| rule | a first node started alone | a wiped node, peers paused or cut off | a wiped node, peers dead |
+| --- | --- | --- | --- |
+| go on after 3 s (before) | works | **second cluster** | **second cluster** |
+| most seeds must answer | **needs `--force`** | refused | refused |
+| leave a mark in shared memory, which outlasts a wipe | **fails if a test reuses a port and a path** | refused, unless rebooted | likewise |
+| **most seeds must answer, if any is silent** | works | refused | **second cluster** |
+
+Only the first and the last were built. The last asks the network why there was no answer. A closed port, a name that does
+not exist, or a hang-up (as from a container's published port with nothing behind it) means that nothing runs there.
+A timeout, no route or a failed handshake means that something might. While any seed is like that, more than half of the distinct
+seeds, the node itself included, must say that they are in no cluster; `init` waits 8 s for that, and then names them and
+suggests `--force`. When it does go on without a seed, it names that too.
+
+What is left is a wiped node on which someone runs `init` while all its peers are down, or are hidden by something that rejects
+connections. No rule that lets one node of three be started first can tell that apart. The two clusters never talk, so
+nothing is overwritten: wiping the node again rejoins it, and loses what was written to it meanwhile.
