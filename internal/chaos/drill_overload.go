@@ -50,8 +50,8 @@ func starved(script Script, loops int) Script {
 // overloadDrill finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
-// Through the etcd API it is milder: a closed loop of many patient callers.
-func overloadDrill(viaEtcd bool) Script {
+// The crowd is milder: a closed loop of many patient callers.
+func overloadDrill(viaEtcd, crowd bool) Script {
 	return Script{nodes: 3, direct: true, cramped: true, settings: overloadSettings, play: func(r *run) error {
 		r.ledgerViaEtcd = viaEtcd
 		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(24)
@@ -70,8 +70,7 @@ func overloadDrill(viaEtcd bool) Script {
 		doubts := r.growth(nodes, failovers)
 		cfg.Rate, cfg.Duration, cfg.Timeout = 3*peak.OpsPerSecond, 20*time.Second, time.Second
 		offered := fmt.Sprintf("%.0f ops/s offered", cfg.Rate)
-		if viaEtcd {
-			// That driver has a caller for each request, and so many at most.
+		if crowd {
 			cfg.Rate, cfg.Concurrency, cfg.Timeout, offered = 0, 8192, 10*time.Second, "8,192 callers"
 		}
 		flood, err := r.runLedger(cfg)
@@ -99,40 +98,53 @@ func (r *run) runLedger(cfg ledger.Config) (*ledger.Report, error) {
 	return t.report, err
 }
 
+// A throng is many callers that repeat one call. Each counts i up from its own number.
+type throng struct {
+	name    string
+	callers int
+	call    func(ctx context.Context, i int) error
+}
+
+// These keys are outside the history, which would not hold their values.
+const largeKeys, largeEnd = 128, "large0"
+
+func largeKey(i int) string { return fmt.Sprintf("large/%03d", i%largeKeys) }
+
+func nativeThrongs(r *run, value []byte) []throng {
+	via := func(i int) *client.Client { return r.goClients[i%len(r.goClients)].Client }
+	return []throng{
+		{"puts", 2048, func(ctx context.Context, i int) error { return failure(via(i).Put(ctx, []byte(largeKey(i)), value)) }},
+		{"gets", 2048, func(ctx context.Context, i int) error { return failure(via(i).Get(ctx, []byte(largeKey(i)))) }},
+		{"scans", 128, func(ctx context.Context, i int) error {
+			return failure(via(i).Scan(ctx, []byte(largeKey(i)), []byte(largeEnd), client.Limit(16)))
+		}},
+	}
+}
+
+func etcdThrongs(r *run, value []byte) []throng {
+	via, text := func(i int) clientv3.KV { return r.etcd[i%len(r.etcd)].kv }, string(value)
+	return []throng{
+		{"puts", 1024, func(ctx context.Context, i int) error { return failure(via(i).Put(ctx, largeKey(i), text)) }},
+		{"gets", 2048, func(ctx context.Context, i int) error { return failure(via(i).Get(ctx, largeKey(i))) }},
+		{"ranges", 128, func(ctx context.Context, i int) error {
+			return failure(via(i).Get(ctx, largeKey(i), clientv3.WithRange(largeEnd), clientv3.WithLimit(16)))
+		}},
+	}
+}
+
 // largeDrill has far more callers of large values than node.memory has room for.
 // Any call may be refused, but some of each kind must be served.
-func largeDrill() Script {
-	const keys, callers, each = 128, 2048, 8 * time.Second
+func largeDrill(throngs func(*run, []byte) []throng) Script {
 	return Script{nodes: 3, direct: true, settings: overloadSettings, play: func(r *run) (err error) {
 		value, resident := make([]byte, 1<<20), r.watchMemory()
 		for i, random := 0, r.random(0); i < len(value); i++ {
 			value[i] = byte(random.Uint32())
 		}
-		// These keys are outside the history, which would not hold their values.
-		key := func(i int) string { return fmt.Sprintf("large/%03d", i%keys) }
-		native := func(i int) *client.Client { return r.goClients[i%len(r.goClients)].Client }
-		etcd := func(i int) clientv3.KV { return r.etcd[i%len(r.etcd)].kv }
-		text := string(value)
-		for _, kind := range []struct {
-			name    string
-			callers int
-			call    func(ctx context.Context, i int) error
-		}{
-			{"puts", callers, func(ctx context.Context, i int) error { return failure(native(i).Put(ctx, []byte(key(i)), value)) }},
-			{"gets", callers, func(ctx context.Context, i int) error { return failure(native(i).Get(ctx, []byte(key(i)))) }},
-			{"scans", callers / 16, func(ctx context.Context, i int) error {
-				return failure(native(i).Scan(ctx, []byte(key(i)), []byte("large0"), client.Limit(16)))
-			}},
-			{"etcd puts", callers / 2, func(ctx context.Context, i int) error { return failure(etcd(i).Put(ctx, key(i), text)) }},
-			{"etcd gets", callers, func(ctx context.Context, i int) error { return failure(etcd(i).Get(ctx, key(i))) }},
-			{"etcd ranges", callers / 16, func(ctx context.Context, i int) error {
-				return failure(etcd(i).Get(ctx, key(i), clientv3.WithRange("large0"), clientv3.WithLimit(16)))
-			}},
-		} {
-			served, failed := r.flood(kind.callers, each, kind.call)
+		for _, t := range throngs(r, value) {
+			served, failed := r.flood(t, 8*time.Second)
 			most := resident()
-			r.measure("%d callers of %s: %d served, %d failed; a node took %d MiB at most", kind.callers, kind.name, served, failed, most>>20)
-			err = errors.Join(err, expect(served > 0, "no %s were served", kind.name), expect(most <= overloadMemory, "%s made a node exceed node.memory", kind.name))
+			r.measure("%d callers of %s: %d served, %d failed; a node took %d MiB at most", t.callers, t.name, served, failed, most>>20)
+			err = errors.Join(err, expect(served > 0, "no %s were served", t.name), expect(most <= overloadMemory, "%s made a node exceed node.memory", t.name))
 		}
 		return err
 	}}
@@ -140,15 +152,15 @@ func largeDrill() Script {
 
 func failure[T any](_ T, err error) error { return err }
 
-// flood has each caller repeat a call for a time, with a pause after a failure.
-func (r *run) flood(callers int, d time.Duration, call func(ctx context.Context, i int) error) (served, failed int64) {
+// flood lets a throng call for a time. A caller pauses after a failure.
+func (r *run) flood(t throng, d time.Duration) (served, failed int64) {
 	ctx, cancel := context.WithTimeout(r.ctx, d)
 	defer cancel()
 	var wg sync.WaitGroup
-	for i := range callers {
+	for i := range t.callers {
 		wg.Go(func() {
 			for ; ctx.Err() == nil; i++ {
-				if call(ctx, i) == nil {
+				if t.call(ctx, i) == nil {
 					atomic.AddInt64(&served, 1)
 				} else if sleep(ctx, 100*time.Millisecond) == nil {
 					atomic.AddInt64(&failed, 1)

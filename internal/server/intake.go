@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	slowYield    = 25 * time.Millisecond
 	crowdedEvery = 32
 	crowdedLasts = 2 * time.Second
+
+	etcdKV = "/etcdserverpb.KV/"
 )
 
 // intake keeps a flood of calls in the sockets, and out of Go's run queue.
@@ -30,6 +33,7 @@ type intake struct {
 
 	calls        atomic.Uint64
 	crowdedUntil atomic.Int64
+	shedder      shedder
 }
 
 func newIntake(epoch time.Time) *intake {
@@ -38,12 +42,19 @@ func newIntake(epoch time.Time) *intake {
 
 // pace runs on a connection's reader. It must not wait for a call to end, since
 // what that call needs may be the connection's next frame.
-func (in *intake) pace(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	n := in.calls.Add(1)
-	if n%crowdedEvery != 0 {
-		return ctx, nil
+func (in *intake) pace(ctx context.Context, info *tap.Info) (context.Context, error) {
+	n, began := in.calls.Add(1), in.now()
+	crowded := int64(began) < in.crowdedUntil.Load()
+	if deadline, ok := ctx.Deadline(); ok && strings.HasPrefix(info.FullMethodName, etcdKV) {
+		// A call in a hurry must not age in the socket, where its lateness cannot be seen.
+		if left := time.Until(deadline); left < hurry {
+			if shedding, err := in.shedder.admit(ctx, began, left, crowded); shedding {
+				return ctx, err
+			}
+			crowded = false
+		}
 	}
-	if began := in.now(); n%probeEvery == 0 || int64(began) < in.crowdedUntil.Load() {
+	if n%probeEvery == 0 || crowded && n%crowdedEvery == 0 {
 		in.yield()
 		if ended := in.now(); ended-began >= slowYield {
 			in.crowdedUntil.Store(int64(ended + crowdedLasts))
