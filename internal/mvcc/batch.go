@@ -24,6 +24,7 @@ type Batch struct {
 	changes
 	cleared []clearing
 	added   int64 // how many keys and records are new
+	nonces  map[string]*nonceIndex
 	finder
 	stored, encoded []byte // scratch
 }
@@ -42,6 +43,7 @@ func (b *Batch) Empty() bool { return len(b.list) == 0 }
 // Commit makes the changes visible, though not yet durable, and empties b. It is
 // cheap, unless b clears a span or the engine has fallen behind.
 func (b *Batch) Commit() (err error) {
+	b.nonces = nil
 	switch {
 	case b.Empty():
 		return nil
@@ -113,6 +115,9 @@ func (b *Batch) changeMeta(op op, key, value []byte) {
 
 // Put adds a version, which must be the key's newest.
 func (b *Batch) Put(key []byte, v Version) {
+	if x := b.nonces[string(key)]; x != nil {
+		x.latest[v.Nonce] = v.Timestamp
+	}
 	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
 	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
 	if v.Count == 1 {
@@ -176,6 +181,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 
 // Clear deletes everything that is stored under span by now.
 func (b *Batch) Clear(span keys.Span) error {
+	b.nonces = nil
 	lower, upper := storedSpan(span)
 	it, err := b.e.iterate(lower, upper, &b.changes)
 	if err != nil {

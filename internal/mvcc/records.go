@@ -1,27 +1,5 @@
 package mvcc
 
-import "errors"
-
-// FindNonce returns the timestamp of the version of key, later than after, that
-// has a nonce, or 0.
-func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) {
-	if v, err := b.newest(key, never); err != nil || v.Timestamp <= after {
-		return 0, err
-	}
-	lower := appendVersionKey(nil, key, never)
-	it, err := b.e.iterateOften(lower, appendVersionKey(nil, key, after), &b.changes)
-	if err != nil {
-		return 0, err
-	}
-	for ok := it.SeekPrefixGE(lower); ok; ok = it.Next() {
-		v, err := versionAt(it.Iterator)
-		if err != nil || v.Nonce == nonce {
-			return v.Timestamp, errors.Join(err, it.Close())
-		}
-	}
-	return 0, it.Close()
-}
-
 // RecordID names one of a key's records. A record is a note that a write was
 // applied; it is stored with the key, and so goes wherever the key goes.
 type RecordID struct {
