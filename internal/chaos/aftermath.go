@@ -15,6 +15,11 @@ const (
 	// settleLimit is how long it may then take to be whole and tidy.
 	settleLimit = time.Minute
 	pageRows    = 2000
+	// atOnce is how many nodes are examined at a time.
+	atOnce = 64
+	// Beyond so many nodes, only the first counts the keys that are not the run's.
+	// Each count reads the whole cluster, which may hold a ledger too.
+	allCountUpTo = 25
 )
 
 // insist repeats an operation until it is answered. Each attempt is recorded,
@@ -73,8 +78,8 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 	if err != nil && after.StagedBytes == 0 && after.NotRecovered == "" {
 		after.NotRecovered = err.Error()
 	}
+	inParallel(len(r.meters), atOnce, func(i int) error { r.meters[i].sample(ctx); return nil })
 	for _, m := range r.meters {
-		m.sample(ctx)
 		for name, growth := range m.growth {
 			after.Counters[name] += growth
 		}
@@ -85,18 +90,22 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 // awaitService waits until every node takes a write to every lane, and a
 // current read of every range.
 func (r *run) awaitService(ctx context.Context) error {
-	for _, via := range r.etcd {
+	return inParallel(len(r.etcd), atOnce, func(i int) error {
+		via, prefix := r.etcd[i], ""
 		for lane := range lanes {
-			op := checker.Op{Kind: checker.Put, Key: r.laneKey(lane, "account", accountsInLane), Value: r.newLabel(0)}
+			op := checker.Op{Kind: checker.Put, Key: r.laneKey(lane, "account", int64(accountsInLane+i%atOnce)), Value: r.newLabel(0)}
 			if _, err := r.insist(ctx, via, op); err != nil {
 				return err
 			}
 		}
-		if err := await(ctx, settleLimit, via.count); err != nil {
-			return fmt.Errorf("counting all keys through %s: %w", via.name(), err)
+		if i > 0 && len(r.etcd) > allCountUpTo {
+			prefix = r.prefix
 		}
-	}
-	return nil
+		if err := await(ctx, settleLimit, func(ctx context.Context) error { return via.count(ctx, prefix) }); err != nil {
+			return fmt.Errorf("counting keys through %s: %w", via.name(), err)
+		}
+		return nil
+	})
 }
 
 // readBack scans all the run's keys: each page once as it is now, and then at
@@ -110,18 +119,14 @@ func (r *run) readBack(ctx context.Context) error {
 				return errors.New(page.String())
 			}
 			op.At, op.Local = page.TS, true
-			for _, via := range r.etcd {
-				err := await(ctx, historyKeep/2, func(ctx context.Context) error {
-					if done := r.do(ctx, via, 5*patience, op); done.Err != "" {
+			return inParallel(len(r.etcd), atOnce, func(i int) error {
+				return await(ctx, historyKeep/2, func(ctx context.Context) error {
+					if done := r.do(ctx, r.etcd[i], 5*patience, op); done.Err != "" {
 						return errors.New(done.String())
 					}
 					return nil
 				})
-				if err != nil {
-					return err
-				}
-			}
-			return nil
+			})
 		})
 		if err != nil {
 			return err

@@ -144,10 +144,10 @@ func previous(kvs ...*mvccpb.KeyValue) *checker.Row {
 	return new(newRow(nil, kvs[0].Value, kvs[0].ModRevision))
 }
 
-// count makes a current read of every range. It is not recorded.
-func (e *etcdAPI) count(ctx context.Context) error {
+// count makes a current read of every range under a prefix. It is not recorded.
+func (e *etcdAPI) count(ctx context.Context, prefix string) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*patience)
 	defer cancel()
-	_, err := e.kv.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithCountOnly())
+	_, err := e.kv.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	return err
 }

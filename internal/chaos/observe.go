@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/checker"
@@ -71,19 +72,22 @@ func (m *meter) grown(ctx context.Context, name string) int64 {
 }
 
 // staged sums the staged bytes of all nodes, each of which must answer.
-func (r *run) staged(ctx context.Context) (total int64, err error) {
-	for _, m := range r.meters {
+func (r *run) staged(ctx context.Context) (int64, error) {
+	var total atomic.Int64
+	err := inParallel(len(r.meters), atOnce, func(i int) error {
+		m := r.meters[i]
 		samples, err := local.Metrics(ctx, m.web, m.url)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		bytes, ok := samples[stagedBytes]
 		if !ok {
-			return 0, fmt.Errorf("%s does not export %s", m.url, stagedBytes)
+			return fmt.Errorf("%s does not export %s", m.url, stagedBytes)
 		}
-		total += int64(bytes)
-	}
-	return total, nil
+		total.Add(int64(bytes))
+		return nil
+	})
+	return total.Load(), err
 }
 
 // seam runs one of the operator's commands, and decodes its answer unless that is nil.
