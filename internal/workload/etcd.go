@@ -23,7 +23,7 @@ import (
 
 const (
 	// etcdCallers bounds the calls in flight. Requests beyond it wait in the driver.
-	etcdCallers = 8192
+	etcdCallers = 64 << 10
 	etcdPage    = 2048
 )
 
