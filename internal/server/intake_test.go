@@ -3,8 +3,6 @@ package server
 import (
 	"testing"
 	"time"
-
-	"google.golang.org/grpc/tap"
 )
 
 func TestIntakeYieldsOftenOnlyWhileCrowded(t *testing.T) {
@@ -24,7 +22,7 @@ func TestIntakeYieldsOftenOnlyWhileCrowded(t *testing.T) {
 	} {
 		now, wait, yields = now+step.after, step.wait, 0
 		for range probeEvery {
-			if _, err := in.pace(t.Context(), &tap.Info{}); err != nil {
+			if _, err := in.pace(t.Context(), nil); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -47,29 +47,17 @@ func (l *clientListener) Addr() net.Addr { return l.addr }
 // clientConn gives back the bytes that were read to tell it from a peer.
 type clientConn struct {
 	net.Conn
-	backlog backlog
-	head    []byte
-	tls     *tls.ConnectionState
+	head []byte
+	tls  *tls.ConnectionState
 }
 
 func (c *clientConn) Read(p []byte) (int, error) {
 	if len(c.head) == 0 {
-		n, err := c.Conn.Read(p)
-		c.backlog.noteRead(n)
-		return n, err
+		return c.Conn.Read(p)
 	}
 	n := copy(p, c.head)
 	c.head = c.head[n:]
 	return n, nil
-}
-
-// LocalAddr also has the method Waited, since an address is all that gRPC shows a
-// call of its connection.
-func (c *clientConn) LocalAddr() net.Addr {
-	return struct {
-		net.Addr
-		*backlog
-	}{c.Conn.LocalAddr(), &c.backlog}
 }
 
 // Credentials tells a gRPC server about the TLS handshake that the port has

@@ -118,7 +118,7 @@ func (p *Port) dispatch(raw net.Conn) error {
 	}
 	if string(head) != magic {
 		raw.SetDeadline(time.Time{})
-		return p.clients.offer(&clientConn{Conn: conn, head: head, tls: state, backlog: backlog{unread: func() int { return socket.Unread(raw) }}})
+		return p.clients.offer(&clientConn{Conn: conn, head: head, tls: state})
 	}
 	if state != nil && certs.RoleOf(state) != certs.Node {
 		return errors.New("peer traffic needs a node's certificate")

@@ -235,13 +235,10 @@ func every(interval time.Duration, fn func()) (stop func()) {
 // for Config.Timeout, before the run is given up.
 const attempts = 6
 
-// leastPatience is for what is not measured, however impatient the traffic is.
-const leastPatience = 10 * time.Second
-
 // persist retries a step that is safe to repeat.
 func (r *run) persist(ctx context.Context, step func(context.Context) error) error {
 	for attempt := 1; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, max(r.Timeout, leastPatience))
+		limited, cancel := context.WithTimeout(ctx, r.Timeout)
 		err := step(limited)
 		cancel()
 		if err == nil || attempt == attempts || !sleep(ctx, r.Timeout/100) {
