@@ -97,7 +97,8 @@ func (s scrape) store(st store.Stats) {
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
-	s.counter("background_rest_milliseconds_total", "Time for which snapshots and sweeps yielded to requests.", uint64(st.Rested.Milliseconds()))
+	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and sweeps yielded to requests."),
+		prometheus.CounterValue, st.Rested.Seconds())
 	s.gauge("pressure_seconds", "How long work lately waited for a worker, at worst.", st.Pressure.Seconds())
 	s.gauge("snapshot_staged_bytes", "Snapshot data received and not yet installed.", float64(st.StagedBytes))
 	s.gauge("log_bytes", "The size of the Raft logs.", float64(st.LogBytes))
