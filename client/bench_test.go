@@ -10,57 +10,41 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/frame"
 )
 
-// An echoNode answers every request at once, for as little as it can, so that a
-// benchmark shows what the client and gRPC cost.
-type echoNode struct{ *fakeNode }
-
-// rawBatch is a RequestBatch of which only the tags are decoded.
-type rawBatch struct{ tags []uint64 }
-
-func (r *rawBatch) UnmarshalVT(data []byte) error {
-	for r.tags = r.tags[:0]; len(data) > 0; {
-		request, n := protowire.ConsumeBytes(data[1:])
-		tag, _ := protowire.ConsumeVarint(request[1:])
-		r.tags, data = append(r.tags, tag), data[1+n:]
-	}
-	return nil
-}
-
-func (n echoNode) Stream(stream seampb.KV_StreamServer) error {
+// echo answers every request at once, for as little as it can, so that a benchmark
+// shows what the client and the connection cost. It is for one connection.
+func echo(cluster string) func([]byte) frame.Message {
 	resp := &seampb.Response{Timestamp: fakeEpoch, Item: &seampb.Item{Value: make([]byte, 150), Modified: fakeEpoch, Version: 1}}
-	var in rawBatch
-	var out []byte
-	for {
-		if err := stream.RecvMsg(&in); err != nil {
-			return err
+	var out frame.Bytes
+	return func(data []byte) frame.Message {
+		if len(data) == 0 {
+			return &seampb.ResponseBatch{Cluster: cluster}
 		}
-		n.batches.Add(1)
-		out = out[:0]
-		for _, resp.Tag = range in.tags {
+		for out = out[:0]; len(data) > 0; {
+			request, n := protowire.ConsumeBytes(data[1:])
+			resp.Tag, _ = protowire.ConsumeVarint(request[1:])
+			data = data[1+n:]
 			size := resp.SizeVT()
 			out = protowire.AppendVarint(protowire.AppendTag(out, 1, protowire.BytesType), uint64(size))
 			out = slices.Grow(out, size)[:len(out)+size]
 			_, _ = resp.MarshalToSizedBufferVT(out)
 		}
-		if err := stream.SendMsg(out); err != nil {
-			return err
-		}
+		return out
 	}
 }
 
-// echoCluster returns a client of three echoNodes with 8,000 ranges, and a
+// echoCluster returns a client of three nodes that echo, with 8,000 ranges, and a
 // supply of operations: 3 puts to 8 gets.
 func echoCluster(b *testing.B) (*fake, *Client, func(i int64) Op) {
 	const ranges = 8000
 	f := newFake(b, 3)
 	for _, n := range f.nodes {
-		n.serve("127.0.0.1:0", echoNode{n}, grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes))
+		n.serve("127.0.0.1:0", echo(f.id))
 	}
 	accounts := make([][]byte, ranges)
 	for i := range accounts {
@@ -93,7 +77,7 @@ func processTime() time.Duration {
 }
 
 // BenchmarkClosedLoop keeps a number of operations in flight, with a goroutine
-// for each or with callbacks. The CPU time includes the nodes' side of gRPC.
+// for each or with callbacks. The CPU time includes the nodes' side of the connections.
 func BenchmarkClosedLoop(b *testing.B) {
 	f, c, op := echoCluster(b)
 	ctx := context.Background()

@@ -91,12 +91,19 @@ func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 
 var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this client", ErrOverloaded)
 
-func (k *call) start() {
+// admit counts the call as pending, or ends it.
+func (k *call) admit() bool {
 	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) {
 		k.finish(nil, errTooManyPending)
-		return
+		return false
 	}
-	k.attempt()
+	return true
+}
+
+func (k *call) start() {
+	if k.admit() {
+		k.attempt()
+	}
 }
 
 // wait runs the call for a blocked caller.
@@ -184,6 +191,13 @@ func (k *call) giveUp(reason error) error {
 // attempt sends the request once more, or parks the call if no replica can be
 // reached.
 func (k *call) attempt() {
+	if local := k.attemptRemote(); local != nil {
+		k.c.config.Local.Submit([]*seampb.Request{local}, k)
+	}
+}
+
+// attemptRemote is attempt, except that it returns a request for the local node.
+func (k *call) attemptRemote() *seampb.Request {
 	k.mu.Lock()
 	local, failure, err := k.send()
 	k.mu.Unlock()
@@ -192,9 +206,8 @@ func (k *call) attempt() {
 		k.finish(nil, err)
 	case failure != nil:
 		k.failed(failure)
-	case local != nil:
-		k.c.config.Local.Submit(local, k)
 	}
+	return local
 }
 
 // send runs under mu. It returns a request for the local node, the failure of

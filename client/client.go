@@ -29,6 +29,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
 	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/socket"
 )
 
 // The longest key and the longest value, in bytes.
@@ -76,12 +77,12 @@ type Local interface {
 	Now() int64
 	// Routes is the KV service's call of that name.
 	Routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error)
-	// Submit starts a request, which it may keep. It calls respond exactly once,
-	// from any goroutine, with a response that the client may keep.
-	Submit(req *seampb.Request, respond Responder)
+	// Submit starts requests, which it may keep, though not the slice. It responds to
+	// each exactly once, from any goroutine, with a response that the client may keep.
+	Submit(reqs []*seampb.Request, respond Responder)
 }
 
-// Responder receives the response to a request given to a [Local]. Respond
+// Responder receives the responses to requests given to a [Local]. Respond
 // does not block and does not call back into the Local.
 type Responder interface {
 	Respond(*seampb.Response)
@@ -90,9 +91,9 @@ type Responder interface {
 // Client is a connection to a cluster. It is safe for concurrent use, and
 // batches best when a whole process shares one.
 type Client struct {
-	config Config
-	dial   dialer
-	epoch  time.Time
+	config  Config
+	connect func(ctx context.Context, addr string) (net.Conn, error)
+	epoch   time.Time
 
 	// life ends with Close.
 	life context.Context
@@ -129,7 +130,7 @@ func New(config Config) (*Client, error) {
 	if config.MaxPending <= 0 {
 		config.MaxPending = defaultMaxPending
 	}
-	c := &Client{config: config, dial: grpcDialer(config.TLS), epoch: time.Now(), routes: directory.New()}
+	c := &Client{config: config, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
 	c.life, c.stop = context.WithCancel(context.Background())
 	if config.Cluster != "" {
 		c.cluster.Store(&config.Cluster)

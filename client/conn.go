@@ -18,24 +18,13 @@ const (
 	dialTimeout = 3 * time.Second
 	// A batch is closed at this size, so only a single request makes a larger one.
 	maxBatchBytes = 256 << 10
-	// gRPC's usual limit on a message, less the framing of one request.
+	// Well within what a node takes in a frame.
 	maxRequestBytes = 4<<20 - 16
 	// Requests that wait to be written to one node.
 	maxQueueBytes = 32 << 20
 	// The number of RequestBatch.requests.
 	requestsField = 1
 )
-
-// A link carries batches to one node and back. One goroutine sends and one
-// receives. Ending the context that it was dialed with closes it.
-type link interface {
-	// send writes an encoded RequestBatch, and does not keep it.
-	send(batch []byte) error
-	receive() (*seampb.ResponseBatch, error)
-	routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error)
-}
-
-type dialer func(ctx context.Context, addr string) (link, error)
 
 // A conn is one connection to a node, from dialing to failure, and the calls
 // that wait for an answer on it.
@@ -48,7 +37,7 @@ type conn struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	opened chan struct{} // closed once link is set and has answered a ping
-	link   link
+	link   *link
 	work   chan struct{} // wakes the writer
 
 	mu      sync.Mutex
@@ -142,7 +131,7 @@ func (cn *conn) handshake() error {
 		return err
 	}
 	sent := c.mono()
-	_ = link.send(nil) // if it failed, receive says why
+	link.send(nil)
 	pong, err := link.receive()
 	if err == nil {
 		err = c.recognize(pong.Cluster)
@@ -174,15 +163,14 @@ func (cn *conn) write() {
 		full, ping := cn.full, cn.watch.takePing()
 		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0
 		cn.mu.Unlock()
-		// A failed send is left to the reader, which learns the reason.
 		if ping {
-			_ = cn.link.send(nil)
+			cn.link.send(nil)
 		}
 		for _, b := range full {
-			_ = cn.link.send(b)
+			cn.link.send(b)
 		}
 		if len(batch) > 0 {
-			_ = cn.link.send(batch)
+			cn.link.send(batch)
 		}
 		if cap(batch) > 2*maxBatchBytes {
 			batch = nil
@@ -266,12 +254,18 @@ func failAll(calls []*call, failure *seampb.Error) {
 
 func (cn *conn) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
 	cn.probe() // so that a node that has fallen silent is not asked first for ever
-	select {
-	case <-cn.opened:
-		return cn.link.routes(ctx, req)
-	case <-cn.ctx.Done():
-		return nil, context.Cause(cn.ctx)
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	answer := make(chan *seampb.RoutesResponse, 1)
+	for opened := cn.opened; ; {
+		select {
+		case <-opened:
+			opened = nil
+			go cn.link.askRoutes(cn.ctx, req, answer)
+		case resp := <-answer:
+			return resp, nil
+		case <-cn.ctx.Done():
+			return nil, context.Cause(cn.ctx)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -13,9 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/frame"
 	"github.com/seamkv/seam/internal/keys"
 )
 
@@ -50,11 +50,10 @@ type sighting struct {
 }
 
 type fakeNode struct {
-	seampb.UnimplementedKVServer
-	f      *fake
-	store  uint64
-	addr   string
-	server *grpc.Server
+	f     *fake
+	store uint64
+	addr  string
+	stop  func() // closes the listener and its connections
 	// frozen is held to make the node silent, with its connections open.
 	frozen   sync.RWMutex
 	draining atomic.Bool
@@ -70,7 +69,7 @@ func newFake(t testing.TB, nodes int) *fake {
 	first := &seampb.Descriptor{Id: 1, Generation: 1}
 	for i := range nodes {
 		n := &fakeNode{f: f, store: uint64(i + 1)}
-		n.serve("127.0.0.1:0", n)
+		n.serve("127.0.0.1:0", n.answerBatch)
 		f.nodes = append(f.nodes, n)
 		first.Members = append(first.Members, &seampb.Member{Store: n.store})
 	}
@@ -78,16 +77,45 @@ func newFake(t testing.TB, nodes int) *fake {
 	return f
 }
 
-func (n *fakeNode) serve(addr string, service seampb.KVServer, options ...grpc.ServerOption) {
+// serve answers each RequestBatch with answerBatch's result, if it has one.
+func (n *fakeNode) serve(addr string, answerBatch func([]byte) frame.Message) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		n.f.t.Fatal(err)
 	}
-	server := grpc.NewServer(append(options, grpc.ForceServerCodecV2(codec{}))...)
-	n.f.locked(func() { n.addr, n.server = listener.Addr().String(), server })
-	seampb.RegisterKVServer(server, service)
-	go server.Serve(listener)
-	n.f.t.Cleanup(server.Stop)
+	life, cancel := context.WithCancel(context.Background())
+	stop := func() { cancel(); listener.Close() }
+	n.f.locked(func() { n.addr, n.stop = listener.Addr().String(), stop })
+	n.f.t.Cleanup(stop)
+	go func() {
+		for nc, err := listener.Accept(); err == nil; nc, err = listener.Accept() {
+			context.AfterFunc(life, func() { nc.Close() })
+			go n.converse(life, nc, answerBatch)
+		}
+	}()
+}
+
+func (n *fakeNode) converse(life context.Context, nc net.Conn, answerBatch func([]byte) frame.Message) {
+	n.streams.Add(1)
+	in := bufio.NewReaderSize(nc, readBuffer)
+	in.Discard(len(frame.ClientMagic) + 1)
+	for out := []byte(nil); ; nc.Write(out) {
+		body, err := frame.Read(in, 2*maxRequestBytes)
+		if n.awaitThaw(); err != nil || life.Err() != nil {
+			return
+		}
+		var reply frame.Message
+		kind, data := frame.Cut(body)
+		if kind == frame.Routes {
+			reply = n.routes(data)
+		} else {
+			n.batches.Add(1)
+			reply = answerBatch(data)
+		}
+		if out = out[:0]; reply != nil {
+			out = kind.Append(out, reply)
+		}
+	}
 }
 
 // freeze silences the node until the test ends.
@@ -147,7 +175,7 @@ func (f *fake) sightings() (seen []sighting) {
 	return seen
 }
 
-// The methods from here to the gRPC handlers run under mu.
+// The methods from here to answerBatch run under mu.
 
 func (f *fake) find(key []byte) int {
 	return slices.IndexFunc(f.ranges, func(r *fakeRange) bool { return r.route.Range.Span().Contains(key) })
@@ -286,35 +314,32 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 	return resp
 }
 
-func (n *fakeNode) Stream(stream seampb.KV_StreamServer) error {
-	n.streams.Add(1)
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		n.awaitThaw()
-		n.batches.Add(1)
-		out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
-		n.f.locked(func() {
-			for _, req := range batch.Requests {
-				if resp := n.answer(req); resp != noAnswer {
-					resp.Tag = req.Tag
-					out.Responses = append(out.Responses, resp)
-				}
-			}
-			out.Now = n.f.clock
-		})
-		if len(out.Responses) > 0 || len(batch.Requests) == 0 {
-			if err := stream.Send(out); err != nil {
-				return err
-			}
-		}
+func (n *fakeNode) answerBatch(data []byte) frame.Message {
+	var batch seampb.RequestBatch
+	if err := batch.UnmarshalVT(data); err != nil {
+		panic(err)
 	}
+	out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
+	n.f.locked(func() {
+		for _, req := range batch.Requests {
+			if resp := n.answer(req); resp != noAnswer {
+				resp.Tag = req.Tag
+				out.Responses = append(out.Responses, resp)
+			}
+		}
+		out.Now = n.f.clock
+	})
+	if len(out.Responses) == 0 && len(batch.Requests) > 0 {
+		return nil
+	}
+	return out
 }
 
-func (n *fakeNode) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
-	n.awaitThaw()
+func (n *fakeNode) routes(data []byte) *seampb.RoutesResponse {
+	var req seampb.RoutesRequest
+	if err := req.UnmarshalVT(data); err != nil {
+		panic(err)
+	}
 	f := n.f
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -327,7 +352,7 @@ func (n *fakeNode) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb
 	for _, n := range f.nodes {
 		resp.Addresses = append(resp.Addresses, &seampb.Address{Store: n.store, Addr: n.addr, Zone: fmt.Sprint("zone", n.store)})
 	}
-	return resp, nil
+	return resp
 }
 
 // testContext ends long after any test should have.

@@ -1,15 +1,30 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"testing"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/frame"
 	"github.com/seamkv/seam/internal/keys"
 )
+
+// FuzzLink checks that no frame from a node can crash or block the reader.
+func FuzzLink(f *testing.F) {
+	batch, _ := (&seampb.ResponseBatch{Responses: []*seampb.Response{{Tag: 1, Item: &seampb.Item{Value: []byte("v")}}}, Now: 1}).MarshalVT()
+	f.Add(byte(frame.Batch), batch)
+	f.Add(byte(frame.Routes), []byte{})
+	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
+		l := &link{in: bufio.NewReader(bytes.NewReader(frame.Kind(kind).Append(nil, frame.Bytes(data))))}
+		if batch, err := l.receive(); err == nil && (batch == nil || frame.Kind(kind) != frame.Batch) {
+			t.Errorf("a frame of kind %d gave %v", kind, batch)
+		}
+	})
+}
 
 // FuzzRoutes checks that no answer from a node can crash the routing.
 func FuzzRoutes(f *testing.F) {
@@ -25,12 +40,12 @@ func FuzzRoutes(f *testing.F) {
 	f.Add(seed, []byte("k"))
 	f.Fuzz(func(t *testing.T, data, key []byte) {
 		var resp seampb.RoutesResponse
-		if (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &resp) != nil {
+		if resp.UnmarshalVT(data) != nil {
 			return
 		}
 		c, _ := New(Config{Endpoints: []string{"a:1"}})
 		defer c.Close()
-		c.dial = func(context.Context, string) (link, error) { return nil, errors.New("no network") }
+		c.connect = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no network") }
 		c.learn(&resp)
 		for _, options := range []readOptions{readOptionsOf(nil), readOptionsOf([]ReadOption{Recent()})} {
 			k := c.newCall(t.Context())

@@ -94,7 +94,7 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 		resp, err = n.connection().routes(ctx, req)
 	}
 	if err == nil {
-		err = n.c.recognize(resp.Cluster) // gRPC may have dialed again since the handshake
+		err = n.c.recognize(resp.Cluster)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.addr, err)

@@ -189,7 +189,7 @@ func TestCancelAndCloseLeaveAWriteInDoubt(t *testing.T) {
 
 func TestFailover(t *testing.T) {
 	for name, fail := range map[string]func(*fakeNode){
-		"killed": func(n *fakeNode) { n.server.Stop() },
+		"killed": func(n *fakeNode) { n.stop() },
 		"paused": (*fakeNode).freeze,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -264,16 +264,16 @@ func TestDrainingNodeIsAvoided(t *testing.T) {
 func TestNodeComesBackElsewhere(t *testing.T) {
 	f := newFake(t, 3)
 	c := f.warm(Config{})
-	f.nodes[0].server.Stop()
-	f.nodes[0].serve("127.0.0.1:0", f.nodes[0])
+	f.nodes[0].stop()
+	f.nodes[0].serve("127.0.0.1:0", f.nodes[0].answerBatch)
 	mustPut(t, c)
 }
 
 func TestAnotherClusterAtTheSameAddressIsSentNothing(t *testing.T) {
 	own, other := newFake(t, 1), newFake(t, 1)
 	before := own.warm(Config{})
-	own.nodes[0].server.Stop()
-	other.nodes[0].serve(own.nodes[0].addr, other.nodes[0])
+	own.nodes[0].stop()
+	other.nodes[0].serve(own.nodes[0].addr, other.nodes[0].answerBatch)
 	for _, c := range []*Client{before, own.client(Config{Cluster: own.id})} {
 		if _, err := c.Get(briefly(t, 300*time.Millisecond), key); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("got %v", err)

@@ -22,8 +22,8 @@ var core = strings.Fields(`keys api/seampb settings wire directory placement pee
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "api/seampb directory hedge keys socket",
-	"etcdapi": "api/seampb client keys",
+	"client":  "api/seampb directory frame hedge keys socket",
+	"etcdapi": "api/seampb client keys rpc",
 	"admin":   "api/seampb directory hedge keys",
 	"audit":   "api/seampb admin keys",
 	"console": "api/seampb admin keys",

@@ -74,12 +74,7 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	}
 	switch {
 	case isOneKey(r.Key, r.RangeEnd):
-		var options [2]client.ReadOption
-		got, err := s.c.Get(ctx, r.Key, s.consistency(options[:0], r)...)
-		if err != nil {
-			return nil, readStatusOf(ctx, r, err)
-		}
-		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
+		return s.getStep(r).run(ctx, s.c)
 	case r.CountOnly:
 		count, revision, err := s.c.Count(ctx, r.Key, endOf(r.Key, r.RangeEnd), s.consistency(nil, r)...)
 		if err != nil {
@@ -88,6 +83,17 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 		return &pb.RangeResponse{Header: s.node.header(revision), Count: count}, nil
 	}
 	return s.scan(ctx, r, nil)
+}
+
+func (s *kvServer) getStep(r *pb.RangeRequest) step[*pb.RangeResponse] {
+	var options [2]client.ReadOption
+	op := client.OpGet(r.Key, s.consistency(options[:0], r)...)
+	return step[*pb.RangeResponse]{op, func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
+		if err != nil {
+			return nil, readStatusOf(ctx, r, err)
+		}
+		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
+	}}
 }
 
 // RangeStream is Range without a bound on the size of the result.

@@ -10,12 +10,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/rpc"
 )
 
 // Node is what the API must know of the node that serves it.
@@ -34,8 +34,10 @@ type Node struct {
 
 // Register adds the KV service to a server, and the parts of the Maintenance
 // and Cluster services that tools call before they start.
-func Register(s grpc.ServiceRegistrar, c *client.Client, node Node) {
-	pb.RegisterKVServer(s, &kvServer{c: c, node: node, budget: &budget{limit: node.Budget}})
+func Register(s *rpc.Server, c *client.Client, node Node) {
+	kv := &kvServer{c: c, node: node, budget: &budget{limit: node.Budget}}
+	pb.RegisterKVServer(s, kv)
+	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func() rpc.Inline { return inline{kv, c.NewBatch()} })
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }

@@ -69,36 +69,37 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		}
 		t.past[request] = pastRange{resp, err}
 	}
-	result, err := s.run(ctx, &t, r)
-	if err != nil {
+	st, err := s.txnStep(&t, r)
+	switch {
+	case err != nil:
 		return nil, err
+	case t.key == nil:
+		return st.respond(ctx, client.Result{Timestamp: s.c.Now()}, nil)
 	}
-	t.header, t.before = s.node.header(result.Timestamp), foundIn(result)
-	t.state = t.before
-	return t.respond(r)
+	return st.run(ctx, s.c)
 }
 
-// run makes the transaction's one request, and returns the key's state before it.
-func (s *kvServer) run(ctx context.Context, t *txn, r *pb.TxnRequest) (client.Result, error) {
-	var op client.Op
-	switch {
-	case t.key == nil:
-		return client.Result{Timestamp: s.c.Now()}, nil
-	case t.writes:
+// txnStep makes the transaction's one request, which returns the key's state before it.
+func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], _ error) {
+	if t.writes {
 		plan, err := t.planTxn(r)
 		if err != nil {
-			return client.Result{}, err
+			return st, err
 		}
-		op = client.OpMutate(t.key, plan.chain(), withPrevious(t.needsValue))
-	default:
+		st.op = client.OpMutate(t.key, plan.chain(), withPrevious(t.needsValue))
+	} else {
 		serializable := t.ranges > 0 && t.stale == t.ranges
-		op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)
+		st.op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)
 	}
-	result, err := s.c.Do(ctx, op)
-	if err != nil {
-		return result, statusOf(ctx, err)
+	st.respond = func(ctx context.Context, result client.Result, err error) (*pb.TxnResponse, error) {
+		if err != nil {
+			return nil, statusOf(ctx, err)
+		}
+		t.header, t.before = s.node.header(result.Timestamp), foundIn(result)
+		t.state = t.before
+		return t.respond(r)
 	}
-	return result, nil
+	return st, nil
 }
 
 // survey checks a transaction, and notes what it needs.

@@ -34,10 +34,12 @@ func withPrevious(wanted bool) (option client.WriteOption) {
 	return option
 }
 
+// isPlain reports whether a put succeeds whatever the key's state.
+func isPlain(r *pb.PutRequest) bool { return !r.IgnoreValue && !r.IgnoreLease && r.Lease == 0 }
+
 // Put sets a key.
 func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	if r.IgnoreValue || r.IgnoreLease || r.Lease != 0 {
-		// These may fail on the key's state, which is what a Txn knows how to do.
+	if !isPlain(r) { // to fail on the key's state is what a Txn knows how to do
 		resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: r}}}})
 		if err != nil {
 			return nil, err
@@ -52,15 +54,21 @@ func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 	if err := held.resize(len(r.Value)); err != nil {
 		return nil, err
 	}
-	put, err := s.c.Put(ctx, r.Key, r.Value, withPrevious(r.PrevKv))
-	if err != nil {
-		return nil, statusOf(ctx, err)
-	}
-	resp := &pb.PutResponse{Header: s.node.header(put.Timestamp)}
-	if r.PrevKv {
-		resp.PrevKv = foundIn(put)
-	}
-	return resp, nil
+	return s.putStep(r).run(ctx, s.c)
+}
+
+func (s *kvServer) putStep(r *pb.PutRequest) step[*pb.PutResponse] {
+	op := client.OpPut(r.Key, r.Value, withPrevious(r.PrevKv))
+	return step[*pb.PutResponse]{op, func(ctx context.Context, put client.Result, err error) (*pb.PutResponse, error) {
+		if err != nil {
+			return nil, statusOf(ctx, err)
+		}
+		resp := &pb.PutResponse{Header: s.node.header(put.Timestamp)}
+		if r.PrevKv {
+			resp.PrevKv = foundIn(put)
+		}
+		return resp, nil
+	}}
 }
 
 // DeleteRange deletes a key or a span.
@@ -71,11 +79,17 @@ func (s *kvServer) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*
 	if !isOneKey(r.Key, r.RangeEnd) {
 		return s.deleteSpan(ctx, r)
 	}
-	deleted, err := s.c.Delete(ctx, r.Key, withPrevious(r.PrevKv))
-	if err != nil {
-		return nil, statusOf(ctx, err)
-	}
-	return deletionOfOne(r, foundIn(deleted), s.node.header(deleted.Timestamp)), nil
+	return s.deleteStep(r).run(ctx, s.c)
+}
+
+func (s *kvServer) deleteStep(r *pb.DeleteRangeRequest) step[*pb.DeleteRangeResponse] {
+	op := client.OpDelete(r.Key, withPrevious(r.PrevKv))
+	return step[*pb.DeleteRangeResponse]{op, func(ctx context.Context, deleted client.Result, err error) (*pb.DeleteRangeResponse, error) {
+		if err != nil {
+			return nil, statusOf(ctx, err)
+		}
+		return deletionOfOne(r, foundIn(deleted), s.node.header(deleted.Timestamp)), nil
+	}}
 }
 
 // deletionOfOne answers a DeleteRange of one key, whose state was kv.

@@ -38,21 +38,32 @@ type Message interface {
 // Bytes is a Message that is its own encoding.
 type Bytes []byte
 
-func (b Bytes) SizeVT() int                                    { return len(b) }
-func (b Bytes) MarshalToSizedBufferVT(buf []byte) (int, error) { return copy(buf, b), nil }
+func (b Bytes) SizeVT() int { return len(b) }
+func (b Bytes) MarshalToSizedBufferVT(buf []byte) (int, error) {
+	return copy(buf[len(buf)-len(b):], b), nil
+}
 
 // Append adds a frame that holds m, whose size is known, to buf.
 func Append(buf []byte, m Message, size int) []byte {
 	start := len(buf)
-	buf = slices.Grow(buf, HeaderSize+size)[:start+HeaderSize+size]
-	header, body := buf[start:], buf[start+HeaderSize:]
+	buf = reserve(buf, size)
+	seal(buf[start:], m)
+	return buf
+}
+
+func reserve(buf []byte, size int) []byte {
+	return slices.Grow(buf, HeaderSize+size)[:len(buf)+HeaderSize+size]
+}
+
+// seal encodes m into the end of a frame, and fills in the header.
+func seal(frame []byte, m Message) {
+	body := frame[HeaderSize:]
 	if _, err := m.MarshalToSizedBufferVT(body); err != nil {
 		panic(fmt.Sprintf("frame: encoding a %T: %v", m, err))
 	}
-	binary.BigEndian.PutUint32(header, uint32(size))
-	binary.BigEndian.PutUint32(header[4:], checksum(header[:4]))
-	binary.BigEndian.PutUint32(header[8:], checksum(body))
-	return buf
+	binary.BigEndian.PutUint32(frame, uint32(len(body)))
+	binary.BigEndian.PutUint32(frame[4:], checksum(frame[:4]))
+	binary.BigEndian.PutUint32(frame[8:], checksum(body))
 }
 
 // parseHeader returns the size and the checksum of the body that follows.

@@ -15,7 +15,7 @@ import (
 // local is the way from the etcd API's client to this node's own store.
 type local struct{ *server.Server }
 
-func (l local) Submit(req *seampb.Request, to client.Responder) { l.Server.Submit(req, to) }
+func (l local) Submit(reqs []*seampb.Request, to client.Responder) { l.Server.Submit(reqs, to) }
 
 // serveClients adds the etcd API to the node's services, and opens them.
 func (n *Node) serveClients() (err error) {
@@ -23,7 +23,7 @@ func (n *Node) serveClients() (err error) {
 	if err != nil {
 		return err
 	}
-	etcdapi.Register(n.server.GRPC(), n.client, etcdapi.Node{
+	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, Budget: max(n.cfg.Settings.NodeMemory/16, 16<<20),
 		IDs: func() (cluster, store uint64) {
 			in := n.instance.Load()
@@ -35,7 +35,7 @@ func (n *Node) serveClients() (err error) {
 			return bytes
 		},
 	})
-	n.wg.Go(func() { n.server.GRPC().Serve(n.port.Clients()) })
+	n.wg.Go(func() { n.server.Serve(n.port) })
 	return nil
 }
 

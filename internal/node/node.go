@@ -103,7 +103,7 @@ func (n *Node) listen() (err error) {
 	}
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
-		Credentials: transport.Credentials(), Insecure: n.cfg.Insecure,
+		Insecure: n.cfg.Insecure,
 	})
 	return nil
 }

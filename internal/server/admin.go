@@ -39,7 +39,7 @@ func await(ctx context.Context, done func() bool) error {
 
 // Init founds a cluster, and waits until its first range is replicated and led.
 func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.InitResponse, error) {
-	if !s.isAdmin(ctx) {
+	if !isAdmin(ctx) {
 		return nil, errNotAdmin
 	}
 	members := s.members.Load()
@@ -80,7 +80,7 @@ func (s *Server) Draining() bool { return s.draining.Load() }
 
 // Drain moves leaders off this node, or lets it take them again.
 func (s *Server) Drain(ctx context.Context, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
-	if !s.isAdmin(ctx) {
+	if !isAdmin(ctx) {
 		return nil, errNotAdmin
 	}
 	if req.Cancel {
@@ -121,7 +121,7 @@ func (s *Server) leaders() (n int) {
 
 // Remove marks a store as leaving, as gone, or as neither.
 func (s *Server) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
-	if !s.isAdmin(ctx) {
+	if !isAdmin(ctx) {
 		return nil, errNotAdmin
 	}
 	members, err := s.cluster()

@@ -2,22 +2,16 @@ package server
 
 import (
 	"errors"
+	"slices"
 
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// buffers has more sizes than gRPC's own pool, where anything over 32 KiB costs 1 MiB.
-var buffers, _ = mem.NewBinaryTieredBufferPool(8, 10, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
-
 // codec uses the generated code of Seam's messages, and reflection for others.
-type codec struct{ encoding.CodecV2 }
-
-func newCodec() codec { return codec{encoding.GetCodecV2(proto.Name)} }
+type codec struct{}
 
 type generated interface {
 	SizeVT() int
@@ -25,33 +19,26 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
-func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+func (codec) Append(buf []byte, v any) ([]byte, error) {
 	m, ok := v.(generated)
 	if !ok {
-		return c.CodecV2.Marshal(v)
+		return proto.MarshalOptions{}.MarshalAppend(buf, v.(proto.Message))
 	}
 	size := m.SizeVT()
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		buf := make([]byte, size)
-		_, err := m.MarshalToSizedBufferVT(buf)
-		return mem.BufferSlice{mem.SliceBuffer(buf)}, err
-	}
-	buf := buffers.Get(size)
-	_, err := m.MarshalToSizedBufferVT(*buf)
-	return mem.BufferSlice{mem.NewBuffer(buf, buffers)}, err
+	buf = slices.Grow(buf, size)[:len(buf)+size]
+	_, err := m.MarshalToSizedBufferVT(buf)
+	return buf, err
 }
 
-func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+func (codec) Decode(data []byte, v any) error {
 	m, ok := v.(generated)
 	if !ok {
-		return c.CodecV2.Unmarshal(data, v)
+		return proto.Unmarshal(data, v.(proto.Message))
 	}
-	buf := data.MaterializeToBuffer(buffers)
-	defer buf.Free()
-	if _, ok := v.(*seampb.RequestBatch); ok && tooDeep(buf.ReadOnlyData(), 0) {
+	if _, ok := v.(*seampb.RequestBatch); ok && tooDeep(data, 0) {
 		return errors.New("the batch is malformed, or nested too deeply")
 	}
-	return m.UnmarshalVT(buf.ReadOnlyData())
+	return m.UnmarshalVT(data)
 }
 
 // The generated decoder recurses without limit, so a chain of a million mutations

@@ -19,7 +19,7 @@ type health struct {
 }
 
 func (h health) has(service string) bool {
-	_, ok := h.s.grpc.GetServiceInfo()[service]
+	_, ok := h.s.rpc.GetServiceInfo()[service]
 	return ok || service == ""
 }
 

@@ -1,5 +1,5 @@
-// Package server is a node's gRPC services: KV for clients, Admin for operators,
-// and the standard health and reflection services.
+// Package server is a node's services: KV for clients, Admin for operators, and gRPC's
+// standard health and reflection. KV is also served in plain frames, to the Go client.
 package server
 
 import (
@@ -9,26 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/certs"
 	"github.com/seamkv/seam/internal/directory"
 	"github.com/seamkv/seam/internal/membership"
-)
-
-const (
-	maxMessage = 8 << 20
-	// A fixed window also spares both ends gRPC's bandwidth probes.
-	windowBytes = 8 << 20
+	"github.com/seamkv/seam/internal/rpc"
 )
 
 // Store is what the services need of a store.
@@ -56,10 +45,8 @@ type Config struct {
 	Directory *directory.Table
 	// Budget bounds the memory of requests in flight, and again of unsent responses.
 	Budget int64
-	// Credentials must supply a credentials.TLSInfo unless Insecure is set, in
-	// which case everyone is an admin.
-	Credentials credentials.TransportCredentials
-	Insecure    bool
+	// Insecure makes everyone an admin.
+	Insecure bool
 }
 
 // Server outlives the node's stores: while there is none, it refuses requests.
@@ -68,7 +55,7 @@ type Server struct {
 	seampb.UnimplementedAdminServer
 
 	cfg     Config
-	grpc    *grpc.Server
+	rpc     *rpc.Server
 	epoch   time.Time
 	budget  budget
 	backlog atomic.Int64 // the size of all unsent responses
@@ -81,42 +68,32 @@ type Server struct {
 	members atomic.Pointer[membership.Membership]
 
 	draining atomic.Bool
-	closing  context.Context
-	close    context.CancelFunc
+	// closing ends when no more requests are taken, and life when connections are dropped.
+	closing, life context.Context
+	close, drop   context.CancelFunc
+	// accepting orders the start of a connection against the end of closing.
+	accepting sync.Mutex
+	conns     sync.WaitGroup
 }
 
 // New returns a server with no store.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Budget}, readers: make(chan func())}
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.grpc = grpc.NewServer(
-		grpc.Creds(cfg.Credentials),
-		grpc.ForceServerCodecV2(newCodec()),
-		experimental.BufferPool(buffers),
-		grpc.MaxRecvMsgSize(maxMessage),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		// Unary calls wait for Raft, so many are under way at once, and a new
-		// goroutine would have to grow its stack for each.
-		grpc.NumStreamWorkers(512),
-		grpc.MaxConcurrentStreams(16<<10),
-		grpc.InTapHandle(newIntake(s.epoch).pace),
-		grpc.ConnectionTimeout(5*time.Second),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 15 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
-	seampb.RegisterKVServer(s.grpc, s)
-	seampb.RegisterAdminServer(s.grpc, s)
-	grpc_health_v1.RegisterHealthServer(s.grpc, health{s: s})
-	reflection.Register(s.grpc)
+	s.life, s.drop = context.WithCancel(context.Background())
+	s.rpc = rpc.NewServer(codec{}, cfg.Budget)
+	seampb.RegisterKVServer(s.rpc, s)
+	seampb.RegisterAdminServer(s.rpc, s)
+	grpc_health_v1.RegisterHealthServer(s.rpc, health{s: s})
+	reflection.Register(s.rpc)
 	for range runtime.GOMAXPROCS(0) {
 		go s.read()
 	}
 	return s
 }
 
-// GRPC returns the underlying server, to add services to and to serve.
-func (s *Server) GRPC() *grpc.Server { return s.grpc }
+// RPC returns the gRPC server, to add services to.
+func (s *Server) RPC() *rpc.Server { return s.rpc }
 
 // Attach starts serving from a store.
 func (s *Server) Attach(st Store, members *membership.Membership) {
@@ -146,9 +123,11 @@ func (s *Server) withStore(fn func(Store)) bool {
 
 // Stop takes no more requests, and lets those under way finish until ctx ends.
 func (s *Server) Stop(ctx context.Context) {
+	s.accepting.Lock()
 	s.close()
-	defer context.AfterFunc(ctx, s.grpc.Stop)()
-	s.grpc.GracefulStop()
+	s.accepting.Unlock()
+	defer context.AfterFunc(ctx, s.drop)()
+	s.conns.Wait()
 }
 
 // Now returns the cluster's clock, or failing that the machine's.
@@ -215,16 +194,4 @@ func (s *Server) Ready() error {
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
 	return nil
-}
-
-func (s *Server) isAdmin(ctx context.Context) bool {
-	if s.cfg.Insecure {
-		return true
-	}
-	caller, ok := peer.FromContext(ctx)
-	if !ok {
-		return false
-	}
-	info, _ := caller.AuthInfo.(credentials.TLSInfo)
-	return certs.RoleOf(&info.State) == certs.Admin
 }

@@ -55,11 +55,21 @@ type sizedResponse struct {
 	size int64
 }
 
+// batches is a gRPC stream, or a framed connection.
+type batches interface {
+	Context() context.Context
+	Recv() (*seampb.RequestBatch, error)
+	// Send encodes before it returns.
+	Send(*seampb.ResponseBatch) error
+}
+
 // Stream serves batches of requests.
-func (s *Server) Stream(conn seampb.KV_StreamServer) error {
+func (s *Server) Stream(conn seampb.KV_StreamServer) error { return s.serveStream(conn) }
+
+func (s *Server) serveStream(conn batches) error {
 	s.metrics.Streams.Add(1)
 	defer s.metrics.Streams.Add(-1)
-	st := &stream{s: s, admin: s.isAdmin(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	st := &stream{s: s, admin: isAdmin(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	defer st.discard()
 	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
@@ -86,7 +96,7 @@ func (st *stream) discard() {
 	st.ended, st.queue = true, nil
 }
 
-func (st *stream) receive(conn seampb.KV_StreamServer) error {
+func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
 	for {
 		batch, err := conn.Recv()
@@ -104,8 +114,8 @@ func (st *stream) receive(conn seampb.KV_StreamServer) error {
 				return err
 			}
 			reads, writes = st.sort(part, reads[:0], writes[:0])
-			st.submitWrites(writes)
-			st.submitReads(reads)
+			st.submit(writes, true)
+			st.submit(reads, false)
 			clear(reads)
 			clear(writes)
 		}
@@ -127,27 +137,10 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 	return reads, writes
 }
 
-func (st *stream) submitWrites(reqs []*seampb.Request) {
-	if t := st.admit(reqs, true); t != nil {
+func (st *stream) submit(reqs []*seampb.Request, writes bool) {
+	if t := st.admit(reqs, writes); t != nil {
 		t.submit(reqs)
 	}
-}
-
-// submitReads keeps the last group for this goroutine, and any that no other is free for.
-func (st *stream) submitReads(reqs []*seampb.Request) {
-	t := st.admit(reqs, false)
-	if t == nil {
-		return
-	}
-	for ; len(reqs) > readGroup; reqs = reqs[readGroup:] {
-		group := slices.Clone(reqs[:readGroup])
-		select {
-		case st.s.readers <- func() { t.submit(group) }:
-		default:
-			t.submit(group)
-		}
-	}
-	t.submit(reqs)
 }
 
 // admit returns a ticket for all of reqs, or refuses them all. One stream may take
@@ -156,12 +149,8 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 	if len(reqs) == 0 {
 		return nil
 	}
-	var total int64
-	for _, req := range reqs {
-		total += st.s.budget.cost(req)
-	}
 	n := int64(len(reqs))
-	out := &outlet{st: st, share: total / n, writes: writes}
+	out := &outlet{st: st, share: st.s.budget.share(reqs), writes: writes}
 	st.mu.Lock()
 	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2
 	st.inFlight += n * out.share
@@ -229,7 +218,7 @@ func (o *outlet) Respond(resp *seampb.Response) {
 	}
 }
 
-func (st *stream) send(conn seampb.KV_StreamServer) error {
+func (st *stream) send(conn batches) error {
 	var taken []sizedResponse
 	var batch seampb.ResponseBatch
 	for {
@@ -256,7 +245,7 @@ func (st *stream) send(conn seampb.KV_StreamServer) error {
 			if batch.Cluster = ""; pinged {
 				batch.Cluster = st.s.clusterID()
 			}
-			if err := conn.Send(&batch); err != nil { // it encodes before it returns
+			if err := conn.Send(&batch); err != nil {
 				return err
 			}
 			clear(batch.Responses)

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
+	"log/slog"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -14,12 +14,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/transport"
 )
 
 const testBudget = 16 << 20
@@ -54,30 +55,40 @@ type fixture struct {
 	testing.TB
 	*Server
 	fake *fakeStore
+	addr string
 	kv   seampb.KVClient
+	// frames makes open use them, and not gRPC.
+	frames bool
 }
 
 func newFixture(t testing.TB, valueSize int) *fixture {
-	plain := insecure.NewCredentials()
 	f := &fixture{TB: t, fake: &fakeStore{value: make([]byte, valueSize), writes: make(chan func(), 2*maxInFlight)}}
-	f.Server = New(Config{Directory: directory.New(), Budget: testBudget, Credentials: plain, Insecure: true})
+	f.Server = New(Config{Directory: directory.New(), Budget: testBudget, Insecure: true})
 	f.Attach(f.fake, nil)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := transport.Listen("127.0.0.1:0", nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
-	go f.grpc.Serve(listener)
-	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(plain),
-		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(newCodec())))
+	go f.Serve(port)
+	f.addr = port.Addr().String()
+	conn, err := grpc.NewClient(f.addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<20))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { conn.Close(); f.Stop(t.Context()) })
+	t.Cleanup(func() { conn.Close(); port.Close(); f.Stop(t.Context()) })
 	f.kv = seampb.NewKVClient(conn)
 	return f
 }
 
-func (f *fixture) open(ctx context.Context) seampb.KV_StreamClient {
+type clientStream interface {
+	Send(*seampb.RequestBatch) error
+	Recv() (*seampb.ResponseBatch, error)
+}
+
+func (f *fixture) open(ctx context.Context) clientStream {
+	if f.frames {
+		return f.openFrames(ctx, frame.ClientVersion)
+	}
 	stream, err := f.kv.Stream(ctx)
 	if err != nil {
 		f.Fatal(err)
@@ -98,7 +109,7 @@ func batchOf(n int, writes bool) *seampb.RequestBatch {
 }
 
 // collect receives n responses with distinct tags, and counts their outcomes.
-func (f *fixture) collect(stream seampb.KV_StreamClient, n int) map[string]int {
+func (f *fixture) collect(stream clientStream, n int) map[string]int {
 	f.Helper()
 	seen, outcomes := map[uint64]bool{}, map[string]int{}
 	for len(seen) < n {
@@ -139,7 +150,7 @@ func TestEveryRequestIsAnsweredOnceBeforeTheStreamEnds(t *testing.T) {
 	f := newFixture(t, 100)
 	stream := f.open(t.Context())
 	stream.Send(batchOf(20_000, false))
-	stream.CloseSend()
+	stream.(grpc.ClientStream).CloseSend()
 	if got := f.collect(stream, 20_000); got["OK"] != 20_000 {
 		t.Errorf("got %v", got)
 	}
@@ -150,88 +161,92 @@ func TestEveryRequestIsAnsweredOnceBeforeTheStreamEnds(t *testing.T) {
 }
 
 func TestExcessIsRefusedEarly(t *testing.T) {
-	f := newFixture(t, 0)
-	const n = maxInFlight * 3 / 4
-	var admitted [3]int
-	for i := range admitted {
-		stream := f.open(t.Context())
-		before := len(f.fake.writes)
-		stream.Send(batchOf(n, true))
-		stream.Send(new(seampb.RequestBatch))
-		f.eventually("every request to be judged", func() bool { return len(f.fake.writes)+int(f.metrics.Overloaded.Load()) == (i+1)*n })
-		admitted[i] = len(f.fake.writes) - before
-		if got := f.collect(stream, n-admitted[i]); got["OVERLOADED"] != n-admitted[i] {
-			t.Errorf("stream %d got %v", i, got)
+	bothWays(t, 0, func(t *testing.T, f *fixture) {
+		const n = maxInFlight * 3 / 4
+		var admitted [3]int
+		for i := range admitted {
+			stream := f.open(t.Context())
+			before := len(f.fake.writes)
+			stream.Send(batchOf(n, true))
+			stream.Send(new(seampb.RequestBatch))
+			f.eventually("every request to be judged", func() bool { return len(f.fake.writes)+int(f.metrics.Overloaded.Load()) == (i+1)*n })
+			admitted[i] = len(f.fake.writes) - before
+			if got := f.collect(stream, n-admitted[i]); got["OVERLOADED"] != n-admitted[i] {
+				t.Errorf("stream %d got %v", i, got)
+			}
 		}
-	}
-	if admitted[0] > maxInFlight/2 || admitted[1] < maxInFlight/3 || admitted[2] > 0 {
-		t.Errorf("three streams were admitted %v requests", admitted)
-	}
-	ping := f.open(t.Context())
-	ping.Send(new(seampb.RequestBatch))
-	if batch, err := ping.Recv(); err != nil || batch.Now != 42 {
-		t.Errorf("a ping under overload got %v, %v", batch, err)
-	}
-	for len(f.fake.writes) > 0 {
-		(<-f.fake.writes)()
-	}
-	if used := f.budget.used.Load(); used != 0 {
-		t.Errorf("%d bytes of the budget were not returned", used)
-	}
+		if admitted[0] > maxInFlight/2 || admitted[1] < maxInFlight/3 || admitted[2] > 0 {
+			t.Errorf("three streams were admitted %v requests", admitted)
+		}
+		ping := f.open(t.Context())
+		ping.Send(new(seampb.RequestBatch))
+		if batch, err := ping.Recv(); err != nil || batch.Now != 42 {
+			t.Errorf("a ping under overload got %v, %v", batch, err)
+		}
+		for len(f.fake.writes) > 0 {
+			(<-f.fake.writes)()
+		}
+		if used := f.budget.used.Load(); used != 0 {
+			t.Errorf("%d bytes of the budget were not returned", used)
+		}
+	})
 }
 
 func TestSlowClientNeitherBlocksTheStoreNorFillsMemory(t *testing.T) {
-	f := newFixture(t, 1<<20)
-	slow := f.open(t.Context())
-	slow.Send(batchOf(400, true))
-	for range 400 {
-		(<-f.fake.writes)() // would hang if responding waited for the client
-	}
-	if backlog := f.backlog.Load(); backlog > testBudget+2<<20 {
-		t.Errorf("%d bytes are waiting to be sent", backlog)
-	}
-	other := f.open(t.Context())
-	other.Send(batchOf(1, false))
-	if got := f.collect(other, 1); got["OK"] != 1 {
-		t.Errorf("another client got %v", got)
-	}
-	if got := f.collect(slow, 400); got["UNKNOWN_OUTCOME"] == 0 || got["OK"]+got["UNKNOWN_OUTCOME"] != 400 {
-		t.Errorf("writes whose responses were shed must not look refused: %v", got)
-	}
-	f.expectNothingHeld()
+	bothWays(t, 1<<20, func(t *testing.T, f *fixture) {
+		slow := f.open(t.Context())
+		slow.Send(batchOf(400, true))
+		for range 400 {
+			(<-f.fake.writes)() // would hang if responding waited for the client
+		}
+		if backlog := f.backlog.Load(); backlog > testBudget+2<<20 {
+			t.Errorf("%d bytes are waiting to be sent", backlog)
+		}
+		other := f.open(t.Context())
+		other.Send(batchOf(1, false))
+		if got := f.collect(other, 1); got["OK"] != 1 {
+			t.Errorf("another client got %v", got)
+		}
+		if got := f.collect(slow, 400); got["UNKNOWN_OUTCOME"] == 0 || got["OK"]+got["UNKNOWN_OUTCOME"] != 400 {
+			t.Errorf("writes whose responses were shed must not look refused: %v", got)
+		}
+		f.expectNothingHeld()
+	})
 }
 
 func TestVanishedClientLeavesNothingBehind(t *testing.T) {
-	f := newFixture(t, 1<<20)
-	ctx, cancel := context.WithCancel(t.Context())
-	stream := f.open(ctx)
-	stream.Send(batchOf(1, true))
-	stream.Send(batchOf(5000, false))
-	answer := <-f.fake.writes
-	f.eventually("a backlog", func() bool { return f.fake.reads.Load() > 0 })
-	cancel()
-	f.eventually("the stream to end", func() bool { return f.metrics.Streams.Load() == 0 })
-	answer()
-	f.expectNothingHeld()
+	bothWays(t, 1<<20, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		stream := f.open(ctx)
+		stream.Send(batchOf(1, true))
+		stream.Send(batchOf(5000, false))
+		answer := <-f.fake.writes
+		f.eventually("a backlog", func() bool { return f.fake.reads.Load() > 0 })
+		cancel()
+		f.eventually("the stream to end", func() bool { return f.metrics.Streams.Load() == 0 })
+		answer()
+		f.expectNothingHeld()
+	})
 }
 
 func TestStopFinishesWhatIsUnderWay(t *testing.T) {
-	f := newFixture(t, 0)
-	stream := f.open(t.Context())
-	stream.Send(batchOf(1, true))
-	answer := <-f.fake.writes
-	go f.Stop(t.Context())
-	f.eventually("new requests to be refused", func() bool {
-		stream.Send(batchOf(1, false))
-		return f.collect(stream, 1)["UNAVAILABLE"] == 1
+	bothWays(t, 0, func(t *testing.T, f *fixture) {
+		stream := f.open(t.Context())
+		stream.Send(batchOf(1, true))
+		answer := <-f.fake.writes
+		go f.Stop(t.Context())
+		f.eventually("new requests to be refused", func() bool {
+			stream.Send(batchOf(1, false))
+			return f.collect(stream, 1)["UNAVAILABLE"] == 1
+		})
+		answer()
+		if got := f.collect(stream, 1); got["OK"] != 1 {
+			t.Errorf("got %v", got)
+		}
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("the stream ended with %v", err)
+		}
 	})
-	answer()
-	if got := f.collect(stream, 1); got["OK"] != 1 {
-		t.Errorf("got %v", got)
-	}
-	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
-		t.Errorf("the stream ended with %v", err)
-	}
 }
 
 func TestRequestsAreRefusedWithoutAStore(t *testing.T) {
@@ -261,7 +276,7 @@ func chain(n int) []byte {
 
 func decodeBatch(data []byte) (*seampb.RequestBatch, error) {
 	batch := new(seampb.RequestBatch)
-	return batch, newCodec().Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, batch)
+	return batch, codec{}.Decode(data, batch)
 }
 
 func TestEndlessChainIsRefusedBeforeItIsDecoded(t *testing.T) {
@@ -303,15 +318,16 @@ func BenchmarkStream(b *testing.B) {
 }
 
 func TestStreamEndsWhenTheStoreHangs(t *testing.T) {
-	f := newFixture(t, 0)
-	stream := f.open(t.Context())
-	if err := stream.Send(batchOf(1, true)); err != nil {
-		t.Fatal(err)
-	}
-	<-f.fake.writes
-	f.fake.hung.Store(true)
-	stream.Send(&seampb.RequestBatch{})
-	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
-		t.Errorf("a ping got %v", err)
-	}
+	bothWays(t, 0, func(t *testing.T, f *fixture) {
+		stream := f.open(t.Context())
+		if err := stream.Send(batchOf(1, true)); err != nil {
+			t.Fatal(err)
+		}
+		<-f.fake.writes
+		f.fake.hung.Store(true)
+		stream.Send(&seampb.RequestBatch{})
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("a ping got %v", err)
+		}
+	})
 }

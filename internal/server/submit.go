@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,14 @@ type budget struct {
 	used  atomic.Int64
 }
 
-func (b *budget) cost(req *seampb.Request) int64 { return int64(req.SizeVT()) + b.limit/maxInFlight }
+// share returns what each of some requests costs, on average.
+func (b *budget) share(reqs []*seampb.Request) int64 {
+	total := 0
+	for _, req := range reqs {
+		total += req.SizeVT()
+	}
+	return int64(total/len(reqs)) + b.limit/maxInFlight
+}
 
 // take reserves cost if the budget is not used up, so it is overdrawn by one at most.
 func (b *budget) take(cost int64) bool {
@@ -34,7 +42,7 @@ func (b *budget) take(cost int64) bool {
 type ticket struct {
 	s       *Server
 	to      Responder
-	latency *Latencies
+	writes  bool
 	arrived time.Duration
 	// share is what each response gives back to the budget.
 	share int64
@@ -45,20 +53,33 @@ func (s *Server) admit(n int, share int64, writes bool, to Responder) *ticket {
 	if !s.budget.take(int64(n) * share) {
 		return nil
 	}
-	t := &ticket{s: s, to: to, latency: &s.metrics.Reads, arrived: time.Since(s.epoch), share: share}
-	if writes {
-		t.latency = &s.metrics.Writes
-	}
-	return t
+	return &ticket{s: s, to: to, writes: writes, arrived: time.Since(s.epoch), share: share}
 }
 
 func (t *ticket) Respond(resp *seampb.Response) {
 	t.s.budget.used.Add(-t.share)
-	t.latency.observe(time.Since(t.s.epoch) - t.arrived)
+	latency := &t.s.metrics.Reads
+	if t.writes {
+		latency = &t.s.metrics.Writes
+	}
+	latency.observe(time.Since(t.s.epoch) - t.arrived)
 	t.to.Respond(resp)
 }
 
+// submit keeps for this goroutine the last group of reads, and any that no other is free for.
 func (t *ticket) submit(reqs []*seampb.Request) {
+	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
+		group := slices.Clone(reqs[:readGroup])
+		select {
+		case t.s.readers <- func() { t.submitGroup(group) }:
+		default:
+			t.submitGroup(group)
+		}
+	}
+	t.submitGroup(reqs)
+}
+
+func (t *ticket) submitGroup(reqs []*seampb.Request) {
 	if !t.s.withStore(func(st Store) { st.Submit(reqs, t) }) {
 		t.s.refuse(reqs, t, seampb.Error_UNAVAILABLE, "the node's store is not running")
 	}
@@ -79,13 +100,25 @@ func (s *Server) refuseExcess(reqs []*seampb.Request, to Responder) {
 	s.refuse(reqs, to, seampb.Error_OVERLOADED, "too many requests are in flight")
 }
 
-// Submit starts one request from inside the process. It is answered exactly once.
-func (s *Server) Submit(req *seampb.Request, to Responder) {
-	reqs := []*seampb.Request{req}
-	if t := s.admit(1, s.budget.cost(req), req.Write != nil, to); t != nil {
-		t.submit(reqs)
-	} else {
-		s.refuseExcess(reqs, to)
+// Submit starts requests from inside the process, and answers each exactly once. It
+// reorders the slice, and does not keep it.
+func (s *Server) Submit(reqs []*seampb.Request, to Responder) {
+	writes := 0
+	for i, req := range reqs {
+		if req.Write != nil {
+			reqs[i], reqs[writes] = reqs[writes], req
+			writes++
+		}
+	}
+	for i, part := range [...][]*seampb.Request{reqs[:writes], reqs[writes:]} {
+		if len(part) == 0 {
+			continue
+		}
+		if t := s.admit(len(part), s.budget.share(part), i == 0, to); t != nil {
+			t.submit(part)
+		} else {
+			s.refuseExcess(part, to)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ type Port struct {
 	certs *certs.Source // nil for plain text
 	log   *slog.Logger
 
-	clients  *clientListener
+	clients  chan *Client
 	endpoint atomic.Pointer[Endpoint]
 
 	ctx    context.Context
@@ -47,9 +47,8 @@ func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) 
 	if err != nil {
 		return nil, err
 	}
-	p := &Port{tcp: tcp, certs: source, log: log}
+	p := &Port{tcp: tcp, certs: source, log: log, clients: make(chan *Client)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.clients = newClientListener(p.ctx, tcp.Addr())
 
 	bound := tcp.Addr().(*net.TCPAddr)
 	if p.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(bound.AddrPort())); err != nil {
@@ -63,10 +62,6 @@ func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) 
 
 // Addr returns the address that was bound.
 func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
-
-// Clients returns the connections that are not from peers, for a gRPC server
-// that uses Credentials.
-func (p *Port) Clients() net.Listener { return p.clients }
 
 // Close stops listening. Endpoints and accepted clients are closed by their owners.
 func (p *Port) Close() {
@@ -118,7 +113,7 @@ func (p *Port) dispatch(raw net.Conn) error {
 	}
 	if string(head) != magic {
 		raw.SetDeadline(time.Time{})
-		return p.clients.offer(&clientConn{Conn: conn, head: head, tls: state})
+		return p.offer(&Client{Conn: conn, Opening: string(head), TLS: state})
 	}
 	if state != nil && certs.RoleOf(state) != certs.Node {
 		return errors.New("peer traffic needs a node's certificate")

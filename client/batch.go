@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A Batch starts operations as [Client.Go] does, but keeps those for the [Local]
+// node until Flush, and submits them together. It is for one goroutine at a time.
+type Batch struct {
+	c     *Client
+	reqs  []*seampb.Request
+	calls batchCalls
+}
+
+// NewBatch returns an empty batch, which may be used again after each Flush.
+func (c *Client) NewBatch() *Batch { return &Batch{c: c} }
+
+// Go starts an operation. done may run inside the local node, so it must not start another.
+func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
+	k := b.c.newAsyncCall(ctx, &op, done)
+	if k == nil || !k.admit() {
+		return
+	}
+	if local := k.attemptRemote(); local != nil {
+		local.Tag = uint64(len(b.calls))
+		b.reqs, b.calls = append(b.reqs, local), append(b.calls, k)
+	}
+}
+
+// Flush submits what has been kept.
+func (b *Batch) Flush() {
+	if len(b.reqs) == 0 {
+		return
+	}
+	b.c.config.Local.Submit(b.reqs, b.calls)
+	clear(b.reqs)
+	b.reqs, b.calls = b.reqs[:0], make(batchCalls, 0, len(b.calls))
+}
+
+// batchCalls takes the local node's answers, whose tags are indexes.
+type batchCalls []*call
+
+func (calls batchCalls) Respond(resp *seampb.Response) {
+	if k := calls[resp.Tag]; resp.Error == nil {
+		k.finish(resp, nil)
+	} else {
+		k.Respond(resp)
+	}
+}

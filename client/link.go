@@ -1,0 +1,124 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/frame"
+)
+
+const (
+	maxResponseBytes = 256 << 20
+	readBuffer       = 32 << 10
+)
+
+var errHungUp = errors.New("the node closed the connection")
+
+// A link carries frames to one node and back; journal/client.md says why it is not
+// a gRPC stream. One goroutine receives.
+type link struct {
+	nc net.Conn
+	in *bufio.Reader
+
+	sending sync.Mutex
+	out     []byte
+	// asked has those who wait for routes, in the order in which they asked.
+	asked chan chan *seampb.RoutesResponse
+}
+
+// dial returns a link that ends with ctx.
+func (c *Client) dial(ctx context.Context, addr string) (*link, error) {
+	raw, err := c.connect(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { raw.Close() })
+	nc := raw
+	if config := c.config.TLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(addr)
+		}
+		secure := tls.Client(raw, config)
+		if err := secure.Handshake(); err != nil {
+			return nil, err
+		}
+		nc = secure
+	}
+	return &link{
+		nc: nc, in: bufio.NewReaderSize(nc, readBuffer), out: append([]byte(frame.ClientMagic), frame.ClientVersion),
+		asked: make(chan chan *seampb.RoutesResponse, 64),
+	}, nil
+}
+
+// send writes an encoded RequestBatch, and does not keep it. A failure is left to
+// receive, which learns the reason.
+func (l *link) send(batch []byte) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.write(frame.Batch, frame.Bytes(batch))
+}
+
+func (l *link) write(kind frame.Kind, m frame.Message) {
+	l.out = kind.Append(l.out, m)
+	_, _ = l.nc.Write(l.out)
+	if l.out = l.out[:0]; cap(l.out) > 2*maxBatchBytes {
+		l.out = nil
+	}
+}
+
+// askRoutes has receive put the answer in a channel with room for it.
+func (l *link) askRoutes(life context.Context, req *seampb.RoutesRequest, answer chan *seampb.RoutesResponse) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	select {
+	case l.asked <- answer:
+		l.write(frame.Routes, req)
+	case <-life.Done():
+	}
+}
+
+func (l *link) receive() (*seampb.ResponseBatch, error) {
+	for {
+		body, err := frame.Read(l.in, maxResponseBytes)
+		if errors.Is(err, io.EOF) {
+			return nil, errHungUp
+		} else if err != nil {
+			return nil, err
+		}
+		switch kind, data := frame.Cut(body); kind {
+		case frame.Batch:
+			batch := new(seampb.ResponseBatch)
+			return batch, batch.UnmarshalVT(data)
+		case frame.Routes:
+			if err := l.takeRoutes(data); err != nil {
+				return nil, err
+			}
+		case frame.Farewell:
+			return nil, errors.New(string(data))
+		default:
+			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
+		}
+	}
+}
+
+func (l *link) takeRoutes(data []byte) error {
+	resp := new(seampb.RoutesResponse)
+	if err := resp.UnmarshalVT(data); err != nil {
+		return err
+	}
+	select {
+	case answer := <-l.asked:
+		answer <- resp
+		return nil
+	default:
+		return errors.New("routes that nobody asked for")
+	}
+}

@@ -1,0 +1,263 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// A message follows a byte that says whether it is compressed, and its length.
+	prefixSize = 5
+	// smallMessage is a size that the number of streams bounds well enough.
+	smallMessage = 1 << 10
+)
+
+var (
+	statusOK         = status.New(codes.OK, "")
+	errNotOneMessage = status.New(codes.Internal, "the request is not one whole message")
+	errCompressed    = status.New(codes.Unimplemented, "compression is not supported")
+	// The call may have had its effect, which ResourceExhausted would seem to deny.
+	errNotReading = status.New(codes.Unavailable, "the client is not reading its responses")
+)
+
+// A Call is one stream of a connection. It is also the call's context, and a cheap
+// one as long as nobody asks for Done.
+type Call struct {
+	c        *conn
+	id       uint32
+	method   *method
+	deadline time.Time   // zero if there is none
+	closed   atomic.Bool // the stream; set under c.mu
+
+	// The rest is guarded by c.mu.
+	in     []byte // received, and not yet taken
+	credit int    // what the client may still send
+	owed   int    // credit that it is yet to get back
+	ended  bool   // it has sent all
+
+	answering bool // the response's headers are sent
+	window    int64
+	backlog   []byte // the part of a message that waits for a window
+	queued    bool   // in c.blocked
+	status    *status.Status
+
+	ctx     context.Context // made when first needed
+	cancel  context.CancelFunc
+	changed *sync.Cond // for a streaming handler
+}
+
+// Deadline implements context.Context.
+func (call *Call) Deadline() (time.Time, bool) { return call.deadline, !call.deadline.IsZero() }
+
+// Done implements context.Context.
+func (call *Call) Done() <-chan struct{} { return call.context().Done() }
+
+// Value implements context.Context.
+func (call *Call) Value(key any) any { return call.c.ctx.Value(key) }
+
+// Err implements context.Context.
+func (call *Call) Err() error {
+	if call.closed.Load() || !call.deadline.IsZero() && time.Until(call.deadline) <= 0 {
+		ctx := call.context()
+		<-ctx.Done() // the moment that its timer may lag
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (call *Call) context() context.Context {
+	c := call.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.ctx == nil {
+		// The connection's end reaches it by way of close.
+		if parent := context.WithoutCancel(c.ctx); call.deadline.IsZero() {
+			call.ctx, call.cancel = context.WithCancel(parent)
+		} else {
+			call.ctx, call.cancel = context.WithDeadline(parent, call.deadline)
+		}
+		if call.closed.Load() {
+			call.cancel()
+		}
+	}
+	return call.ctx
+}
+
+// startUnary hands a whole request to an Inline, or else to a goroutine.
+func (call *Call) startUnary(body []byte, b *batch) {
+	m, s := call.method, call.c.s
+	size, refusal := messageSize(body)
+	if refusal == nil && size != len(body) {
+		refusal = errNotOneMessage
+	}
+	if refusal != nil {
+		call.Reply(nil, refusal.Err())
+		return
+	}
+	request, inline := body[prefixSize:], b.byService[m.service]
+	if inline == nil && s.inline[m.service] != nil {
+		inline = s.inline[m.service]()
+		b.byService[m.service] = inline
+	}
+	if inline != nil && inline.Start(call, m.name, request) {
+		b.started = true
+		return
+	}
+	if len(body) <= frameSize { // it may lie in the reader's buffer
+		request = bytes.Clone(request)
+	}
+	go call.runUnary(request)
+}
+
+func (call *Call) runUnary(request []byte) {
+	decode := func(message any) error {
+		defer func() { request = nil }() // the handler may take long
+		return call.c.s.decode(request, message)
+	}
+	call.Reply(call.method.unary(call.method.impl, call.context(), decode, nil))
+}
+
+// messageSize returns the size of the first message with its prefix, which is all
+// that is known while the prefix is incomplete.
+func messageSize(in []byte) (int, *status.Status) {
+	if len(in) < prefixSize {
+		return prefixSize, nil
+	}
+	switch size := binary.BigEndian.Uint32(in[1:]); {
+	case in[0] != 0:
+		return 0, errCompressed
+	case size > MaxMessage:
+		return 0, status.Newf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, MaxMessage)
+	default:
+		return prefixSize + int(size), nil
+	}
+}
+
+func (s *Server) decode(data []byte, message any) error {
+	if err := s.codec.Decode(data, message); err != nil {
+		return status.Errorf(codes.Internal, "cannot decode the request: %v", err)
+	}
+	return nil
+}
+
+// scratch holds buffers for messages on their way to the output.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// encode returns a message with its prefix, in a buffer from scratch.
+func (s *Server) encode(message any) (*[]byte, error) {
+	buf := scratch.Get().(*[]byte)
+	data, err := s.codec.Append(append((*buf)[:0], 0, 0, 0, 0, 0), message)
+	if err != nil || len(data) > math.MaxInt32 {
+		return nil, status.Errorf(codes.Internal, "cannot encode a response of %d bytes: %v", len(data), err)
+	}
+	binary.BigEndian.PutUint32(data[1:], uint32(len(data)-prefixSize))
+	*buf = data
+	return buf, nil
+}
+
+// sendBuffer runs under mu, and takes over a buffer from encode.
+func (call *Call) sendBuffer(buf *[]byte) {
+	if !call.send(*buf) && cap(*buf) <= outData {
+		scratch.Put(buf)
+	}
+}
+
+// Reply ends a unary call with a response or an error. It may be called from any
+// goroutine, and never waits for the client.
+func (call *Call) Reply(response any, err error) {
+	c := call.c
+	var buf *[]byte
+	if err == nil {
+		buf, err = c.s.encode(response)
+	}
+	st := statusOf(err)
+	c.mu.Lock()
+	defer c.unlock()
+	c.running--
+	switch {
+	case err != nil || call.closed.Load():
+	case len(*buf) > smallMessage && c.full():
+		st = errNotReading
+	default:
+		call.sendBuffer(buf)
+	}
+	call.finish(st)
+}
+
+func statusOf(err error) *status.Status {
+	if err == nil {
+		return statusOK
+	}
+	if st, ok := status.FromError(err); ok {
+		return st
+	}
+	return status.FromContextError(err)
+}
+
+// The methods from here on run under mu.
+
+// buffer keeps a part of the request, or ends the call and returns false.
+func (call *Call) buffer(data []byte, padding int) bool {
+	reserved := cap(call.in)
+	call.setInput(append(call.in, data...))
+	call.release(padding)
+	size, refusal := messageSize(call.in)
+	switch missing := size - len(call.in); {
+	case refusal != nil:
+	case call.method.unary != nil && missing < 0:
+		refusal = errNotOneMessage
+	case max(size, len(call.in)) > max(reserved, smallMessage) && call.c.full():
+		refusal = errTooManyBytes
+	default:
+		// A message is refused at its start or not at all, so no transfer is wasted.
+		call.setInput(slices.Grow(call.in, max(missing, 0)))
+		call.signal()
+		return true
+	}
+	call.finish(refusal)
+	return false
+}
+
+// release gives the client credit for bytes that have been taken.
+func (call *Call) release(n int) {
+	if call.owed += n; call.owed >= window/4 && !call.ended {
+		call.c.frames.WriteWindowUpdate(call.id, uint32(call.owed))
+		call.credit, call.owed = call.credit+call.owed, 0
+	}
+}
+
+func (call *Call) setInput(in []byte) {
+	call.c.hold(cap(in) - cap(call.in))
+	call.in = in
+}
+
+func (call *Call) signal() {
+	if call.changed != nil {
+		call.changed.Broadcast()
+	}
+}
+
+// close forgets the stream, and cancels its handler.
+func (call *Call) close() {
+	c := call.c
+	call.closed.Store(true)
+	delete(c.calls, call.id)
+	call.setInput(nil)
+	c.hold(-len(call.backlog))
+	call.backlog = nil
+	if call.queued && len(c.blocked) > 2*maxStreams { // a client that resets what it will not read
+		c.blocked = slices.DeleteFunc(c.blocked, func(call *Call) bool { return call.closed.Load() })
+	}
+	if call.signal(); call.cancel != nil {
+		call.cancel()
+	}
+}

@@ -1,0 +1,147 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/rpc"
+	"github.com/seamkv/seam/internal/transport"
+)
+
+const (
+	readBuffer = 32 << 10
+	// openingTime is how long a client has to name its version.
+	openingTime = 5 * time.Second
+	// writeTime is how long it may leave a frame unread.
+	writeTime = 45 * time.Second
+	// lingerTime is how long it has to hang up after a farewell. If the node did so
+	// first, a reset could destroy responses that the client has yet to read.
+	lingerTime = time.Second
+)
+
+// adminKey is in the context of a connection that may change the cluster.
+type adminKey struct{}
+
+func isAdmin(ctx context.Context) bool { return ctx.Value(adminKey{}) != nil }
+
+// Serve takes a port's clients until it is closed. The Go client speaks in frames,
+// and all others gRPC.
+func (s *Server) Serve(port *transport.Port) {
+	for c := port.Accept(); c != nil; c = port.Accept() {
+		ctx := s.life
+		if s.cfg.Insecure || c.TLS != nil && certs.RoleOf(c.TLS) == certs.Admin {
+			ctx = context.WithValue(ctx, adminKey{}, true)
+		}
+		s.accepting.Lock()
+		switch {
+		case s.closing.Err() != nil:
+			c.Close()
+		case c.Opening == frame.ClientMagic:
+			s.conns.Go(func() { s.serveFrames(ctx, c) })
+		default:
+			s.conns.Go(func() { s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening) })
+		}
+		s.accepting.Unlock()
+	}
+}
+
+// framed is the KV service on a connection of its own.
+type framed struct {
+	s      *Server
+	client *transport.Client
+	in     *bufio.Reader
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	sending sync.Mutex
+	out     []byte
+}
+
+func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
+	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer)}
+	f.ctx, f.cancel = context.WithCancel(ctx)
+	defer f.cancel()
+	context.AfterFunc(f.ctx, func() {
+		c.SetDeadline(time.Now()) // TLS's farewell must not wait for a write
+		c.Close()
+	})
+	err := f.open()
+	if err == nil {
+		err = s.serveStream(f)
+	}
+	defer time.AfterFunc(lingerTime, f.cancel).Stop()
+	f.write(frame.Farewell, frame.Bytes(status.Convert(err).Message()))
+	<-f.ctx.Done()
+}
+
+func (f *framed) open() error {
+	defer time.AfterFunc(openingTime, f.cancel).Stop()
+	version, err := f.in.ReadByte()
+	if err == nil && version != frame.ClientVersion {
+		return fmt.Errorf("the client speaks protocol version %d, and the node version %d", version, frame.ClientVersion)
+	}
+	return err
+}
+
+func (f *framed) Context() context.Context { return f.ctx }
+
+func (f *framed) Recv() (*seampb.RequestBatch, error) {
+	for {
+		body, err := frame.Read(f.in, rpc.MaxMessage)
+		if err != nil {
+			if !errors.Is(err, frame.ErrOversized) && !errors.Is(err, frame.ErrDamaged) {
+				f.cancel()
+			}
+			return nil, err
+		}
+		switch kind, data := frame.Cut(body); kind {
+		case frame.Batch:
+			batch := new(seampb.RequestBatch)
+			return batch, codec{}.Decode(data, batch)
+		case frame.Routes:
+			if err := f.answerRoutes(data); err != nil {
+				return nil, err
+			}
+		default:
+			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
+		}
+	}
+}
+
+func (f *framed) answerRoutes(data []byte) error {
+	var req seampb.RoutesRequest
+	if err := req.UnmarshalVT(data); err != nil {
+		return err
+	}
+	resp, err := f.s.Routes(f.ctx, &req)
+	if err != nil {
+		return err
+	}
+	return f.write(frame.Routes, resp)
+}
+
+func (f *framed) Send(batch *seampb.ResponseBatch) error { return f.write(frame.Batch, batch) }
+
+func (f *framed) write(kind frame.Kind, m frame.Message) error {
+	f.sending.Lock()
+	defer f.sending.Unlock()
+	f.out = kind.Append(f.out[:0], m)
+	f.client.SetWriteDeadline(time.Now().Add(writeTime))
+	_, err := f.client.Write(f.out)
+	if err != nil {
+		f.cancel()
+	}
+	if cap(f.out) > 8*readBuffer {
+		f.out = nil
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/rpc"
+)
+
+// framedClient is the client's end of a framed connection.
+type framedClient struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (f *fixture) openFrames(ctx context.Context, version byte) framedClient {
+	nc, err := net.Dial("tcp", f.addr)
+	if err != nil {
+		f.Fatal(err)
+	}
+	context.AfterFunc(ctx, func() { nc.Close() })
+	nc.SetDeadline(time.Now().Add(time.Minute))
+	nc.Write(append([]byte(frame.ClientMagic), version))
+	return framedClient{nc, bufio.NewReader(nc)}
+}
+
+func (c framedClient) Send(batch *seampb.RequestBatch) error {
+	_, err := c.Write(frame.Batch.Append(nil, batch))
+	return err
+}
+
+func (c framedClient) Recv() (*seampb.ResponseBatch, error) {
+	body, err := frame.Read(c.in, rpc.MaxMessage)
+	if err != nil {
+		return nil, err
+	}
+	kind, data := frame.Cut(body)
+	if kind == frame.Farewell {
+		c.Close()
+		return nil, status.Error(codes.Unavailable, string(data))
+	}
+	batch := new(seampb.ResponseBatch)
+	return batch, batch.UnmarshalVT(data)
+}
+
+// bothWays runs a test over gRPC and over frames.
+func bothWays(t *testing.T, valueSize int, test func(*testing.T, *fixture)) {
+	for _, way := range []string{"gRPC", "frames"} {
+		t.Run(way, func(t *testing.T) {
+			f := newFixture(t, valueSize)
+			f.frames = way == "frames"
+			test(t, f)
+		})
+	}
+}
+
+func TestBadFramesAreAnsweredWithTheReason(t *testing.T) {
+	f := newFixture(t, 0)
+	if _, err := f.openFrames(t.Context(), 9).Recv(); !strings.Contains(status.Convert(err).Message(), "version 9") {
+		t.Errorf("a newer client got %v", err)
+	}
+	damaged := frame.Batch.Append(nil, batchOf(1, true))
+	damaged[len(damaged)-1]++
+	for reason, sent := range map[string][]byte{
+		"damaged":      damaged,
+		"oversized":    frame.Batch.Append(nil, make(frame.Bytes, rpc.MaxMessage))[:frame.HeaderSize],
+		"unknown kind": frame.Append(nil, frame.Bytes{}, 0),
+		"too deeply":   frame.Batch.Append(nil, frame.Bytes(chain(100_000))),
+		"EOF":          frame.Routes.Append(nil, frame.Bytes{0xff}),
+	} {
+		c := f.openFrames(t.Context(), frame.ClientVersion)
+		c.Write(sent)
+		if _, err := c.Recv(); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), reason) || len(f.fake.writes) > 0 {
+			t.Errorf("%s: got %v", reason, err)
+		}
+	}
+}
+
+func TestLocalRequestsAreSubmittedTogether(t *testing.T) {
+	f := newFixture(t, 0)
+	reqs := append(batchOf(3*readGroup, false).Requests, batchOf(5, true).Requests...)
+	answers := make(responses, len(reqs))
+	f.Submit(reqs, answers)
+	for range 5 {
+		(<-f.fake.writes)()
+	}
+	for range reqs {
+		<-answers
+	}
+	f.expectNothingHeld()
+}
+
+type responses chan *seampb.Response
+
+func (r responses) Respond(resp *seampb.Response) { r <- resp }
