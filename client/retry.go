@@ -62,6 +62,10 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	k.scout, k.detour = false, false
 	k.failures++
 	if e.Code == seampb.Error_OVERLOADED {
+		// Under overload most calls end here, and a timer for each would overload the client too.
+		if reason := k.expired(k.c.mono()); reason != nil {
+			return false, k.giveUp(reason)
+		}
 		time.AfterFunc(overloadFactor*backoff(k.failures), k.attempt)
 		return false, nil
 	}

@@ -248,3 +248,27 @@ Changing random fields of real traffic between three stores gave about a dozen d
 overflows, a replica ID that Raft reserves, a snapshot with no voter, and entries with a part missing, which would have crashed
 every restart too. No store sends these. They are now dropped (`wire/check.go`), and 9,900 more runs gave none. A peer that lies
 in good form is still believed.
+
+### A client took any cluster's answers (`TestAnotherClusterAtTheSameAddressIsSentNothing`)
+
+If a node's address passed to another cluster, the client read and wrote there. It now checks the cluster's ID before it sends a request.
+
+### Nothing bounded the bytes of current reads (`TestLargeReadsAwaitingConfirmationAreBounded`)
+
+A read is done first and confirmed afterwards, so 64,000 requests of a few bytes could each hold a value. They now share a limit.
+
+### Overload widened the client's windows (`client/window_test.go`), and starved stores lost their leaders (`TestDelaysEarnSlackForAWhile`)
+
+See [overload.md](overload.md).
+
+### A new replica ignored the request to take over (`TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails`)
+
+It had not applied its promotion yet, and its range paused for 400 ms. It now waits until it has. [scale.md](scale.md) has this and the next two.
+
+### A hot key's replays took quadratic time (`TestReplaysOfAHotKeyShareOneSearch`)
+
+After an outage of 7 s they held every replica's worker for up to 3 s more. Those of one batch now share an index.
+
+### Repair was not paced (`TestRepairIsPaced`)
+
+Every range of a dead store added a learner at once. A store's leaders now fill at most 48.

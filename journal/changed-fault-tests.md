@@ -66,3 +66,15 @@ chunks' checksum (one run). That one is now held only by `TestImportRefusesDamag
 ## The ledger's `errors` now counts failed follower reads (d168dbc)
 
 The drills subtract those again, so each fails on exactly what it did: a failed write, current read or archival.
+
+Not yet read by a second person: the overload drills pinned their nodes to core number `NumCPU-1`, which under `taskset` could be
+outside the drill's own cores. They now take the last core that the drill may use, and sample memory four times a second, not once.
+No limit, rate or time changed.
+
+## Teams, and the end of a large run (not yet read by a second reader)
+
+| test | change |
+| --- | --- |
+| the placement model, `TestSilentStoreKeepsItsReplicasUntilDead` | **Weaker in one number.** A dead store must still be emptied in 10 s, but in 1.3 moves for each of its replicas, where it was 1.1; it takes 1.2, as its successors even out afterwards. The bounds on moves in the model's tests of growth rose too, as whole ranges now move ([the price](placement.md#what-falls-short)), and those on peers and neighbors are much tighter. |
+| `recovery`, `durable` and `staged`, in every run | Nodes are examined 64 at a time, each writing keys of its own. Every node is still asked all that it was, but the time to recover is that of the slowest and no longer a sum. |
+| `recovery`, with over 25 endpoints | **Weaker on paper:** only the first node counts the whole keyspace, and the others the run's own keys. No run of that size had finished before. |

@@ -87,14 +87,102 @@ The figures are thousands of ops/s, and the nodes' median CPU time for each op.
 
 No cost of (2) shows, though this much noise would hide one of several percent.
 
-## What falls short
+## What fell short then
 - The windows are in the Go client. Each has a floor of 512, so very many clients are
   held back only by the node's own budget, as before.
 - Pacing the etcd API's intake makes false failovers rarer, and does not end them: on a core shared
   by six nodes there were still 1 in the flood and 27 outside it. Of those 28, 18 were of a leader whose
-  store was healthy, but which left a probe unanswered for 1 s. Why was not traced.
+  store was healthy, but which left a probe unanswered for 1 s. The next part takes that up.
 - The pacing is for each connection's reader, and was measured only with the ledger's few connections.
   Thousands of connections with one call each would still fill the run queue.
 - `overload-etcd` served 53-130% of its peak from run to run, and so can miss its 70% with no failover.
   The peak and the flood are measured at different times on a core that others use, which may be all
   there is to it. It has not been run on a quiet machine.
+
+## A starved core: the failure, reproduced
+`overload` had failed once, on a machine with a load average of 88: 48% of the peak's writes, and 8 failovers. With 12 busy loops
+on the nodes' core (now the drill `overload-starved`) the first run gave 24% and 8 failovers. A temporary build logged each
+failover's reason, and the client's windows once a second. The machine was shared, with a load average of 30 to 170, for
+everything below, and a peak could vary threefold from run to run. There were two unrelated causes.
+
+## Failovers: fixed timeouts
+All 8 were of a leader whose store was healthy and which left a probe unanswered for 1 s. In the same run a link was dropped,
+with all that was queued on it, because a receipt was 800 ms late. With 40 loops there were 21 such failovers, and 52 for silence.
+
+Each of those timeouts is now stretched by one figure, the peer's *slack* (`peers/patience.go`): eight times the worst recent
+delay beyond 75 ms, and 3 s at most. The delay is the largest of this store's own, the one that the peer reports, and the
+lateness of echoes that did arrive. A death or a partition produces none of these. No overload run since has had a failover.
+
+- **Not done: counting any traffic as life.** A node that cannot receive still sends, and must lose its leaders.
+- **A wrong first version** began at 25 ms, and let each follower keep its own slack. In `sleepers` the survivors then won 1,597
+  elections for 1,389 ranges, and 183 more after the return, which fails the drill. The likely reason is that the first to give up won
+  nearly everything, which was then evened out. A pre-vote now ends the receiver's slack too: 1,396 for 1,391, and 25.
+- **A refused connection is a death at once,** and a link that is hung up on dials again to find out.
+
+| `sleepers`, one run each, side by side with other drills | killed: all 1,400 ranges led | frozen |
+| --- | --- | --- |
+| before | 1.47 s | 1.07 s |
+| after | 0.78 s | 1.76 s |
+
+The frozen node's figure is worse, and it is not known how much of that is slack: another drill was flooding the same disk.
+In `one-way` it was 0.90 and 0.88 s before, and 0.87 and 1.11 s after.
+
+## Throughput: the client's windows
+With no failover left, the writes still made only 30% of the peak. The log showed 2,000 to 3,700 writes owed by a node that
+answered 2,500 a second, and whole seconds in which every answer came too late.
+
+1. **A window opened by a whole burst.** It counted answers over 150 ms, and a busy node gives a round's answers at once. So each
+   round was larger than the last. The rate is now taken over a second.
+2. **Follower reads were asked twice.** A node that was quiet for 100 ms lost them to another, and often a third of the answers were
+   wasted. The client now has slack too.
+3. **Reads crowded out writes,** since the quicker kind earns the larger window. While writes are held, reads earn nothing.
+4. By reading: a refusal for overload counted as an answer, and widened the window; and the decay went by timer ticks, which are late
+   just when it matters.
+
+| with 12 busy loops | share of the peak's writes | failovers |
+| --- | --- | --- |
+| at first | 24% | 8 |
+| with slack | 30%, 95% | 0 |
+| and 1, 2 and 4 | 64% | 0 |
+| and 3 | 88% | 0 |
+
+Later runs are in [resilience.md](../docs/resilience.md). Still true: writes that wait on one leaderless range use up the window
+of all writes to that node, for up to a second.
+
+## The etcd API at three times its peak: not solved
+As an open loop with a timeout of 1 s, the etcd API collapses: 1-4% of the peak is served, with no failover and within its memory.
+On a whole core the driver could not offer that much (its lag passed 1 s), so the runs that count had 12 or 24 busy loops beside the nodes.
+
+gRPC counts a call's timeout from when the server reads it, so a node that is behind serves callers that have left, and cannot tell.
+
+| way | served |
+| --- | --- |
+| as it is | 2% |
+| refuse, before a goroutine starts, when calls are late and too many are open (`f5cb975`, which also has the drill) | 3% |
+| refuse a call that has waited in the socket for a third of its time (`8c7f718`) | 4%; the driver lagged by 420 ms |
+
+Both were removed. In the second, `ss` showed 228 KB waiting at the node and 1.6 MB in the *client's* socket, where the node cannot
+see it. And the connection's reader took 39% of the node's time in a short profile, so even perfect refusals might not leave 70%.
+So `overload-etcd` stays a closed loop. Callers of that API must bound their own calls in flight.
+
+## Large values
+`overload-large` has 2,048 callers of 1 MiB values on nodes with `node.memory=512MiB`. With the bound on reads that await confirmation
+already in place, a node took 528 to 590 MiB. Its live heap was under 140: Go's limit and the engine's share left nothing for the program
+itself. With 64 MiB set aside it took 472.
+
+Through the etcd API it took 914-989 MiB. Large calls now share a budget, which brought ranges from 843 to 530, but not puts (961):
+gRPC takes in every call's request before the handler can refuse it. `overload-large-etcd` fails, and is kept to show it.
+
+## Background work
+A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times 5 ms, snapshots (at both
+ends), sweeps and digests work for one part in n, and no less than one in 16. What a split or a merge waits for gets at least a third.
+
+It was measured with three nodes on two cores, 600,000 accounts in 12 ranges, `range.check-every=1s`, and a closed loop of 512 for 12 s, alternately.
+
+| | thousands of ops/s | write p99, ms | comparisons | rested, s |
+| --- | --- | --- | --- | --- |
+| paced | 61, 64, 54 | 42, 43, 52 | 21, 22, 25 | 25, 22, 34 |
+| not | 60, 64, 59 | 46, 42, 46 | 26, 21, 22 | 0 |
+
+So it rests, and the work still gets done, but **no gain shows**: these digests were too small a part of the load. It has not been measured
+with large snapshots. A digest is one step, so it rests only between ranges.
