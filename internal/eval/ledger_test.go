@@ -3,13 +3,10 @@
 package eval
 
 import (
+	"errors"
 	"flag"
-	"fmt"
-	"math"
-	"math/rand/v2"
-	"runtime"
+	"runtime/pprof"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -17,71 +14,93 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/mvcc"
 )
 
 var (
-	ledgerAccounts = flag.Int("ledger.accounts", 1_000_000, "accounts in BenchmarkLedger")
-	ledgerCache    = flag.Int64("ledger.cache", 1024, "its cache in MiB")
-	ledgerMemTable = flag.Int64("ledger.memtable", 64, "its memtable in MiB")
-	ledgerNamed    = flag.Bool("ledger.named", false, "give each of its writes a request ID")
+	ledgerScale = flag.Int("ledger.scale", 15, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
+	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
+	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
+	ledgerNamed = flag.Bool("ledger.named", false, "give each of its writes a request ID")
 )
 
+// The ledger at full scale, and a node with the default memory.
 const (
+	ledgerAccounts, rangeAccounts = 60_000_000, 7500
+	ledgerWrites                  = 150_000 // a second
+	ledgerCache, ledgerMemTable   = 1536 << 20, 128 << 20
+	ledgerHistory                 = int64(2 * time.Minute)
+
 	ledgerWorkers = 4
-	// A step is 15 writes and 13 reads. The clock is simulated, so that the node
-	// sees 150,000 writes a second however fast the benchmark runs.
+	// A step is a worker's round, and the reads that a node answers meanwhile.
 	stepWrites, stepReads = 15, 13
-	stepTime              = int64(time.Second) * stepWrites * ledgerWorkers / 150_000
 )
 
 // BenchmarkLedger is one node's share of the ledger's traffic, on a real disk,
-// with every answer checked. It reports the CPU of the whole process, so that
-// compactions and sweeps count. 200000x is 20 simulated seconds.
+// with every answer checked. The clock is simulated, and each b.N is one of its
+// seconds: history is swept only after 120x. It reports the CPU of the whole
+// process, so that compactions and sweeps count; a profile tells them apart by
+// the label "part".
 func BenchmarkLedger(b *testing.B) {
-	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{CacheBytes: *ledgerCache << 20, MemTableBytes: *ledgerMemTable << 20})
+	share := int64(*ledgerScale)
+	if *ledgerRoomy {
+		share = 1
+	}
+	var background sync.WaitGroup
+	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{
+		CacheBytes: ledgerCache / share, MemTableBytes: ledgerMemTable / share,
+		Go: func(work func()) { background.Go(labeled(b, "drain", work)) },
+	})
 	check(b, err)
 	defer e.Close()
-	workers := make([]*ledgerWorker, ledgerWorkers)
-	for i := range workers {
-		workers[i] = newLedgerWorker(b, e, i)
+	defer background.Wait()
+	l := &ledger{B: b, engine: e, sweeps: make(chan func(), ledgerAccounts/rangeAccounts)}
+	for i := range ledgerWorkers {
+		l.workers = append(l.workers, newLedgerWorker(l, i))
 	}
-	all := func(fn func(*ledgerWorker)) {
-		var wg sync.WaitGroup
-		for _, w := range workers {
-			wg.Go(func() { fn(w) })
+	began := time.Now()
+	l.all("load", (*ledgerWorker).load)
+	check(b, errors.Join(e.Sync(), e.Reclaim(b.Context())))
+	loading, loadCPU := time.Since(began), cpuTime()
+
+	background.Go(labeled(b, "sweep", func() {
+		for sweep := range l.sweeps {
+			sweep()
 		}
-		wg.Wait()
+	}))
+	defer close(l.sweeps)
+	before := e.Metrics()
+	for b.Loop() {
+		background.Go(labeled(b, "sync", func() { l.check(e.Sync()) }))
+		background.Go(labeled(b, "tidy", e.Tidy))
+		l.all("worker", (*ledgerWorker).second)
 	}
-	all((*ledgerWorker).load)
+	used, after := cpuTime()-loadCPU, e.Metrics()
 
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	start := cpuTime()
-	b.ResetTimer()
-	all(func(w *ledgerWorker) {
-		for range b.N / ledgerWorkers {
-			w.step()
-		}
-		w.sweep()
-	})
-	b.StopTimer()
-	used := cpuTime() - start
-	runtime.ReadMemStats(&after)
-
-	requests, took := float64(b.N*(stepWrites+stepReads)), []time.Duration{0}
-	for _, w := range workers {
+	var took []time.Duration
+	for _, w := range l.workers {
 		took = append(took, w.took...)
 	}
 	slices.Sort(took)
-	b.ReportMetric(float64(used.Microseconds())/requests, "cpu-us/req")
-	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/requests, "allocs/req")
-	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/step")
-	b.ReportMetric(float64(took[len(took)*999/1000].Microseconds()), "p999-us/step")
-	b.ReportMetric(float64(took[len(took)-1].Microseconds()), "max-us/step")
-	b.ReportMetric(float64(e.Metrics().TableBytes>>20), "table-MiB")
+	accounts := float64(ledgerAccounts / *ledgerScale)
+	b.ReportMetric(accounts/loading.Seconds(), "loaded/s")
+	b.ReportMetric(float64(loadCPU.Microseconds())/accounts, "load-cpu-us")
+	b.ReportMetric(float64(used.Microseconds())/float64(len(took)*(stepWrites+stepReads)), "cpu-us/req")
+	b.ReportMetric(float64(after.Lookups-before.Lookups)/float64(len(took)*(stepWrites+stepReads)), "lookups/req")
+	b.ReportMetric(float64(after.Shortcuts-before.Shortcuts)/float64(len(took)*(stepWrites+stepReads)), "shortcuts/req")
+	b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-us/round")
+	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/round")
+	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(len(took)*stepWrites), "table-B/write")
+	b.ReportMetric(float64(after.TableBytes>>20), "table-MiB")
+	b.ReportMetric(float64(after.CompactionDebt>>20), "debt-MiB")
+}
+
+func labeled(b *testing.B, part string, fn func()) func() {
+	return func() {
+		defer pprof.SetGoroutineLabels(b.Context())
+		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("part", part)))
+		fn()
+	}
 }
 
 func cpuTime() time.Duration {
@@ -90,138 +109,24 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// ledgerWorker owns some of the accounts, and a journal.
-type ledgerWorker struct {
-	replica
-	rnd      *rand.Rand
-	prefix   string
-	noise    []byte
-	versions []int32 // of each account; account 0 is a counter
-	entries  int
-	now      int64
-	steps    int
-	due      [][]pastRead // by step
-	took     []time.Duration
-
-	write    seampb.Write
-	mutation seampb.Mutation
-	lookup   seampb.Read
-	response seampb.Response
+type ledger struct {
+	*testing.B
+	engine  *mvcc.Engine
+	workers []*ledgerWorker
+	sweeps  chan func()
 }
 
-// pastRead is a follower read, and its answer as noted at the time.
-type pastRead struct {
-	account, version int32
-	at               int64
+// check may be called from any goroutine.
+func (l *ledger) check(err error) {
+	if err != nil {
+		l.Error(err)
+	}
 }
 
-func newLedgerWorker(t testing.TB, e *mvcc.Engine, id int) *ledgerWorker {
-	w := &ledgerWorker{
-		replica:  replica{t: t, engine: e, batch: e.NewBatch()},
-		rnd:      rand.New(rand.NewPCG(rand.Uint64(), 0)),
-		prefix:   fmt.Sprintf("ledger/%d/", id),
-		noise:    make([]byte, 1<<20),
-		versions: make([]int32, *ledgerAccounts/ledgerWorkers),
-		now:      time.Now().UnixNano(),
-		due:      make([][]pastRead, 6*int64(time.Second)/stepTime),
+func (l *ledger) all(part string, fn func(*ledgerWorker)) {
+	var wg sync.WaitGroup
+	for _, w := range l.workers {
+		wg.Go(labeled(l.B, part, func() { fn(w) }))
 	}
-	for i := range w.noise {
-		w.noise[i] = "0123456789abcdefghijklmnopqrstuv"[w.rnd.IntN(32)]
-	}
-	return w
-}
-
-func (w *ledgerWorker) load() {
-	for account := range w.versions {
-		if w.update(account); account%100 == 0 {
-			check(w.t, w.batch.Commit())
-		}
-	}
-	check(w.t, w.batch.Commit())
-}
-
-func (w *ledgerWorker) key(buf []byte, table byte, n int) []byte {
-	return strconv.AppendInt(append(append(buf[:0], w.prefix...), table, '/'), 1e10+int64(n), 10)
-}
-
-// account draws from a Zipf distribution with exponent 1, and scatters the ranks.
-func (w *ledgerWorker) account() int {
-	n := len(w.versions)
-	return (int(math.Pow(float64(n), w.rnd.Float64())) - 1) * 2_654_435_761 % n
-}
-
-func (w *ledgerWorker) step() {
-	start := time.Now()
-	w.now += stepTime
-	w.steps++
-	for range stepWrites {
-		if w.rnd.IntN(10) >= 4 {
-			w.update(w.account())
-		} else if w.entries++; w.rnd.IntN(2) == 0 {
-			w.send('t', w.entries, 0)
-		} else {
-			w.send('j', w.entries*2_654_435_761%1e10, 0)
-		}
-	}
-	w.batch.SetMeta([]byte(w.prefix), w.noise[:100])
-	check(w.t, w.batch.Commit())
-
-	for i := range stepReads {
-		account := w.account()
-		read := pastRead{int32(account), w.versions[account], w.Last}
-		if (i+w.steps)%2 == 0 {
-			w.verify(read)
-		} else {
-			later := (w.steps + int((2*int64(time.Second)+w.rnd.Int64N(3*int64(time.Second)))/stepTime)) % len(w.due)
-			w.due[later] = append(w.due[later], read)
-		}
-	}
-	due := &w.due[w.steps%len(w.due)]
-	for _, read := range *due {
-		w.verify(read)
-	}
-	*due = (*due)[:0]
-	w.took = append(w.took, time.Since(start))
-}
-
-func (w *ledgerWorker) update(account int) {
-	w.send('a', account, w.versions[account])
-	w.versions[account]++
-}
-
-func (w *ledgerWorker) send(table byte, n int, version int32) {
-	w.write.Key, w.write.Mutation = w.key(w.write.Key, table, n), &w.mutation
-	w.write.Born, w.write.Nonce = w.now, w.rnd.Uint64()
-	if *ledgerNamed {
-		w.write.RequestId = strconv.AppendUint(w.write.RequestId[:0], w.write.Nonce, 16)
-	}
-	w.mutation.Kind, w.mutation.Value = seampb.Mutation_PUT, w.noise[w.rnd.IntN(len(w.noise)-250):][:100+w.rnd.IntN(151)]
-	if n == 0 {
-		w.mutation.Kind, w.mutation.Delta = seampb.Mutation_ADD, 1
-	}
-	// A node leads a third of its ranges, and only the leader answers.
-	var out *seampb.Response
-	if w.write.Nonce%3 == 0 {
-		out = &w.response
-	}
-	if err := Write(w.batch, &w.State, w.bounds, w.now, &w.write, out); err != nil || out != nil && out.Item.GetVersion() != int64(version) {
-		w.t.Errorf("a write to %s found %v, want version %d (%v)", w.write.Key, out, version, err)
-	}
-	w.response.Item = nil
-}
-
-func (w *ledgerWorker) verify(read pastRead) {
-	w.lookup.Key = w.key(w.lookup.Key, 'a', int(read.account))
-	if err := Get(w.engine, w.Tombstones, read.at, &w.lookup, &w.response); err != nil || w.response.Item.GetVersion() != int64(read.version) {
-		w.t.Errorf("a read of %s found %v, want version %d (%v)", w.lookup.Key, w.response.Item, read.version, err)
-	}
-	w.response.Item = nil
-}
-
-// sweep makes one pass over the accounts, with the horizon at the end of the
-// run, so that each overwrite pays for being collected.
-func (w *ledgerWorker) sweep() {
-	w.bounds = keys.Span{Start: []byte(w.prefix + "a"), End: []byte(w.prefix + "b")}
-	w.Horizon, w.RequestHorizon = w.Last, w.Last
-	w.replica.sweep(math.MaxInt, 256)
+	wg.Wait()
 }

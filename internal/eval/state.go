@@ -32,6 +32,23 @@ type State struct {
 	SizeStale bool
 }
 
+// A sweep reads the whole range, so it waits until garbage is a worthwhile share
+// of it, or is this many times as old as the history that is kept.
+const (
+	worthwhileShare = 4
+	overdueFactor   = 5
+)
+
+// OldestGarbage returns the earliest horizon at which a sweep has work, or 0.
+func (s *State) OldestGarbage() int64 { return mvcc.Earliest(s.GarbageSince, s.Tombstones.Oldest()) }
+
+// WorthSweeping reports whether it is time to raise the horizon to keep before now.
+func (s *State) WorthSweeping(horizon, keep int64) bool {
+	since := s.OldestGarbage()
+	worthwhile := s.GarbageBytes*worthwhileShare >= s.LiveBytes || since < horizon-(overdueFactor-1)*keep
+	return since != 0 && since <= horizon && worthwhile
+}
+
 // addGarbage counts data that a horizon of ts will make garbage.
 func (s *State) addGarbage(size, ts int64) {
 	s.GarbageBytes += size

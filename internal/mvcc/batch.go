@@ -25,6 +25,9 @@ type Batch struct {
 	cleared []clearing
 	added   int64 // how many keys and records are new
 	nonces  map[string]*nonceIndex
+	// vacant is the last key that was found to have no version, as of vacantAt.
+	vacant   []byte
+	vacantAt int64
 	finder
 	stored, encoded []byte // scratch
 }
@@ -43,7 +46,7 @@ func (b *Batch) Empty() bool { return len(b.list) == 0 }
 // Commit makes the changes visible, though not yet durable, and empties b. It is
 // cheap, unless b clears a span or the engine has fallen behind.
 func (b *Batch) Commit() (err error) {
-	b.nonces = nil
+	b.nonces, b.vacantAt = nil, 0
 	switch {
 	case b.Empty():
 		return nil
@@ -73,10 +76,13 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	if err := b.e.commit(through, durability); err != nil {
 		return err
 	}
+	position, err := b.e.position()
+	b.e.shortcut.changed.noteKeys(&b.changes, position)
 	for _, c := range b.cleared {
+		b.e.shortcut.changed.noteSpan(c.span, position)
 		b.e.removed.add(c.removal)
 	}
-	return nil
+	return err
 }
 
 // announce tells the cache and the census what was committed.
@@ -91,7 +97,7 @@ func (b *Batch) announce() {
 		b.e.census.add(c.hash)
 		if stored[at] == kindVersion {
 			b.stored = appendUserKey(b.stored[:0], stored[:at])
-			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c))
+			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
 		}
 	}
 	if b.added > 0 {
@@ -120,6 +126,8 @@ func (b *Batch) Put(key []byte, v Version) {
 	}
 	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
 	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
+	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
+	b.vacantAt = 0
 	if v.Count == 1 {
 		b.added++
 	}
@@ -138,7 +146,11 @@ func (b *Batch) newest(key []byte, at int64) (Version, error) {
 	if ts, settled, err := b.seekOwn(hash); settled {
 		return b.decode(ts, err)
 	}
-	return b.committed(b.e, hash, key, at)
+	v, err := b.committed(b.e, hash, key, at)
+	if err == nil && v.Timestamp == 0 {
+		b.vacant, b.vacantAt = append(b.vacant[:0], key...), at
+	}
+	return v, err
 }
 
 // seekOwn is seek, if the batch's own changes have a say in the answer.
@@ -181,7 +193,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 
 // Clear deletes everything that is stored under span by now.
 func (b *Batch) Clear(span keys.Span) error {
-	b.nonces = nil
+	b.nonces, b.vacantAt = nil, 0
 	lower, upper := storedSpan(span)
 	it, err := b.e.iterate(lower, upper, &b.changes)
 	if err != nil {
@@ -197,8 +209,7 @@ func (b *Batch) Clear(span keys.Span) error {
 		return err
 	}
 	if len(stored) == 0 {
-		b.e.cache.void(span) // it may still hold what a sweep removed
-		return nil
+		return b.e.spanChanged(span) // the cache and the shortcut may still hold what a sweep removed
 	}
 	if len(stored) > maxPointClear {
 		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)

@@ -10,9 +10,9 @@ import (
 
 const (
 	// A buffer is drained at this share of a memtable.
-	buffersPerMemTable = 128
+	buffersPerMemTable = 256
 	// At this many times that size, whoever commits must drain it.
-	maxBacklog = 8
+	maxBacklog = 16
 	// An iterator that had to look through more changes has them drained, since
 	// the next one would have to as well.
 	maxOverlooked = 512
@@ -101,6 +101,11 @@ func (e *Engine) drain() error {
 		return err
 	}
 	w.batch.Reset()
+	at, err := e.position()
+	if err != nil {
+		return err
+	}
+	e.shortcut.changed.noteKeys(&full.changes, at)
 
 	w.mu.Lock()
 	w.draining = nil

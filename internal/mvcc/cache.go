@@ -16,6 +16,8 @@ const (
 	// maxVoided is how many voided spans are told apart. Whatever has not been
 	// used since the older half of them is then void as a whole.
 	maxVoided = 512
+	// absent is the timestamp of a key that is known to have had no version.
+	absent = -1
 )
 
 // cache holds the newest version of the keys in use, and the versions that it
@@ -33,6 +35,7 @@ const (
 type cache struct {
 	seed   maphash.Seed
 	shards []shard
+	settle func()
 
 	voidMu sync.Mutex
 	voided atomic.Pointer[voided]
@@ -58,7 +61,8 @@ type ticket struct {
 
 func newCache(size int64) *cache {
 	shards := 1 << (bits.Len64(uint64(min(max(size/shardBytes, 1), maxShards))) - 1)
-	c := &cache{seed: maphash.MakeSeed(), shards: makeShards(shards, size)}
+	c := &cache{seed: maphash.MakeSeed()}
+	c.shards, c.settle = makeShards(shards, size)
 	c.voided.Store(new(voided))
 	return c
 }
@@ -73,17 +77,23 @@ func (c *cache) lock(hash uint64, key []byte) (*shard, place) {
 }
 
 // get appends to buf the newest version at a timestamp, and returns its
-// timestamp. If that is 0, Pebble must be asked.
+// timestamp. If that is 0, it does not know; if it is absent, there was none.
 func (c *cache) get(hash uint64, key []byte, at int64, buf []byte) (int64, []byte, ticket) {
 	s, p := c.lock(hash, key)
 	defer s.mu.Unlock()
 	if p.newest == nil {
 		return 0, buf, ticket{missed: true, stamp: p.bucket.stamp, epoch: p.epoch}
 	}
-	if n := s.search(p.newest, at); n != nil {
-		return n.timestamp(), append(buf, n.version()...), ticket{}
+	var ts int64
+	switch n := s.search(p.newest, at); {
+	case n == nil:
+	case n.timestamp() > at:
+		ts = absent
+	default:
+		ts, buf = n.timestamp(), append(buf, n.version()...)
 	}
-	return 0, buf, ticket{}
+	s.renew(p)
+	return ts, buf, ticket{}
 }
 
 // fill offers the newest version that Pebble had after a miss.
@@ -92,17 +102,18 @@ func (c *cache) fill(hash uint64, key []byte, t ticket, ts int64, version []byte
 	defer s.mu.Unlock()
 	if p.newest == nil && p.bucket.stamp == t.stamp {
 		p.epoch = t.epoch
-		s.push(p, key, ts, version)
+		s.push(p, key, ts, version, false)
 	}
 }
 
-// committed tells of a new version, which a fill may have brought already.
-func (c *cache) committed(hash uint64, key []byte, ts int64, version []byte) {
+// committed tells of a new version, which a fill may have brought already. It is
+// first if nothing older is stored.
+func (c *cache) committed(hash uint64, key []byte, ts int64, version []byte, first bool) {
 	s, p := c.lock(hash, key)
 	defer s.mu.Unlock()
 	p.bucket.stamp++
 	if p.newest == nil || p.newest.timestamp() < ts {
-		s.push(p, key, ts, version)
+		s.push(p, key, ts, version, first)
 	}
 }
 

@@ -136,6 +136,10 @@ func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 			switch kind := rnd.IntN(50); {
 			case kind == 0:
 				r.replace(t, rnd)
+			case kind == 49:
+				check(t, flush(r.e))
+			case kind > 40:
+				r.e.Tidy()
 			case kind < 10:
 				r.sweep(t, rnd)
 			default:

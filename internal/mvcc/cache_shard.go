@@ -43,7 +43,7 @@ const (
 	nodeJump          = 16
 	nodeJumpTimestamp = 24
 	nodeEpoch         = 32 // the last in which it was known to be good
-	nodeSizes         = 40 // the level (8 bits), and the sizes of the key (24) and the version (32)
+	nodeSizes         = 40 // whether it is the key's first (1 bit), the level (7), and the sizes of the key (24) and the version (32)
 	nodeKey           = 48
 )
 
@@ -51,22 +51,23 @@ func (n node) get(field int) uint64    { return binary.LittleEndian.Uint64(n[fie
 func (n node) set(field int, v uint64) { binary.LittleEndian.PutUint64(n[field:], v) }
 
 func (n node) timestamp() int64 { return int64(n.get(nodeTimestamp)) }
-func (n node) level() uint64    { return n.get(nodeSizes) >> 56 }
+func (n node) level() uint64    { return n.get(nodeSizes) >> 56 & 0x7f }
+func (n node) first() bool      { return n.get(nodeSizes)>>63 != 0 }
 func (n node) key() []byte      { return n[nodeKey:][:n.get(nodeSizes)>>32&0xffffff] }
 func (n node) version() []byte  { return n[nodeKey+len(n.key()):][:uint32(n.get(nodeSizes))] }
 
 // makeShards divides about size bytes among n shards.
-func makeShards(n int, size int64) []shard {
+func makeShards(n int, size int64) (shards []shard, settleAll func()) {
 	each := max(int(size)/n/(bytesPerBucket+cacheLine), 1)
 	// The shards are reachable while any is locked, since it must be unlocked.
-	shards := make([]shard, n)
+	shards = make([]shard, n)
 	buckets, rings := makeTable[bucket](&shards[0], n*each), makeTable[byte](&shards[0], n*each*bytesPerBucket)
 	for i := range shards {
 		s := &shards[i]
 		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]
 		s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
 	}
-	return shards
+	return shards, func() { settle(buckets); settle(rings) }
 }
 
 // node returns nil if the position has been overwritten.
@@ -113,8 +114,9 @@ func (s *shard) find(hash uint64, key []byte, v *voided) place {
 }
 
 // search returns the newest of a key's nodes at a timestamp, or nil if it is gone.
+// If the key had no version yet, it may return the first.
 func (s *shard) search(n node, at int64) node {
-	for n != nil && n.timestamp() > at {
+	for n != nil && n.timestamp() > at && !n.first() {
 		if int64(n.get(nodeJumpTimestamp)) > at {
 			n = s.node(n.get(nodeJump))
 		} else {
@@ -126,7 +128,7 @@ func (s *shard) search(n node, at int64) node {
 
 // push makes a version the key's newest, or drops the key if the version is too
 // large to be worth the room.
-func (s *shard) push(p place, key []byte, ts int64, version []byte) {
+func (s *shard) push(p place, key []byte, ts int64, version []byte, first bool) {
 	size, ring := uint64(nodeKey+len(key)+len(version)), uint64(len(s.ring))
 	if size > ring/32 {
 		*p.slot = 0
@@ -140,13 +142,10 @@ func (s *shard) push(p place, key []byte, ts int64, version []byte) {
 			jump, jumpTimestamp, level = far.get(nodeJump), far.get(nodeJumpTimestamp), far.level()+1
 		}
 	}
-	if room := ring - s.end%ring; room < size {
-		s.end += room
+	if first && p.newest == nil {
+		level = 0x80
 	}
-	*p.slot = s.end<<tagBits | p.tag
-	n := s.node(s.end)
-	s.end += size
-
+	n := s.allocate(p, size)
 	n.set(nodeTimestamp, uint64(ts))
 	n.set(nodePrevious, previous)
 	n.set(nodeJump, jump)
@@ -155,4 +154,25 @@ func (s *shard) push(p place, key []byte, ts int64, version []byte) {
 	n.set(nodeSizes, level<<56|uint64(len(key))<<32|uint64(len(version)))
 	copy(n.key(), key)
 	copy(n.version(), version)
+}
+
+// allocate makes room for a key's newest node.
+func (s *shard) allocate(p place, size uint64) node {
+	ring := uint64(len(s.ring))
+	if room := ring - s.end%ring; room < size {
+		s.end += room
+	}
+	*p.slot = s.end<<tagBits | p.tag
+	n := s.node(s.end)
+	s.end += size
+	return n
+}
+
+// renew copies a key's newest node if the ring is coming for it, so that a key
+// stays for as long as it is read.
+func (s *shard) renew(p place) {
+	if age := s.end - *p.slot>>tagBits; age > uint64(len(s.ring))/2 {
+		old := p.newest[:nodeKey+len(p.newest.key())+len(p.newest.version())]
+		copy(s.allocate(p, uint64(len(old))), old)
+	}
 }

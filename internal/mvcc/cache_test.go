@@ -18,7 +18,7 @@ func (c cached) miss(key string) (fill func(ts int64)) {
 }
 
 func (c cached) write(key string, ts int64) {
-	c.committed(c.hash([]byte(key)), []byte(key), ts, fmt.Append(nil, ts))
+	c.committed(c.hash([]byte(key)), []byte(key), ts, fmt.Append(nil, ts), false)
 }
 
 func (c cached) read(key string, at int64) string {

@@ -39,7 +39,10 @@ type census struct {
 type filters struct{ current, next *filter }
 
 // filter keeps all of a key's bits in one word, so a query is one cache miss.
-type filter struct{ words []atomic.Uint64 }
+type filter struct {
+	words   []atomic.Uint64
+	settled sync.Once
+}
 
 func newFilter(words int) *filter {
 	f := new(filter)

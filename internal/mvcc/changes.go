@@ -23,6 +23,7 @@ type change struct {
 	key, value         int
 	keySize, valueSize uint32
 	op                 op
+	first              bool // a version with none before it
 }
 
 type op uint8
@@ -39,7 +40,7 @@ func (cs *changes) value(c *change) []byte { return cs.values[c.value:][:c.value
 func (cs *changes) size() int { return len(cs.keys) + len(cs.values) }
 
 func (cs *changes) add(op op, hash uint64, key, value []byte) {
-	cs.list = append(cs.list, change{hash, len(cs.keys), len(cs.values), uint32(len(key)), uint32(len(value)), op})
+	cs.list = append(cs.list, change{hash, len(cs.keys), len(cs.values), uint32(len(key)), uint32(len(value)), op, false})
 	cs.keys, cs.values = append(cs.keys, key...), append(cs.values, value...)
 	cs.index()
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,19 +43,22 @@ type Options struct {
 
 // Engine is one store's data. It is safe for concurrent use.
 type Engine struct {
-	db      *pebble.DB
-	behind  writeBehind
-	cache   *cache
-	census  *census
-	fs      vfs.FS
-	dir     string
-	opts    Options
-	tuning  *pebble.Options
-	failure atomic.Pointer[error]
-	syncs   atomic.Uint64
-	removed removals
-	janitor janitor
-	wal     *walFS
+	db                 *pebble.DB
+	behind             writeBehind
+	cache              *cache
+	census             *census
+	shortcut           *shortcut
+	fs                 vfs.FS
+	dir                string
+	opts               Options
+	tuning             *pebble.Options
+	failure            atomic.Pointer[error]
+	syncs              atomic.Uint64
+	lookups, shortcuts atomic.Int64
+	removed            removals
+	settled            sync.Once
+	janitor            janitor
+	wal                *walFS
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
 	writtenAtReclaim atomic.Int64
 	// syncing counts the callers that are waiting for durability.
@@ -66,7 +70,8 @@ type Engine struct {
 // Open opens the engine in dir, and creates it if there is none.
 func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	e := &Engine{fs: fs, dir: dir, opts: opts.withDefaults()}
-	e.tuning = e.pebbleOptions()
+	e.shortcut, e.tuning = newShortcut(e.opts.MemTableBytes/4), e.pebbleOptions()
+	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	db, err := pebble.Open(dir, e.tuning)
 	if err == nil && e.err() != nil {
 		err = errors.Join(e.err(), db.Close())
@@ -77,7 +82,10 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
 	e.behind.filling, e.behind.spare = new(buffer), new(buffer)
 	e.behind.batch = db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBacklog * e.opts.bufferBytes()))
-	if err := e.recount(recountAtOpen); err != nil {
+	if db.Metrics().MemTable.Count > 1 { // what it recovered is not all in tables
+		err = e.spanChanged(keys.Span{})
+	}
+	if err := errors.Join(err, e.recount(recountAtOpen)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	e.janitor.start(db)
@@ -87,6 +95,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
 	_ = e.drain() // an error has failed the engine
+	e.shortcut.replace(listing{}, nil)
 	e.janitor.stop()
 	err := e.db.Close()
 	e.wal.settle()

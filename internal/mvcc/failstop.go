@@ -25,7 +25,7 @@ type failStopFS struct {
 }
 
 func newFailStopFS(e *Engine) *failStopFS {
-	return &failStopFS{FS: e.fs, e: e, unlisted: map[string]bool{}}
+	return &failStopFS{FS: tableFS{e.fs}, e: e, unlisted: map[string]bool{}}
 }
 
 // try runs op unless the Engine has failed, and fails it if op does.
@@ -45,7 +45,7 @@ func standIn() (vfs.File, error) {
 func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
-	if strings.HasSuffix(name, ".sst") {
+	if isTable(name) {
 		fs.mu.Lock()
 		fs.unlisted[name] = true
 		fs.mu.Unlock()

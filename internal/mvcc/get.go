@@ -30,7 +30,9 @@ var finders = sync.Pool{New: func() any { return new(finder) }}
 func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
 	ts, found, ticket := e.cache.get(hash, key, at, f.found[:0])
 	f.found = found
-	if ts != 0 {
+	if ts == absent {
+		return Version{}, nil
+	} else if ts != 0 {
 		return decodeVersion(ts, f.found)
 	}
 	if ticket.missed {
@@ -51,7 +53,15 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 // version is committed without the cache.
 func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
 	f.target = appendVersionKey(f.target[:0], key, at)
-	return f.decode(f.seek(e, hash))
+	ts := f.seekBuffers(&e.behind, hash)
+	if ts != 0 {
+		return f.decode(ts, nil)
+	}
+	if ts, ok := f.seekTables(e.shortcut, hash, key); ok {
+		e.shortcuts.Add(1)
+		return f.decode(ts, nil)
+	}
+	return f.decode(f.seek(e))
 }
 
 // decode takes the outcome of a seek for a version.
@@ -62,12 +72,10 @@ func (f *finder) decode(ts int64, err error) (Version, error) {
 	return decodeVersion(ts, f.found)
 }
 
-// seek finds the first committed entry at or after the target that differs from
-// it only in its timestamp, and returns that, or 0.
-func (f *finder) seek(e *Engine, hash uint64) (ts int64, err error) {
-	if ts := f.seekBuffers(&e.behind, hash); ts != 0 {
-		return ts, nil
-	}
+// seek finds Pebble's first entry at or after the target that differs from it only
+// in its timestamp, and returns that, or 0.
+func (f *finder) seek(e *Engine) (ts int64, err error) {
+	e.lookups.Add(1)
 	it, err := e.db.NewIter(&pointLookup)
 	if err != nil {
 		return 0, err

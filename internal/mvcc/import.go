@@ -171,7 +171,7 @@ func (e *Engine) remove(path string) {
 
 // createTable starts a table to ingest, which closing it syncs.
 func (e *Engine) createTable(path string) (*sstable.Writer, error) {
-	f, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := tableFS{e.fs}.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 			e.census.add(hash)
 		}
 		e.census.count.Add(int64(len(i.hashes)))
-		e.cache.void(clear)
+		_ = e.spanChanged(clear) // an error has failed the engine
 	}()
 	if i.spilled {
 		return e.installTable(i, clear, meta)
@@ -83,6 +83,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if _, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
 		return err
 	}
+	e.shortcut.tablesChanged()
 	// Or it may go through the log.
 	return e.Sync()
 }

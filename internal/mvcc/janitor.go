@@ -53,6 +53,10 @@ func (j *janitor) tidy() {
 	}
 }
 
-// Tidy lets go of the tables that were replaced before the last call. Call it
-// about once a second, away from requests: it may take a while.
-func (e *Engine) Tidy() { e.janitor.tidy() }
+// Tidy opens the new tables for lookups, and lets go of those that were replaced
+// before the last call. Call it about once a second, away from requests: it may
+// take a while.
+func (e *Engine) Tidy() {
+	e.refreshShortcut()
+	e.janitor.tidy()
+}

@@ -8,6 +8,11 @@ type Metrics struct {
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
+	// WrittenBytes is what flushes and compactions have written.
+	WrittenBytes int64
+	// Of the reads of one key that missed the cache, Shortcuts counts those that
+	// went straight to the tables, and Lookups those that only Pebble could answer.
+	Shortcuts, Lookups int64
 	// BlockHits and BlockMisses count lookups in the cache of table blocks.
 	BlockHits, BlockMisses int64
 }
@@ -15,13 +20,17 @@ type Metrics struct {
 // Metrics is meant to be called about once a second, not for each request.
 func (e *Engine) Metrics() Metrics {
 	m := e.db.Metrics()
+	total := m.Total()
 	return Metrics{
 		DiskBytes:      int64(m.DiskSpaceUsage()),
-		TableBytes:     m.Total().TablesSize,
+		TableBytes:     total.TablesSize,
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
 		Flushes:        m.Flush.Count,
 		Compactions:    m.Compact.Count,
+		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn),
+		Shortcuts:      e.shortcuts.Load(),
+		Lookups:        e.lookups.Load(),
 		BlockHits:      m.BlockCache.Hits,
 		BlockMisses:    m.BlockCache.Misses,
 	}

@@ -75,7 +75,7 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 			w := &world{T: t, rnd: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), model: model{}}
 			w.open()
 			defer func() { check(t, w.e.Close()) }()
-			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb, w.catchUp}
+			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb, w.disturb, w.catchUp, w.tidy}
 			for range 120 {
 				steps[w.rnd.IntN(len(steps))]()
 			}
@@ -100,6 +100,8 @@ func (w *world) catchUp() {
 	}
 	w.pending = nil
 }
+
+func (w *world) tidy() { w.e.Tidy() }
 
 func (w *world) key() string { return awkwardKeys[w.rnd.IntN(1+w.rnd.IntN(len(awkwardKeys)))] }
 
@@ -246,9 +248,12 @@ func (w *world) splitAndJoin() {
 }
 
 func (w *world) disturb() {
-	switch w.rnd.IntN(3) {
+	switch w.rnd.IntN(5) {
 	case 0:
 		check(w, flush(w.e))
+	case 3, 4:
+		check(w, flush(w.e))
+		w.e.Tidy()
 	case 1:
 		check(w, w.e.Reclaim(w.Context()))
 	case 2:

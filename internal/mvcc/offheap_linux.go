@@ -2,8 +2,11 @@ package mvcc
 
 import (
 	"runtime"
+	"slices"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // minOffHeap is the smallest table that is worth a mapping of its own.
@@ -24,4 +27,21 @@ func makeTable[T, Owner any](owner *Owner, n int) []T {
 	}
 	runtime.AddCleanup(owner, func(memory []byte) { _ = syscall.Munmap(memory) }, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
+}
+
+// settle has the kernel back a table with huge pages, now. Lookups then miss the TLB
+// less and never fault, but the whole table takes memory.
+func settle[T any](table []T) {
+	size := len(table) * int(unsafe.Sizeof(table[0]))
+	if size < minOffHeap {
+		return
+	}
+	// It is only advice, which an old kernel does not know. A step holds up whoever maps memory.
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), size)
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	const hugePage = 2 << 20
+	for step := range slices.Chunk(memory[min(size, int(-uintptr(unsafe.Pointer(&memory[0]))%hugePage)):], hugePage) {
+		_ = unix.Madvise(step, unix.MADV_POPULATE_WRITE)
+		_ = unix.Madvise(step, unix.MADV_COLLAPSE)
+	}
 }

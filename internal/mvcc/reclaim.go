@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -71,6 +72,7 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := errors.Join(e.drain(), e.recount(recountStep)); err != nil {
 		return err
 	}
+	e.settleIfBusy()
 	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
 	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
 		return err
@@ -100,4 +102,20 @@ func (e *Engine) shedLogs(written, logged int64) error {
 		return e.db.Flush()
 	}
 	return nil
+}
+
+// settleIfBusy moves the cache and the census to huge pages once there are enough
+// keys to have touched most of them. Until then they take memory only as it is used.
+func (e *Engine) settleIfBusy() {
+	if e.census.count.Load() < e.opts.versionCacheBytes()/bytesPerBucket {
+		return
+	}
+	e.settled.Do(func() {
+		e.cache.settle()
+		settle(e.shortcut.changed.lines)
+	})
+	if f := e.census.filters.Load().current; f != nil {
+		f.settled.Do(func() { settle(f.words) })
+		runtime.KeepAlive(f)
+	}
 }

@@ -31,7 +31,9 @@ func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bo
 	hash := b.e.censusHash(b.target)
 	ts, settled, err := b.seekOwn(hash)
 	if !settled && b.e.census.mayHave(hash) {
-		ts, err = b.seek(b.e, hash)
+		if ts = b.seekBuffers(&b.e.behind, hash); ts == 0 {
+			ts, err = b.seek(b.e)
+		}
 	}
 	return b.found, ts > max(after, 0), err
 }

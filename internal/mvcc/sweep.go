@@ -191,10 +191,13 @@ func (e *Engine) Collect(g *Garbage) error {
 	if err := e.commit(b, pebble.NoSync); err != nil {
 		return err
 	}
+	at, err := e.position()
 	for d := (decoder{rest: g.uncovered}); d.more(); {
 		key := d.bytes()
-		e.cache.forget(e.cache.hash(key), key)
+		hash := e.cache.hash(key)
+		e.shortcut.changed.noteKey(hash, at) // first, or a fill could bring the version back
+		e.cache.forget(hash, key)
 	}
 	e.removed.add(g.extent)
-	return nil
+	return err
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// Pebble stalls writes at these counts of L0 sublevels and of memtables.
-	stallSublevels = 40
+	stallSublevels = 64
 	stallMemTables = 4
 )
 
@@ -36,6 +36,11 @@ func (o Options) versionCacheBytes() int64 { return o.CacheBytes / 2 }
 func (o Options) blockCacheBytes() int64   { return o.CacheBytes * 3 / 8 }
 func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
 
+// shortcutBytes is the most that open tables may take out of the block cache.
+func (o Options) shortcutBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
+
+const filterPolicy = bloom.FilterPolicy(10)
+
 // pebbleOptions holds the choices measured in journal/engine-tuning.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
@@ -47,10 +52,10 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
-		CacheSize:                   e.opts.blockCacheBytes() + 2*memTable, // Pebble takes its memtables out of this
+		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*memTable), // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
@@ -65,19 +70,34 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
-			FlushEnd:       func(pebble.FlushInfo) { e.reshaped.Store(true) },
+			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(pebble.CompactionInfo) {
 				e.reshaped.Store(true)
+				e.shortcut.tablesChanged()
 				e.janitor.compactionEnded()
 			},
 		},
 	}
-	o.TargetFileSizes[0] = max(memTable/16, 256<<10)
-	o.Levels[0].BlockSize = 16 << 10 // the other levels follow
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
+	}
+	o.Levels[0].BlockSize = 4 << 10        // the other levels follow
+	o.Levels[0].IndexBlockSize = 512 << 10 // so that a table has only one
+	o.Levels[0].FilterPolicy = filterPolicy
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.EnsureDefaults()
 	return o
+}
+
+// flushEnded is called for one flush at a time, once readers have been given the new tables.
+func (e *Engine) flushEnded(info pebble.FlushInfo) {
+	if info.Err == nil && !info.Ingest {
+		for _, table := range info.Output {
+			e.shortcut.flushed.Store(max(e.shortcut.flushed.Load(), int64(table.LargestSeqNum)))
+		}
+	}
+	e.shortcut.tablesChanged()
+	e.reshaped.Store(true)
 }
 
 // pebbleLogger turns Pebble's fatal errors into a failed Engine, not an exit.

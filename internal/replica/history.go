@@ -13,12 +13,8 @@ import (
 const (
 	// minHistory is kept whatever history.keep says, because a retried write is
 	// recognized by the version that it left (R3).
-	minHistory = 10 * time.Second
-	// A sweep reads the whole range, so it waits until garbage is a worthwhile
-	// share of it, or is this many times history.keep old.
-	worthwhileShare = 4
-	overdueFactor   = 5
-	sweepStepKeys   = 2048
+	minHistory    = 10 * time.Second
+	sweepStepKeys = 2048
 )
 
 // upkeep is the background work that a replica has under way.
@@ -37,18 +33,12 @@ type upkeep struct {
 
 func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.counting }
 
-func (r *Replica) garbageSince() int64 {
-	return mvcc.Earliest(r.data.GarbageSince, r.data.Tombstones.Oldest())
-}
-
 // raiseHorizons reports whether it proposed to.
 func (r *Replica) raiseHorizons() bool {
 	d, now := &r.data, r.env.Peers.Now()
 	keep, keepRequests := int64(max(r.env.Settings.HistoryKeep, minHistory)), int64(r.env.Settings.RequestKeep)
 	h := &wire.Horizons{History: now - keep, Requests: now - keepRequests}
-	since := r.garbageSince()
-	worthwhile := d.GarbageBytes*worthwhileShare >= d.LiveBytes || since < now-overdueFactor*keep
-	history := since != 0 && since <= h.History && worthwhile
+	history := d.WorthSweeping(h.History, keep)
 	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
 	if !history && !requests || h.History < d.Horizon+keep/2 {
 		return false
@@ -72,7 +62,7 @@ func (r *Replica) maybeSweep() {
 	if u.sweepQueued || !r.state.HasData() {
 		return
 	}
-	since := r.garbageSince()
+	since := d.OldestGarbage()
 	expired := since != 0 && since <= d.Horizon || d.RequestsSince != 0 && d.RequestsSince <= d.RequestHorizon
 	if d.SizeStale || expired && u.swept < d.Horizon {
 		u.sweepQueued = true

@@ -1,0 +1,102 @@
+package mvcc
+
+import (
+	"bufio"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// transferBytes is how much of a table is written, or read in sequence, at a time.
+const transferBytes = 128 << 10
+
+// tableFS spares flushes and compactions a system call for each block.
+type tableFS struct{ vfs.FS }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err != nil || !isTable(name) {
+		return f, err
+	}
+	w := tableWriters.Get().(*bufio.Writer)
+	w.Reset(f)
+	return &tableWriter{f, w}, nil
+}
+
+// Open buffers the files that Pebble opens for one iterator that goes straight ahead.
+func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	if err != nil || !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
+		return f, err
+	}
+	return &tableReader{File: f, buffer: tableReaders.Get().(*[transferBytes]byte)}, nil
+}
+
+var (
+	tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, transferBytes) }}
+	tableReaders = sync.Pool{New: func() any { return new([transferBytes]byte) }}
+)
+
+type tableWriter struct {
+	vfs.File
+	w *bufio.Writer
+}
+
+func (f *tableWriter) Write(p []byte) (int, error) { return f.w.Write(p) }
+func (f *tableWriter) Sync() error                 { return f.afterFlush(f.File.Sync) }
+func (f *tableWriter) SyncData() error             { return f.afterFlush(f.File.SyncData) }
+
+func (f *tableWriter) SyncTo(length int64) (bool, error) {
+	if err := f.w.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableWriter) afterFlush(sync func() error) error {
+	if err := f.w.Flush(); err != nil {
+		return err
+	}
+	return sync()
+}
+
+func (f *tableWriter) Close() error {
+	err := f.w.Flush()
+	tableWriters.Put(f.w)
+	f.w = nil
+	return errors.Join(err, f.File.Close())
+}
+
+type tableReader struct {
+	vfs.File
+	buffer *[transferBytes]byte
+	// What the buffer holds, and from where.
+	held   []byte
+	offset int64
+}
+
+func (f *tableReader) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) > transferBytes/2 {
+		return f.File.ReadAt(p, offset)
+	}
+	if offset < f.offset || offset+int64(len(p)) > f.offset+int64(len(f.held)) {
+		n, err := f.File.ReadAt(f.buffer[:], offset)
+		if f.held, f.offset = f.buffer[:n], offset; n < len(p) {
+			return copy(p, f.held), err
+		}
+	}
+	return copy(p, f.held[offset-f.offset:]), nil
+}
+
+func (f *tableReader) Close() error {
+	tableReaders.Put(f.buffer)
+	f.buffer, f.held = nil, nil
+	return f.File.Close()
+}
