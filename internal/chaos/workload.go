@@ -63,7 +63,7 @@ func (r *run) startWorkload() {
 	w := &workload{run: r, known: map[string]string{}}
 	r.workload = w
 	var vias []api
-	for i := range goWorkers {
+	for i := range max(goWorkers, len(r.etcd)) { // a fifth of all, however many nodes there are
 		vias = append(vias, r.goClients[i%len(r.goClients)])
 	}
 	for i := range etcdWorkersPerNode * len(r.etcd) {
