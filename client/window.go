@@ -9,7 +9,7 @@ import (
 
 const (
 	// A node may owe as many answers as it gives in queueTime, plus minWindow.
-	queueTime = 150 * time.Millisecond
+	queueTime = 250 * time.Millisecond
 	minWindow = 512
 	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
 	// that opened by a whole burst would make each larger than the last.

@@ -146,7 +146,24 @@ answered 2,500 a second, and whole seconds in which every answer came too late.
 | and 1, 2 and 4 | 64% | 0 |
 | and 3 | 88% | 0 |
 
-Later runs are in [resilience.md](../docs/resilience.md). Still true: writes that wait on one leaderless range use up the window
+Every later run follows; none had a failover. The first four had three cores for the driver, shared with builds. Then an expired call
+stopped taking a timer for a retry, and the driver was given seven cores; which of the two ended its lag is not known.
+
+| drill | share of the peak's writes | driver's lag, p99 | verdict |
+| --- | --- | --- | --- |
+| `overload` | 111% | 1,227 ms | failed, for the lag |
+| `overload-starved` | 111% | 700 ms | failed, for the lag |
+| `overload-starved` | 63% | 1,282 ms | failed |
+| `overload-starved` | | | failed: loading timed out, as it too has only 1 s |
+| `overload-starved` | 91% | 6 ms | passed |
+| `overload` | 68% | 14 ms | **failed**; its two closed loops had made 46,000 and then 29,000 ops/s |
+| `overload` | 90% | 4 ms | passed |
+| `overload-starved`, windows of 250 ms | 120% | 16 ms | passed |
+
+The steadier windows of 150 ms seemed to cost a closed loop of 8,192 something: 135, 152 and 127 thousand ops/s, against 132, 173 and 156
+with the old ones, alternately. With 250 ms, which was kept, it made 163 and 169, against 125 and 163 with 150 ms.
+
+Still true: writes that wait on one leaderless range use up the window
 of all writes to that node, for up to a second.
 
 ## The etcd API at three times its peak: not solved
