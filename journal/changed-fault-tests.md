@@ -77,4 +77,5 @@ No limit, rate or time changed.
 | --- | --- |
 | the placement model, `TestSilentStoreKeepsItsReplicasUntilDead` | **Weaker in one number.** A dead store must still be emptied in 10 s, but in 1.3 moves for each of its replicas, where it was 1.1; it takes 1.2, as its successors even out afterwards. The bounds on moves in the model's tests of growth rose too, as whole ranges now move ([the price](placement.md#what-falls-short)), and those on peers and neighbors are much tighter. |
 | `recovery`, `durable` and `staged`, in every run | Nodes are examined 64 at a time, each writing keys of its own. Every node is still asked all that it was, but the time to recover is that of the slowest and no longer a sum. |
-| `recovery`, with over 25 endpoints | **Weaker on paper:** only the first node counts the whole keyspace, and the others the run's own keys. No run of that size had finished before. |
+| `recovery`, with over 25 endpoints | **Weaker on paper:** only the first node counts the whole keyspace, and the others the run's own keys. No such run had reached a verdict. |
+| the workload, with over 12 endpoints | A run through 81 nodes failed `sufficient` on three classes of the Go client, which was given 4% of the operations. It now gets a fifth, as with 12. The demands are unchanged, and the etcd API has fewer operations with which to meet its own. |

@@ -47,5 +47,6 @@ holds the whole response, under a SHA-256 of its name.
 ## What it costs
 
 A replay reads every version of its key since its birth. On a key with 20,000 adds a second, one that arrives a second late
-reads 20,000 versions while its range waits. A client must also ignore a late answer to a first attempt once it has sent a
+reads 20,000 versions while its range waits. Replays that are applied together share that search, since
+[they once did not](scale.md#stalls-of-seconds-in-the-full-job). A client must also ignore a late answer to a first attempt once it has sent a
 replay: if that attempt changed nothing, the replay may still succeed.

@@ -30,11 +30,27 @@ That size still has to be shown with real processes.
 2. **A view was rebuilt too often,** and each refresh scanned all records: a quarter of the CPU. Paced by size: 20 s.
 3. **Probing every 500 ms was my guess, and a bad one.** With the CPU saturated, about 3,200 false deaths were declared,
    each of which made more gossip. Probing every second, with fewer repeats of each rumor, cut that to 240. The price is
-   that a death shows after 4-5 s. Elections do not wait for gossip, so only `seam status` and repair notice.
+   that a death shows after 4-5 s. Elections do not wait for that, and `seam status` and repair no longer do (below).
 4. **But then it took 147 s.** With fewer repeats a few nodes missed a rumor, and nothing mended that quickly: a live
    store stayed silent in their eyes, and could have turned dead. Now neighbors compare a hash of who is alive, and
    exchange their whole state if it differs after things have settled; and a node makes one such exchange at a time.
    8 s, and no false suspicion in that run.
+
+## Missed heartbeats
+Stores that share a range know of a death within a second, and SWIM after five. So a store's usage now lists the peers that it
+has missed in the last 15 s. A store is silent once this node misses it, or two others do, and `node.dead-after` counts from
+then. One witness is not enough, since a node that is cut off misses everybody. Dead still needs SWIM to agree, and the report
+lapses, so that a few cut links cannot condemn a store that the rest can reach. The report travels with the other counts, at a
+fifth of their pause: as urgent news, every false alarm in a busy cluster would have had every node rebuild its view and save it.
+
+With 12 idle nodes and `node.dead-after=10s`, as `seam status` on one node saw a kill and two freezes:
+
+| | silent after, s | dead after, s |
+| --- | --- | --- |
+| before | 5.6, 4.8, 6.8 | 15.7, 15.0, 16.9 |
+| now | 0.3, 0.8, 0.9 | 10.5, 10.8, 11.0 |
+
+A store that nobody is talking to is still found only by SWIM.
 
 ## Gone is derived, except when an operator says it
 R19 stops waiting for a store that is gone, so a wrong "gone" matters. If "a new store took its address" were recorded

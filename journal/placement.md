@@ -15,10 +15,13 @@ stores). "Balanced" is every store within 10% of the mean in replicas and 20% in
 leaders (twice that at 300 stores). Times are the model's seconds. Unless noted,
 a row is one seed. `go test -v ./internal/placement` prints the final policy's rows.
 
+The first policy moved one replica at a time along a ring. It is described first,
+since its gains and its failures led to [the present one](#teams-and-runs). Its code is in 406d14b.
+
 ## No state between steps
-A policy only ever chooses the store to add. A learner is a move to finish, and
-of four voters the least useful goes. The one thing that must be remembered, where
-a range is heading, is read from the order of its members: the newest marks it.
+A policy only ever chose the store to add. A learner is a move to finish, and
+of four voters the least useful goes. Where a range was heading was read from the
+order of its members: the newest marked it.
 
 ## Moving in proportion to the gap
 A range compares one of its stores with one other, and moves with a probability
@@ -88,14 +91,88 @@ At 300 stores a gain of 1.8 cost 39,973 moves against 34,181. No range moves onl
 to be beside a neighbor: ranges that merge are small, so aligning them when the
 time comes is cheap.
 
+## Teams and runs
+On real processes that policy left four pairs of neighbors in five on different
+stores of 9, so most merges moved data. At 300 servers a store had 17 peers, and
+nearly every request had packets of its own. Both come from moving single replicas:
+almost any three nearby stores end up sharing some range. Three things changed.
+
+**A range remembers where it is going.** Its descriptor has a `heading`, set with each
+change of members. That removes the objection to fixed triples above, and a neighbor
+can follow a range that has only just set out.
+
+**Teams.** Stores are laid end to end by zone and machine, each as long as the part of
+the ranges that it should hold. That is three laps, and the stores abreast are a team
+(systematic sampling, as in surveys). Every team has the best spread, there are no more
+teams than stores, and even use of the lap gives each store exactly its share, whatever the
+sizes of the zones. Sliding windows on the old ring would have had the last property
+only for some shapes of cluster. Teams are only where ranges *go*: nothing moves because a
+new store has shifted them. Single replicas still move to even out teammates.
+
+**Runs.** Most ranges follow a neighbor, and few strike out alone. A run grows until it
+meets the next, so the chance of striking out goes with the inverse square of the length
+wanted: a fifth of a store's share, and at most 12. A busy store's busy ranges leave by
+load whatever their neighbors do, which breaks up a hot run.
+
+The model, from three stores, one seed each; before, and after the arrow:
+
+| stores, zones, ranges | neighbors together | peers, mean (most) | replicas of a store | balanced after, s | moves |
+| --- | --- | --- | --- | --- | --- |
+| 9, 3, 243 | 34 → 95% | 6.0 (6) → 2.0 (2) | 79-84 → 78-84 | 36 → 27 | 510 → 660 |
+| 9, 1, 2,000 | 18 → 92% | 8.0 (8) → 6.2 (8) | 658-686 → 649-692 | 30 → 26 | 4,030 → 4,161 |
+| 10, 3, 2,000 | 26 → 94% | 6.6 (7) → 4.0 (6) | 493-688 → 481-685 | 48 → 111 | 4,133 → 5,006 |
+| 48, 3, 1,296 | 4 → 90% | 19.4 (26) → 3.8 (12) | 78-85 → 76-87 | 94 → 65 | 4,902 → 4,846 |
+| 50, 1, 1,296 | 3 → 84% | 27.4 (35) → 7.7 (13) | 75-81 → 73-83 | 92 → 48 | 4,561 → 4,834 |
+| 300, 3, 8,000 | 3 → 86% | 13.0 (22) → 2.5 (11) | 76-87 → 74-87 | 144 → 120 | 34,841 → 29,058 |
+| 301, 3, 8,000; facts 6 s old | 4 → 85% | 13.1 (24) → 4.8 (11) | 75-87 → 73-87 | 169 → 163 | 36,758 → 30,078 |
+| 1,008, 3, 5,000; facts 12 s old | 15 → 60% | 10.9 (14) → 2.2 (10) | 14-16 → 13-17 | 558 → 288 | 62,067 → 20,093 |
+
+Real processes under the ledger with archival, on 6 cores of a shared machine, one run each.
+Other parts of Seam changed between the two builds too.
+
+| | neighbors together | peers | replicas of a store | learners added in the run |
+| --- | --- | --- | --- | --- |
+| 9 nodes, 22 s after starting | 43 → 84% | 6.9 → 2.0 | 47-326 → 127-162 | |
+| at 100 s, after 200 merges | 21 → 72% | 6.0 → 3.8 | 67-76 → 77-81 | 1,114 → 929 |
+| 48 nodes, at 38 s | 14 → 91% | 18.4 → 2.8 | 15-813 → 78-101 | |
+| at 105-110 s | 11 → 87% | 22.0 → 3.7 | 75-112 → 56-69 | 7,105 → 2,088 |
+
+A hot span of 36 ranges on three of 12 stores is spread in 62 s in the model, where it took 110.
+
+**What went wrong.** The first version never came to rest at 1,008 stores: 1,174,488 moves
+in 900 s. Gossip slows with the cluster's size, and the gains were set for facts 4 s old.
+Following also had one gain for all lengths of run, though short runs have more ends. The old
+policy had not come to rest there either, and nobody had looked. All chances now fall in
+proportion beyond 250 stores.
+
+## Moving before splitting
+A new cluster's ranges split faster than its founders could send them away. So a range that is
+due to split, on a store with more than twice its share, moves first, and splits where it lands.
+The store's count is taken first-hand, as a tree of splits outruns gossip. A split by size may wait for
+its turn to move, by up to 8 MiB of growth; one that a caller asked for waits only for a move that can start.
+
+With ranges of 16 KiB on 60 processes, the fullest store peaked at 2,266 replicas before, and at 847
+with the move. On 48, with the wait too, it peaked at 566, and had 275 (the median 189) when the load ended.
+
+## Pacing
+A store's leaders fill at most 48 learners at once, and 24 on any one store. The last third is kept for
+repairs, and while a repair is being turned away nothing else starts. The limit on a receiver is for
+each sender, since no leader knows of the others'; teams keep the senders few, and the receiver
+has its own slots for snapshots. A learner is counted by a lease of 2 s that its leader renews,
+so that no path on which a leader ends has to remember to give it back.
+
+## Slow stores
+Each store gossips how long it keeps a write waiting, for a worker and for its log's sync, as a
+mean over about 10 s. One with four times the median, and over 20 ms, gives up its leaders and
+keeps its replicas. [scale.md](scale.md) has the measurement.
+
 ## What falls short
-- At 300 stores built up from three, neighbors end 2.6 moves apart, near chance.
-  Splits in place keep them together; balancing on that scale does not.
-- A hot span whose 36 ranges share three of 12 stores takes 110-117 s to get
-  within 40% of the mean load (three seeds). At first it took 277 s, because a
-  range looked at a single store for relief; it now looks at four.
+- **Few peers cost failover headroom.** A dead store's leaders go to its two to four teammates, which
+  lead up to half as much again until it is back or rebuilt.
+- A small cluster makes 10-30% more moves than it must, and 50% with slow snapshots and facts 10 s old.
+  The last few percent of balance come more slowly: one store added to 300 is within 20% of
+  the mean after 109 s, where it was 13.
+- A repair breaks up runs (92% together, then 78%, at 9 stores), and nothing mends them but later moves.
 - When nine of 12 stores start leaving at once, leaders that have not heard yet
-  move replicas onto them: 4,813-5,783 moves where 4,500 were needed.
+  move replicas onto them: 5,300-5,700 moves where 4,500 were needed.
 - Replicas are balanced by count, not bytes. A full store takes no more, but sheds none.
-- Asking about a range at rest takes 0.5 us and no allocation at 1,000 stores, and
-  building the view 2 ms (on a shared machine).

@@ -51,18 +51,16 @@ again in its kernel, its tunnel and its virtual disk. The machines were 75-93% b
 2 ms to 6, with a p99 of 41.
 
 A profile of such a server has no peak: a fifth is system calls, a tenth the scheduler. What would help is fewer packets.
-Neither of these was built:
-
-- Ask one follower to confirm a current read, and the other only if it is late. By count, that is 16% of all messages.
-- Use one connection for both directions between two stores, so that TCP's acknowledgements ride on the answers.
+Stores have since been put in [teams](placement.md#teams-and-runs), with two to four peers each. What that gains at this size
+is not measured.
 
 ## The slowest machines set the p99
 
 Of 100 machines, five or six were always several times slower than the rest. Their servers took 60-130 ms for a write
-where the median took 12, and with 1% of the leaders each, they are the p99. Seam moves leaders off a store that is
-stalled or catching up, but not off one that is merely slow. I looked for a local signal. Timers were late by 0.7-1.8 ms
-on the slow machines and 0.2-1.3 ms on others, which does not tell them apart. It would take comparing round trips among
-peers. Not built.
+where the median took 12, and with 1% of the leaders each, they are the p99. Seam moved leaders off a store that was
+stalled or catching up, but not off one that was merely slow. Timers were late by 0.7-1.8 ms on the slow machines and
+0.2-1.3 ms on others, which does not tell them apart. Stores now compare how long they keep a write waiting, for a worker
+and for the disk. That has been tried on a throttled process (below), and not on those machines.
 
 ## 2,777 wrong answers that were my own
 
@@ -73,27 +71,64 @@ void, and was repeated with another seed.
 
 It does show a gap: a client does not notice that the cluster behind its addresses has been replaced.
 
-## Open: 5,000 tiny ranges on three of 1,008 nodes
+## 5,000 tiny ranges on three of 1,008 nodes
 
-With the storm's settings, ranges split far faster than they leave the founders, and the promise check failed on time
-limits ([docs/scale.md](../docs/scale.md) has the figures). The logs show two things, and neither is fixed:
+With the storm's settings, ranges split far faster than they left the founders, at about 20 replicas a second. And when a
+founder was taken for dead, all its ranges added a learner within moments, and one leader did nothing but promote them,
+1,511 in one minute. The promise check failed on time limits ([docs/scale.md](../docs/scale.md) has the figures).
 
-- The founders shed about 20 replicas a second between them, though each was a few KiB. One follower had fallen behind
-  logs of 16 entries, and the leaders' queues were also serving its snapshots: 1,256 installed, and 2,645 refused.
-- Repair is not paced. When a founder was taken for dead, its ranges all added a learner within moments, and one leader
-  then did nothing but promote them, 1,511 in one minute. A range with a learner cannot split or merge, and wakes
-  ten times a second. The backlog that paces balancing would not pace this, as a snapshot is offered only once the learner
-  has answered. A count of the ranges with a learner would.
+Ranges now [move before they split, and learners are paced](placement.md#moving-before-splitting). The same storm on 48
+processes, with a founder paused for 4, 8 and 12 s, passed the promise check through all 48 (at 1357028, one run, 7 cores).
+Ranges were under-replicated for 4, 10 and 7 s, and none of the ledger's requests failed.
 
-A scan of everything timed out meanwhile, after 6 s, and its last error was a redirect. I did not find out whether that was
-only the overload.
+## Stalls of seconds in the full job
 
-## Open: stalls of seconds in the full job
+Write p99 rose to 2-10 s for every driver at once, three times, and I had kept no server logs. So I hunted on one machine,
+with builds that logged every long round, slow commit and held write. Draining and pausing nodes among 21, under the ledger
+with merges, gave nothing over 0.6 s. Three causes turned up. Each would give what was seen; **which of them did is not known.**
 
-In the last full run, write p99 rose to 2-10 s for every driver at once at 50, 280 and 370 s, and requests failed. Only the
-house account is common to all drivers and over 1% of writes. The run before it had failed writes with "too many writes"
-from two ranges, and unanswered ones from a server on one of the slowest machines. I guess that a hot range was led from
-such a machine, or was being moved. I kept no server logs, so it is only a guess.
+**Replays of a hot key were quadratic.** A replayed write reads its key's versions since it was born. After any outage the
+house account's writes are replayed by the thousand, each reading thousands of versions, on every replica, and with the
+worker's other ranges waiting. Two of three nodes were paused for 7 s, with 2,700 adds a second:
+
+| | longest write, s | failed requests | longest round of a worker, s |
+| --- | --- | --- | --- |
+| before, four runs | 10.0, 9.2, 9.5, 8.5 | 2,115, 0, 35, 0 | 3.1, 1.6, 0.7, 1.1 |
+| with one index of nonces for each key and batch, three runs | 7.6, 7.5, 7.4 | none | under 0.3 |
+
+The runs were not alternated, and the machine was shared. A pause of 3 s had shown nothing, and I nearly dropped the idea.
+
+**A hot range was led from a slow machine.** I let the house account's leader run for 10 ms in every 200, among 9 nodes.
+At 406d14b write p99 was over 5 s for 10 s, and the longest write took 7.4 s. With slow stores giving up their leaders, the
+worst p99 was 1.8 s and the longest write 2.2 s (one run each, with other changes between them). A later spike in that run
+I put down to a moving range being handed to the slow store, as the code allowed; it no longer does.
+
+**Handing over to a new replica often failed.** The request to take over came before the replica had applied its own
+promotion, Raft ignored it, and writes paused for 400 ms until the leader gave up. That hit 3 of 46 moves in the simulator,
+and many more on a busy machine. The replica now acts on the request once it has applied all that is committed.
+
+## Why 48 servers gave 55% of 12
+
+Uniform keys did no better than skewed ones, and the bare round trip to the drivers rose tenfold, so I doubt that balance was
+the main cause. But three things in placement worked against it, and are changed: a store had 20 peers at 48 and 8 at 12, so
+its batches were smaller; a young cluster of 48 took about 100 s to spread, and the run began after 40; and a range could take
+20,000 requests a second, a whole server's worth, without splitting. In a cluster of more than six, a range now splits at half
+the mean store's load. None of this can be measured on one machine's cores.
+
+## The promise check that did not finish
+
+It had found the cluster serving, and the machines were given up during what follows: reading back through one node after
+another, and then waits of up to a minute each, one of them for every node that it was given to report its staged bytes, a destroyed
+one too. I did not see which it was in. It also had each node in turn count every key of the cluster, 107 million beside the ledger,
+so it could be given only a few.
+
+Now 64 nodes are examined at once, and in a large cluster only one counts the keys that are not the check's own.
+`scripts/observe.sh` runs it through all the nodes, to its verdict. With 81 that takes 7 to 19 s after the traffic.
+
+That rehearsal failed `sufficient`, and showed that any larger run would have: the Go client had 12 workers and the etcd API four for each
+node, so the Go client's share of the operations fell to 4%, and would have been 0.3% at 1,008. It now keeps a fifth. The next
+run failed `sufficient` too, with 181 of the Go client's swaps where 220 are needed: 81 nodes on 7 cores served a fifth of the operations
+that were due. Every other check held in both, and I did not run it again.
 
 ## Suspects that were innocent
 
