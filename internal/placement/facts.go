@@ -79,6 +79,8 @@ type Range struct {
 	// Settled is false while the range is about to merge or has just changed.
 	// Only a settled range is moved for balance.
 	Settled bool
+	// Newborn is set for about one look after the range was split.
+	Newborn bool
 	// Splitting is set if it is due to split, and has not just moved.
 	Splitting bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,

@@ -9,8 +9,11 @@ import (
 // The gains mean what they do in balance.go.
 const (
 	leaderGain = 0.07
-	loadGain   = 0.07
-	shedGain   = 0.07
+	// newbornGain closes the whole gap at once. A range has that chance only once, so
+	// the leaders that move are no more than the splits that piled them up.
+	newbornGain = 0.38
+	loadGain    = 0.07
+	shedGain    = 0.07
 	// slowChance is how likely a slow store is to give up each leader, the busy ones sooner.
 	slowChance = 0.2
 
@@ -108,7 +111,11 @@ func (p *plan) balanceLeaders() Step {
 		if gap <= p.c.leaderTolerance() || !p.cold() && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
 			continue
 		}
-		if p.chance(leaderGain * gap / float64(from.Leaders)) {
+		gain := leaderGain
+		if p.r.Newborn {
+			gain = newbornGain
+		}
+		if p.chance(gain * gap / float64(from.Leaders)) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance leaders"}
 		}
 	}

@@ -29,6 +29,7 @@ func (r *Replica) nextPlacement() placement.Step {
 	facts := placement.Range{
 		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
 		Left:    boundFor(r.env.Directory.Before(desc.Start).GetRange()),
+		Newborn: now < r.meter.splitAt+3*tendInterval/2,
 		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt,
 		Backlog: max(r.host.SnapshotBacklog(), r.env.learners.note(now, r.rangeID, learnerStore(desc))),
 		Held:    r.host.Held(),
