@@ -22,6 +22,9 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Demote == nil {
+		o.Demote = func() {}
+	}
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
 	}
@@ -69,8 +72,10 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
-			FlushEnd:       e.flushEnded,
+			FlushBegin:      func(pebble.FlushInfo) { e.opts.Demote() },
+			CompactionBegin: func(pebble.CompactionInfo) { e.opts.Demote() },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
+			FlushEnd:        e.flushEnded,
 			CompactionEnd: func(pebble.CompactionInfo) {
 				e.reshaped.Store(true)
 				e.shortcut.tablesChanged()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -19,12 +20,15 @@ import (
 //
 // Reads gather while a peer has a round to answer. So rounds grow with the load,
 // and a slow peer is not asked about reads that another has confirmed meanwhile.
+// One prompt voter is enough for a read, so the others are asked less often.
 
 const (
 	// confirmTimeout is when the reads of an unanswered round are refused, but for any slack.
 	confirmTimeout = 500 * time.Millisecond
-	// gatherFor is how long an unanswered round holds back the next.
+	// gatherFor is the longest that one round holds back the next, while reads come.
 	gatherFor = time.Millisecond
+	// A voter is not prompt once it has left a round unanswered for overdueAfter.
+	overdueAfter = 500 * time.Microsecond
 	// Responses of up to smallResponse bytes are bounded by the number of requests.
 	smallResponse = 512
 )
@@ -51,10 +55,16 @@ type unconfirmed struct {
 type voter struct {
 	store    uint64
 	gathered []*unconfirmed
-	// round is its latest, until that is answered.
-	round   uint64
-	askedAt time.Duration
+	// needed is set if some of them are counting on it.
+	needed bool
+	// round is its latest, until that is answered, and owesSince is when the first
+	// since its last answer began.
+	round              uint64
+	askedAt, owesSince time.Duration
+	wonAt              time.Duration
 }
+
+func (v *voter) prompt(now time.Duration) bool { return v.round == 0 || now < v.owesSince+overdueAfter }
 
 type round struct {
 	store uint64
@@ -93,6 +103,8 @@ func (s *Store) confirm(reads []unconfirmed) {
 	c.mu.Lock()
 	for i := range reads {
 		read := &reads[i]
+		var own [4]*voter
+		voters := own[:0]
 		for _, m := range read.View.Layout.Range.Members {
 			if m.Learner || m.Store == s.env.Store {
 				continue
@@ -101,10 +113,9 @@ func (s *Store) confirm(reads []unconfirmed) {
 			if at < 0 {
 				at, asked = len(asked), append(asked, c.voter(m.Store))
 			}
-			asked[at].gathered = append(asked[at].gathered, read)
-			read.unanswered++
+			voters = append(voters, asked[at])
 		}
-		if read.needs = (read.unanswered + 1) / 2; read.needs == 0 {
+		if read.enlist(voters, now); read.needs == 0 {
 			out.confirmed = append(out.confirmed, read)
 		}
 	}
@@ -113,6 +124,20 @@ func (s *Store) confirm(reads []unconfirmed) {
 	}
 	c.mu.Unlock()
 	s.carryOut(&out)
+}
+
+// enlist gives the read to all its other voters, and counts on as few as it needs:
+// the prompt ones that were last the first to confirm a read.
+func (read *unconfirmed) enlist(voters []*voter, now time.Duration) {
+	read.unanswered, read.needs = len(voters), (len(voters)+1)/2
+	lacking := read.needs
+	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
+	for _, v := range voters {
+		if v.gathered = append(v.gathered, read); lacking > 0 && v.prompt(now) {
+			v.needed = true
+			lacking--
+		}
+	}
 }
 
 func (c *confirmer) voter(store uint64) *voter {
@@ -132,12 +157,15 @@ type outcome struct {
 
 // ask begins a round for what has gathered, unless it is too soon.
 func (c *confirmer) ask(v *voter, now time.Duration, out *outcome) {
-	if v.round != 0 && now < v.askedAt+gatherFor {
+	if (v.round != 0 || !v.needed) && now < v.askedAt+gatherFor {
 		return
 	}
 	reads := slices.DeleteFunc(v.gathered, func(read *unconfirmed) bool { return read.needs == 0 })
-	if v.gathered = reads; len(reads) == 0 {
+	if v.gathered, v.needed = reads, false; len(reads) == 0 {
 		return
+	}
+	if v.round == 0 {
+		v.owesSince = now
 	}
 	claims := make([]uint64, 0, 3*len(reads))
 	for _, read := range reads {
@@ -179,13 +207,29 @@ func (s *Store) takeConfirmed(from uint64, answer *wire.Confirmed) {
 			out.count(read, vouched)
 		}
 		v := c.voter(from)
-		if v.round == answer.Round {
+		if v.owesSince = rd.at; v.round == answer.Round {
 			v.round = 0
 		}
-		c.ask(v, now, &out)
+		if len(out.confirmed) > 0 {
+			v.wonAt = now
+		}
+		if c.ask(v, now, &out); len(answer.Denied) > 0 {
+			c.askAll(now, &out)
+		}
 	}
 	c.mu.Unlock()
 	s.carryOut(&out)
+}
+
+// askAll turns to every voter that has reads waiting, and forgets those long unused.
+func (c *confirmer) askAll(now time.Duration, out *outcome) {
+	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+		v := c.voters[store]
+		v.needed = true
+		if c.ask(v, now, out); now >= v.askedAt+confirmTimeout {
+			delete(c.voters, store)
+		}
+	}
 }
 
 // count takes one voter's word on a read.
@@ -235,12 +279,7 @@ func (s *Store) expireRounds(now time.Duration) {
 			}
 		}
 	}
-	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
-		v := c.voters[store]
-		if c.ask(v, now, &out); now >= v.askedAt+timeout {
-			delete(c.voters, store)
-		}
-	}
+	c.askAll(now, &out)
 	c.mu.Unlock()
 	s.carryOut(&out)
 }

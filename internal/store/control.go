@@ -100,12 +100,14 @@ func (c *control) tick() {
 		s.syncEngine()
 	}
 	if c.ticks%maintainTicks == 0 && !c.maintaining.Swap(true) {
-		s.runtime.Go(TaskSweep, func() {
-			defer c.maintaining.Store(false)
+		s.runtime.Go(TaskMaintain, func() {
 			if err := s.env.Log.Maintain(); err != nil {
 				s.fail(err)
 			}
-			s.env.Engine.Tidy()
+			s.runtime.Go(TaskSweep, func() {
+				defer c.maintaining.Store(false)
+				s.env.Engine.Tidy()
+			})
 		})
 	}
 }

@@ -93,15 +93,13 @@ func (s *Store) announce(c peers.Change) {
 
 // visitAll has each replica's worker call visit.
 func (s *Store) visitAll(visit func(*replica.Replica)) {
-	all := s.index.all()
-	for _, w := range s.workers {
-		w.Post(func() {
-			for _, r := range all {
-				if s.workerOf(r.RangeID()) == w {
-					visit(r)
-				}
-			}
-		})
+	chores := make([][]func(), len(s.workers))
+	for _, r := range s.index.all() {
+		loop := s.workerOf(r.RangeID()).loop
+		chores[loop] = append(chores[loop], func() { visit(r) })
+	}
+	for loop, w := range s.workers {
+		w.postChores(chores[loop])
 	}
 }
 

@@ -46,17 +46,19 @@ type syncer struct {
 type syncWaiter struct {
 	worker *worker
 	fn     func()
+	urgent bool
 }
 
-func (w *worker) AfterCheckpoint(fn func()) {
-	y := &w.store.syncer
+func (y *syncer) add(waiter syncWaiter) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	y.waiting = append(y.waiting, syncWaiter{w, fn})
+	y.waiting = append(y.waiting, waiter)
 }
 
+func (w *worker) AfterCheckpoint(fn func()) { w.store.syncer.add(syncWaiter{w, fn, false}) }
+
 func (w *worker) AfterSync(fn func()) {
-	w.AfterCheckpoint(fn)
+	w.store.syncer.add(syncWaiter{w, fn, true})
 	w.store.syncEngine()
 }
 
@@ -88,8 +90,16 @@ func (s *Store) runSync() {
 		s.fail(err)
 		return
 	}
+	chores := make([][]func(), len(s.workers))
 	for _, waiter := range waiting {
-		waiter.worker.Post(waiter.fn)
+		if w := waiter.worker; waiter.urgent {
+			w.Post(waiter.fn)
+		} else {
+			chores[w.loop] = append(chores[w.loop], waiter.fn)
+		}
+	}
+	for loop, w := range s.workers {
+		w.postChores(chores[loop])
 	}
 
 	y.mu.Lock()

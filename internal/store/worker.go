@@ -15,15 +15,30 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
+const (
+	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made.
+	gatherAtMost = time.Millisecond
+	// A round takes only so many timers and chores, so that requests are not kept
+	// waiting while thousands of ranges are looked over.
+	maxTimers, maxChores = 48, 96
+)
+
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
 // that has arrived, and ends with one write to the log, one to the engine, and one
 // batch for each peer. So batches grow with the load, and need no timer.
+//
+// The log's syncs set the pace. Until its last write is durable a worker lets work
+// gather, since most of that needs the log too, and small rounds cost the most.
 type worker struct {
 	store *Store
 	loop  int
 
 	mu    sync.Mutex
 	inbox inbox
+	// writing counts its writes that are not durable yet. While gathering is set,
+	// only the end of the last of them wakes it, or its timer.
+	writing   int
+	gathering bool
 	// busySince is when the current round began, or 0.
 	busySince atomic.Int64
 
@@ -33,8 +48,11 @@ type worker struct {
 	random    *rand.Rand
 	timers    timerHeap
 	sleepsTil time.Duration
-	scheduled []*replica.Replica
-	active    []*replica.Replica
+	// gatherUntil is set by a round that writes to the log.
+	gatherUntil time.Duration
+	chores      []func()
+	scheduled   []*replica.Replica
+	active      []*replica.Replica
 	// taken is the round's calls that no replica has yet. A disk error may leave some.
 	taken []assignedCall
 
@@ -50,7 +68,9 @@ type worker struct {
 }
 
 type inbox struct {
-	posts    []func()
+	posts []func()
+	// chores are posts that come by the thousand, and are done a few in each round.
+	chores   []func()
 	messages []delivery
 	calls    []assignedCall
 	// bytes is the size of the log entries in messages.
@@ -64,7 +84,9 @@ type assignedCall struct {
 	replica *replica.Replica
 }
 
-func (in *inbox) empty() bool { return len(in.posts)+len(in.messages)+len(in.calls) == 0 }
+func (in *inbox) empty() bool {
+	return len(in.posts)+len(in.chores)+len(in.messages)+len(in.calls) == 0
+}
 
 func newWorker(s *Store, loop int, seed uint64) *worker {
 	return &worker{
@@ -73,20 +95,22 @@ func newWorker(s *Store, loop int, seed uint64) *worker {
 	}
 }
 
-// deposit runs fill on the inbox, and wakes the worker if that was empty.
+// deposit runs fill on the inbox, and wakes the worker if that is now due.
 func (w *worker) deposit(fill func(*inbox)) {
 	w.mu.Lock()
-	idle := w.inbox.empty()
+	wasEmpty, wasDue := w.inbox.empty(), w.due()
 	fill(&w.inbox)
-	wake := idle && !w.inbox.empty()
-	if wake {
+	if wasEmpty && !w.inbox.empty() {
 		w.inbox.since = w.store.runtime.Mono()
 	}
+	wake := !wasDue && w.due()
 	w.mu.Unlock()
 	if wake {
 		w.store.runtime.Wake(w.loop)
 	}
 }
+
+func (w *worker) due() bool { return !w.inbox.empty() && !w.gathering }
 
 func (w *worker) run() (next time.Duration) {
 	s := w.store
@@ -116,6 +140,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	defer w.store.world.RUnlock()
 	w.now = w.store.runtime.Mono()
 	w.busySince.Store(int64(w.now))
+	w.gatherUntil = 0
 	since := w.takeInputs()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
@@ -166,12 +191,18 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 func (w *worker) takeInputs() time.Duration {
 	w.mu.Lock()
 	in := w.inbox
-	w.inbox = w.spare
+	w.inbox, w.gathering = w.spare, false
 	w.mu.Unlock()
 
 	w.taken = in.calls
 	for _, post := range in.posts {
 		post()
+	}
+	w.chores = append(w.chores, in.chores...)
+	for range min(len(w.chores), maxChores) {
+		chore := w.chores[0]
+		w.chores[0], w.chores = nil, w.chores[1:]
+		chore()
 	}
 	w.deliver(in.messages)
 	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
@@ -194,11 +225,17 @@ func (w *worker) flush() {
 	if w.hasLogWork() { // first, since it takes the longest
 		acks, callbacks := w.acks, w.afterLog
 		w.acks, w.afterLog = nil, nil
+		w.mu.Lock()
+		w.writing, w.gathering = w.writing+1, true
+		w.mu.Unlock()
+		w.gatherUntil = w.now + gatherAtMost
 		s.writeLog(w.logBatch, func() {
 			acks.send(s) // straight from the log's goroutine: a commit is waiting for these
-			if len(callbacks) > 0 {
-				w.deposit(func(in *inbox) { in.posts = append(in.posts, callbacks...) })
-			}
+			w.deposit(func(in *inbox) {
+				in.posts = append(in.posts, callbacks...)
+				w.writing--
+				w.gathering = w.gathering && w.writing > 0
+			})
 		})
 	}
 	w.outbox.send(s)
@@ -211,13 +248,17 @@ func (w *worker) flush() {
 func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
 
 func (w *worker) nextRound() time.Duration {
-	switch {
-	case len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0, w.hasLogWork():
+	next := w.now + time.Hour
+	if len(w.chores)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
 		return w.now
-	case len(w.timers) > 0:
-		return w.timers[0].at
 	}
-	return w.now + time.Hour
+	if w.gatherUntil != 0 {
+		next = w.gatherUntil
+	}
+	if len(w.timers) > 0 {
+		next = min(next, w.timers[0].at)
+	}
+	return next
 }
 
 // runExclusively runs steps while no worker is in a round, so that they may use
@@ -271,10 +312,6 @@ func (h *timerHeap) Pop() any {
 	(*h)[last], *h = timer{}, (*h)[:last]
 	return t
 }
-
-// maxTimers bounds the timers of one round, so that requests are not kept
-// waiting while thousands of ranges are looked over.
-const maxTimers = 128
 
 func (h *timerHeap) expired(now time.Duration) (due []timer) {
 	for len(*h) > 0 && (*h)[0].at <= now && len(due) < maxTimers {

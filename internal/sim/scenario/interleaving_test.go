@@ -27,8 +27,11 @@ func TestReadsDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var total readCounts
-			for n, more := 0, true; more && !t.Failed(); n++ {
-				more = subsumeWhileReading(t, history, n, &total)
+			// After the longer pause a read has waited in vain, however few pieces remain.
+			for _, pause := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
+				for n, more := 0, true; more && !t.Failed(); n++ {
+					more = subsumeWhileReading(t, history, pause, n, &total)
+				}
 			}
 			t.Logf("%+v", total)
 			if total.answered == 0 || total.refused == 0 || total.outlivedTheirData == 0 {
@@ -41,7 +44,7 @@ func TestReadsDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 type readCounts struct{ runs, answered, refused, outlivedTheirData int }
 
 // subsumeWhileReading reports whether the install lasted beyond the given piece of work.
-func subsumeWhileReading(t *testing.T, history string, scansEnd int, total *readCounts) bool {
+func subsumeWhileReading(t *testing.T, history string, pause time.Duration, scansEnd int, total *readCounts) bool {
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := open(config)
@@ -79,7 +82,7 @@ func subsumeWhileReading(t *testing.T, history string, scansEnd int, total *read
 		if pieces == scansEnd {
 			scans.Release()
 		}
-		s.RunFor(10 * time.Millisecond) // so that some reads wait in vain
+		s.RunFor(pause)
 		if !s.RunUntil(time.Second, work.Step) || pieces > 200 {
 			t.Fatalf("the install stopped: %v\n%s", s.Err(), s.Status())
 		}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package background
+
+const canLower = false
+
+func lower()             {}
+func onMainThread() bool { return false }
