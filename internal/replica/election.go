@@ -146,7 +146,7 @@ func (r *Replica) campaign() {
 	case r.behindFloor():
 		r.pokeMembers()
 		r.reviewFloor()
-	case slices.Contains(voters, r.env.Store) && len(voters) >= r.majority() && r.unbind():
+	case slices.Contains(voters, r.env.Store) && len(voters) >= r.majority():
 		_ = g.node.Campaign()
 	default:
 		r.pokeMembers()
@@ -163,7 +163,7 @@ func (r *Replica) pokeMembers() {
 
 func (r *Replica) stepVoteRequest(m *wire.Message) {
 	g, theirs := r.raft, &wire.Position{Index: m.Index, Term: m.LogTerm}
-	if invited := len(m.Context) > 0; theirs.Before(r.floor()) || !invited && !r.unbind() {
+	if theirs.Before(r.floor()) {
 		return
 	}
 	if m.RaftType() == raftpb.MsgPreVote {

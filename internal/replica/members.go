@@ -217,7 +217,6 @@ func (r *Replica) handOver(replica uint64) bool {
 	}
 	r.proposeWaitingWrites()
 	l.handingOver, l.handOverBy = replica, r.host.Now()+handOverTimeout
-	r.lease.spent.Store(l.term)
 	r.raft.node.TransferLeader(replica)
 	r.host.Schedule(r)
 	r.tendIn(handOverTimeout)

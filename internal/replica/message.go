@@ -119,7 +119,6 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 		g.stuck = stuck
 	}
 	g.heardAt, g.probedAt = r.host.Now(), 0
-	r.lease.boundUntil.CompareAndSwap(unbound, 0)
 	if m.Kept > g.kept {
 		g.kept = m.Kept
 		r.truncateLog()

@@ -17,7 +17,6 @@ type Replica struct {
 	rangeID, id uint64
 
 	gate  gate
-	lease lease
 	meter meter
 
 	// The rest belongs to the worker.
@@ -67,7 +66,6 @@ func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Rep
 func newReplica(env *Env, host Host, rangeID, id uint64) *Replica {
 	r := &Replica{env: env, host: host, rangeID: rangeID, id: id, log: env.Log.Range(rangeID)}
 	r.gate.promised.Store(noPromise)
-	r.lease.boundUntil.Store(int64(host.Now() + bindsFor)) // an earlier boot may have promised
 	r.meter.begin(host.Now())
 	return r
 }

@@ -49,7 +49,6 @@ type confirmer struct {
 type unconfirmed struct {
 	replica.Reading
 	needs, unanswered int
-	since             time.Duration
 }
 
 // voter is another store, and the reads that it is yet to be asked about.
@@ -132,7 +131,6 @@ func (s *Store) confirm(reads []unconfirmed) {
 func (read *unconfirmed) enlist(voters []*voter, now time.Duration) {
 	read.unanswered, read.needs = len(voters), (len(voters)+1)/2
 	lacking := read.needs
-	read.since = now
 	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
 	for _, v := range voters {
 		if v.gathered = append(v.gathered, read); lacking > 0 && v.prompt(now) {
@@ -182,11 +180,11 @@ func (c *confirmer) ask(v *voter, now time.Duration, out *outcome) {
 
 // vouch answers a peer's claims.
 func (s *Store) vouch(from uint64, c *wire.Confirm) {
-	answer, now := &wire.Confirmed{Round: c.Round}, s.runtime.Mono()
+	answer := &wire.Confirmed{Round: c.Round}
 	s.index.mu.RLock()
 	for i := range len(c.Claims) / 3 {
 		rangeID, id, term := c.Claims[3*i], c.Claims[3*i+1], c.Claims[3*i+2]
-		if r := s.index.replicas[rangeID]; r == nil || r.ID() != id || !r.Bind(now) || !r.Vouches(term) {
+		if r := s.index.replicas[rangeID]; r == nil || r.ID() != id || !r.Vouches(term) {
 			answer.Denied = append(answer.Denied, uint32(i))
 		}
 	}
@@ -254,7 +252,6 @@ func (s *Store) carryOut(out *outcome) {
 	}
 	for _, read := range out.confirmed {
 		s.confirmer.release(read.Response)
-		read.Replica.Extend(read.View.Term, read.since)
 		read.Call.Respond(read.Response)
 		read.Reading = replica.Reading{}
 	}

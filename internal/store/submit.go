@@ -89,8 +89,6 @@ func (s *Store) conclude(reading replica.Reading, current []unconfirmed) []uncon
 	switch {
 	case reading.Call.Request.Read.Mode != seampb.Read_CURRENT:
 		reading.Call.Respond(reading.Response)
-	case reading.Replica.Leased(reading.View.Term, s.runtime.Mono()):
-		reading.Call.Respond(reading.Response)
 	case s.confirmer.hold(reading.Response):
 		return append(current, unconfirmed{Reading: reading})
 	default:
