@@ -79,7 +79,6 @@ No limit, rate or time changed.
 | `recovery`, `durable` and `staged`, in every run | Nodes are examined 64 at a time, each writing keys of its own. Every node is still asked all that it was, but the time to recover is that of the slowest and no longer a sum. |
 | `recovery`, with over 25 endpoints | **Weaker on paper:** only the first node counts the whole keyspace, and the others the run's own keys. No such run had reached a verdict. |
 | the workload, with over 12 endpoints | A run through 81 nodes failed `sufficient` on three classes of the Go client, which was given 4% of the operations. It now gets a fifth, as with 12. The demands are unchanged, and the etcd API has fewer operations with which to meet its own. |
-| `recovery`, with over 25 endpoints | **Weaker on paper:** only the first node counts the whole keyspace, and the others the run's own keys. No run of that size had finished before. |
 
 ## `TestReadsDuringSubsumptionAtEveryInterleaving`: a second, slower pass
 
