@@ -3,7 +3,6 @@
 package eval
 
 import (
-	"errors"
 	"flag"
 	"runtime/pprof"
 	"slices"
@@ -60,8 +59,10 @@ func BenchmarkLedger(b *testing.B) {
 	}
 	began := time.Now()
 	l.all("load", (*ledgerWorker).load)
-	check(b, errors.Join(e.Sync(), e.Reclaim(b.Context())))
-	loading, loadCPU := time.Since(began), cpuTime()
+	check(b, e.Sync())
+	loading := time.Since(began)
+	check(b, e.Reclaim(b.Context()))
+	loadCPU := cpuTime()
 
 	background.Go(labeled(b, "sweep", func() {
 		for sweep := range l.sweeps {

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,7 @@ const (
 // writeBehind holds what is committed and not yet in Pebble, so that a commit
 // costs a copy and not a walk through the memtable.
 //
-// A drain gives Pebble a whole buffer as one batch, and drains go one at a time.
+// A drain gives Pebble a whole buffer as one batch, and drains do so in turn.
 // So Pebble always holds a prefix of the commits, and a crash loses only a suffix.
 // A buffer is let go only once Pebble has it, so a reader that looks at the
 // buffers first and at Pebble second misses nothing.
@@ -30,24 +31,30 @@ const (
 // drains what came before it, and then goes straight to Pebble.
 type writeBehind struct {
 	mu sync.Mutex
-	// filling takes the commits. draining is older, and mostly nil.
-	filling, draining *buffer
-	// asked is set while a drain is on its way that has not yet taken filling.
+	// buffers is oldest first. The last takes the commits; others are being drained.
+	buffers []*buffer
+	spares  []*buffer
+	// asked is set while a drain is on its way that has not yet taken the last buffer.
 	asked bool
 
-	drainMu sync.Mutex
-	spare   *buffer
-	batch   *pebble.Batch
-	order   []int32
+	// A drain takes the second before it lets go of the first. So one can sort while
+	// another is in Pebble, and none overtakes.
+	sorting, committing sync.Mutex
 }
 
 type buffer struct {
 	changes
 	// readers are looking through it without the lock.
 	readers sync.WaitGroup
+	batch   *pebble.Batch
+	order   []int32
 }
 
+func (w *writeBehind) filling() *buffer { return w.buffers[len(w.buffers)-1] }
+
 func (o Options) bufferBytes() int { return int(o.MemTableBytes / buffersPerMemTable) }
+
+func (o Options) keptBufferBytes() int { return 2 * maxBacklog * o.bufferBytes() }
 
 // buffer commits changes that delete no data.
 func (e *Engine) buffer(cs *changes) error {
@@ -56,8 +63,8 @@ func (e *Engine) buffer(cs *changes) error {
 	}
 	w := &e.behind
 	w.mu.Lock()
-	w.filling.addAll(cs)
-	size, asked := w.filling.size(), w.asked
+	w.filling().addAll(cs)
+	size, asked := w.filling().size(), w.asked
 	w.mu.Unlock()
 	switch full := e.opts.bufferBytes(); {
 	case size >= maxBacklog*full:
@@ -82,48 +89,69 @@ func (e *Engine) drainSoon() {
 // drain gives Pebble everything that was committed before the call.
 func (e *Engine) drain() error {
 	w := &e.behind
-	w.drainMu.Lock()
-	defer w.drainMu.Unlock()
-	if err := e.err(); err != nil {
+	w.sorting.Lock()
+	full := e.takeBuffer()
+	if full != nil {
+		full.order = full.writeSorted(full.batch, full.order)
+	}
+	w.committing.Lock()
+	defer w.committing.Unlock()
+	w.sorting.Unlock()
+	if full == nil {
+		return e.err()
+	}
+	if err := e.commit(full.batch, pebble.NoSync); err != nil {
 		return err
 	}
-	w.mu.Lock()
-	full := w.filling
-	if w.asked = false; len(full.list) == 0 {
-		w.mu.Unlock()
-		return nil
-	}
-	w.filling, w.draining = w.spare, full
-	w.mu.Unlock()
-
-	w.order = full.writeSorted(w.batch, w.order)
-	if err := e.commit(w.batch, pebble.NoSync); err != nil {
-		return err
-	}
-	w.batch.Reset()
-	at, err := e.position()
+	position, err := e.position()
 	if err != nil {
 		return err
 	}
-	e.shortcut.changed.noteKeys(&full.changes, at)
+	e.shortcut.changed.noteKeys(&full.changes, position)
 
 	w.mu.Lock()
-	w.draining = nil
+	w.buffers = slices.Delete(w.buffers, 0, 1)
 	w.mu.Unlock()
 	full.readers.Wait()
-	full.reset(2 * maxBacklog * e.opts.bufferBytes())
-	w.spare = full
+	full.reset(e.opts.keptBufferBytes())
+	full.batch.Reset()
+	w.mu.Lock()
+	w.spares = append(w.spares, full)
+	w.mu.Unlock()
 	return nil
 }
 
-// seekBuffers is seek for what is not yet in Pebble.
-func (f *finder) seekBuffers(w *writeBehind, hash uint64) (ts int64) {
+// takeBuffer starts a new buffer and returns the last, unless that is empty.
+func (e *Engine) takeBuffer() *buffer {
+	w := &e.behind
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if ts = f.seekChanges(&w.filling.changes, hash); ts == 0 && w.draining != nil {
-		ts = f.seekChanges(&w.draining.changes, hash)
+	full := w.filling()
+	if w.asked = false; len(full.list) == 0 {
+		return nil
 	}
-	return ts
+	if last := len(w.spares) - 1; last >= 0 {
+		w.buffers, w.spares = append(w.buffers, w.spares[last]), w.spares[:last]
+	} else {
+		w.buffers = append(w.buffers, e.newBuffer())
+	}
+	return full
+}
+
+func (e *Engine) newBuffer() *buffer {
+	return &buffer{batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(e.opts.keptBufferBytes()))}
+}
+
+// seekBuffers is seek for what is not yet in Pebble.
+func (f *finder) seekBuffers(w *writeBehind, hash uint64) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, b := range slices.Backward(w.buffers) {
+		if ts := f.seekChanges(&b.changes, hash); ts != 0 {
+			return ts
+		}
+	}
+	return 0
 }
 
 // iterator is Pebble's, with what Pebble lacks laid over it.
@@ -144,15 +172,13 @@ func (it iterator) Close() error {
 // and over some further changes, which may be nil.
 func (e *Engine) iterate(lower, upper []byte, further *changes) (it iterator, err error) {
 	w := &e.behind
-	layers := make([]changes, 0, 3)
+	layers := make([]changes, 0, 4)
 	w.mu.Lock()
-	for _, b := range []*buffer{w.draining, w.filling} {
-		if b != nil {
-			// Its drain cannot end meanwhile, so nothing in it can be deleted from Pebble.
-			b.readers.Add(1)
-			defer b.readers.Done()
-			layers = append(layers, b.changes)
-		}
+	for _, b := range w.buffers {
+		// Its drain cannot end meanwhile, so nothing in it can be deleted from Pebble.
+		b.readers.Add(1)
+		defer b.readers.Done()
+		layers = append(layers, b.changes)
 	}
 	w.mu.Unlock()
 	if further != nil {
@@ -187,7 +213,7 @@ func (e *Engine) overlay(b *pebble.Batch, cs *changes, lower, upper []byte) *peb
 func (e *Engine) iterateOften(lower, upper []byte, further *changes) (iterator, error) {
 	w := &e.behind
 	w.mu.Lock()
-	long := len(w.filling.list) > maxOverlooked
+	long := len(w.filling().list) > maxOverlooked
 	w.mu.Unlock()
 	if long {
 		e.drainSoon()

@@ -59,7 +59,7 @@ func TestBufferIsBoundedThoughNothingRunsInTheBackground(t *testing.T) {
 	for n := range 10_000 {
 		b.SetMeta([]byte("k"), numbered("v", n))
 		check(t, b.Commit())
-		equal(t, e.behind.filling.size() < maxBacklog*e.opts.bufferBytes(), true)
+		equal(t, e.behind.filling().size() < maxBacklog*e.opts.bufferBytes(), true)
 	}
 	equal(t, asked > 0 && asked < 5, true)
 	check(t, e.Sync())

@@ -33,9 +33,9 @@ const (
 //
 // Tombstones are applied to what it returns, as to what Pebble does.
 type cache struct {
-	seed   maphash.Seed
-	shards []shard
-	settle func()
+	seed    maphash.Seed
+	shards  []shard
+	buckets []bucket // of all the shards
 
 	voidMu sync.Mutex
 	voided atomic.Pointer[voided]
@@ -62,7 +62,7 @@ type ticket struct {
 func newCache(size int64) *cache {
 	shards := 1 << (bits.Len64(uint64(min(max(size/shardBytes, 1), maxShards))) - 1)
 	c := &cache{seed: maphash.MakeSeed()}
-	c.shards, c.settle = makeShards(shards, size)
+	c.shards, c.buckets = makeShards(shards, size)
 	c.voided.Store(new(voided))
 	return c
 }

@@ -11,11 +11,12 @@ import (
 // garbage collector has nothing to scan, and nothing is ever evicted explicitly:
 // a position counts all the bytes ever written, and tells whether it is still good.
 type shard struct {
-	mu      sync.Mutex
-	ring    []byte
-	end     uint64 // the position after the last node
-	buckets []bucket
-	_       [cacheLine]byte // keeps the next shard's lock off this cache line
+	mu       sync.Mutex
+	ring     []byte
+	end      uint64 // the position after the last node
+	prepared uint64 // how much of the ring has been faulted in
+	buckets  []bucket
+	_        [cacheLine]byte // keeps the next shard's lock off this cache line
 }
 
 // bucket fills one cache line. A slot is a position over a tag of the key's hash.
@@ -43,21 +44,24 @@ const (
 	nodeJump          = 16
 	nodeJumpTimestamp = 24
 	nodeEpoch         = 32 // the last in which it was known to be good
-	nodeSizes         = 40 // whether it is the key's first (1 bit), the level (7), and the sizes of the key (24) and the version (32)
+	nodeSizes         = 40 // the level (8 bits), and the sizes of the key (24) and the version (32)
 	nodeKey           = 48
+
+	// firstLevel is level 0, for a version that is known to be its key's first.
+	firstLevel = 0x80
 )
 
 func (n node) get(field int) uint64    { return binary.LittleEndian.Uint64(n[field:]) }
 func (n node) set(field int, v uint64) { binary.LittleEndian.PutUint64(n[field:], v) }
 
 func (n node) timestamp() int64 { return int64(n.get(nodeTimestamp)) }
-func (n node) level() uint64    { return n.get(nodeSizes) >> 56 & 0x7f }
-func (n node) first() bool      { return n.get(nodeSizes)>>63 != 0 }
+func (n node) level() uint64    { return n.get(nodeSizes) >> 56 &^ firstLevel }
+func (n node) first() bool      { return n.get(nodeSizes)>>56 == firstLevel }
 func (n node) key() []byte      { return n[nodeKey:][:n.get(nodeSizes)>>32&0xffffff] }
 func (n node) version() []byte  { return n[nodeKey+len(n.key()):][:uint32(n.get(nodeSizes))] }
 
 // makeShards divides about size bytes among n shards.
-func makeShards(n int, size int64) (shards []shard, settleAll func()) {
+func makeShards(n int, size int64) (shards []shard, buckets []bucket) {
 	each := max(int(size)/n/(bytesPerBucket+cacheLine), 1)
 	// The shards are reachable while any is locked, since it must be unlocked.
 	shards = make([]shard, n)
@@ -67,7 +71,7 @@ func makeShards(n int, size int64) (shards []shard, settleAll func()) {
 		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]
 		s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
 	}
-	return shards, func() { settle(buckets); settle(rings) }
+	return shards, buckets
 }
 
 // node returns nil if the position has been overwritten.
@@ -143,7 +147,7 @@ func (s *shard) push(p place, key []byte, ts int64, version []byte, first bool) 
 		}
 	}
 	if first && p.newest == nil {
-		level = 0x80
+		level = firstLevel
 	}
 	n := s.allocate(p, size)
 	n.set(nodeTimestamp, uint64(ts))

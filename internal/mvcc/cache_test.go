@@ -52,6 +52,29 @@ func TestFillMayComeBeforeTheWritersNews(t *testing.T) {
 	equal(t, c.read("k", 2)+","+c.read("k", 3)+","+c.read("k", 4), ",3,4")
 }
 
+func TestKeyStaysWhileItIsRead(t *testing.T) {
+	c := cached{newCache(1 << 20)}
+	c.write("read", 1)
+	c.write("unread", 1)
+	for ts := range int64(100_000) {
+		c.write("written", 1+ts)
+		equal(t, c.read("read", never), "1")
+	}
+	equal(t, c.read("unread", never), "")
+}
+
+func TestReadBeforeAKeysFirstVersionNeedsNoLookup(t *testing.T) {
+	e, key := openEngine(t, vfs.NewMem()), []byte("k")
+	b := e.NewBatch()
+	for ts := int64(10); ts < 100; ts++ {
+		b.Put(key, Version{Timestamp: ts, Created: 10, Count: must(b.Get(key, ts, Tombstones{})).Count + 1})
+		check(t, b.Commit())
+		equal(t, must(e.Get(key, 9, Tombstones{})) == nil, true)
+		equal(t, must(e.Get(key, 10, Tombstones{})).GetVersion(), 1)
+	}
+	equal(t, e.Metrics().Lookups, 0)
+}
+
 func TestVoidingSparesOtherSpans(t *testing.T) {
 	c := cached{newCache(1 << 16)}
 	for _, key := range []string{"voided", "busy", "idle"} {

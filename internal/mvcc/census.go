@@ -40,8 +40,8 @@ type filters struct{ current, next *filter }
 
 // filter keeps all of a key's bits in one word, so a query is one cache miss.
 type filter struct {
-	words   []atomic.Uint64
-	settled sync.Once
+	words      []atomic.Uint64
+	prefaulted sync.Once
 }
 
 func newFilter(words int) *filter {

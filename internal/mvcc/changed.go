@@ -51,6 +51,10 @@ func (c *changed) since(position int64, hash uint64, key []byte) bool {
 
 // noteKeys takes the keys of some changes to have changed at a position.
 func (c *changed) noteKeys(cs *changes, position int64) {
+	for i := range cs.list { // loads can miss the processor's cache together; atomic stores cannot
+		line, _ := c.locate(cs.list[i].hash)
+		line.evicted.Load()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range cs.list {

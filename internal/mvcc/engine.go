@@ -58,7 +58,7 @@ type Engine struct {
 	syncs              atomic.Uint64
 	lookups, shortcuts atomic.Int64
 	removed            removals
-	settled            sync.Once
+	prefaulted         sync.Once
 	janitor            janitor
 	wal                *walFS
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
@@ -82,8 +82,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
-	e.behind.filling, e.behind.spare = new(buffer), new(buffer)
-	e.behind.batch = db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBacklog * e.opts.bufferBytes()))
+	e.behind.buffers = []*buffer{e.newBuffer()}
 	if db.Metrics().MemTable.Count > 1 { // what it recovered is not all in tables
 		err = e.spanChanged(keys.Span{})
 	}

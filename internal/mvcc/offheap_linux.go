@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"syscall"
@@ -29,19 +30,25 @@ func makeTable[T, Owner any](owner *Owner, n int) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }
 
-// settle has the kernel back a table with huge pages, now. Lookups then miss the TLB
-// less and never fault, but the whole table takes memory.
-func settle[T any](table []T) {
-	size := len(table) * int(unsafe.Sizeof(table[0]))
-	if size < minOffHeap {
-		return
-	}
-	// It is only advice, which an old kernel does not know. A step holds up whoever maps memory.
-	memory := unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), size)
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	const hugePage = 2 << 20
-	for step := range slices.Chunk(memory[min(size, int(-uintptr(unsafe.Pointer(&memory[0]))%hugePage)):], hugePage) {
-		_ = unix.Madvise(step, unix.MADV_POPULATE_WRITE)
-		_ = unix.Madvise(step, unix.MADV_COLLAPSE)
+// prefault gives a table its memory now, so that no worker has to wait for that. It
+// is only advice, which an old kernel does not take.
+func prefault[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_POPULATE_WRITE) }
+
+// prefaultHuge is prefault with huge pages, for a part of a table that is not yet
+// in use. Whoever touched one while it was being made would wait for all of it.
+func prefaultHuge[T any](table []T) {
+	advise(table, hugePage, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE)
+	prefault(table)
+}
+
+// advise covers the whole pages within a table, in steps: one holds up whoever maps memory.
+func advise[T any](table []T, page int, advice ...int) {
+	start := unsafe.Pointer(unsafe.SliceData(table))
+	memory := unsafe.Slice((*byte)(start), len(table)*int(unsafe.Sizeof(*new(T))))
+	memory = memory[min(int(-uintptr(start)%uintptr(page)), len(memory)):]
+	for step := range slices.Chunk(memory[:len(memory)/page*page], max(page, 256<<10)) {
+		for _, a := range advice {
+			_ = unix.Madvise(step, a)
+		}
 	}
 }

@@ -5,4 +5,5 @@ package mvcc
 // makeTable allocates a table that is valid as long as its owner is reachable.
 func makeTable[T, Owner any](_ *Owner, n int) []T { return make([]T, n) }
 
-func settle[T any]([]T) {}
+func prefault[T any]([]T)     {}
+func prefaultHuge[T any]([]T) {}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -61,10 +60,10 @@ func (rs *removals) take(enough, written, quiet int64) []removal {
 	return list
 }
 
-// Reclaim compacts the spans from which much was deleted, and clears deleted keys
-// out of the census. It blocks while it works, and returns at once if there is
-// nothing to do. Call it every few seconds from the start: after Open, inserts
-// are slower until it has finished the first census.
+// Reclaim compacts the spans from which much was deleted, clears deleted keys out
+// of the census, and prepares memory. It blocks while it works, and returns at once
+// if there is nothing to do. Call it every few seconds from the start: after Open,
+// inserts are slower until it has finished the first census.
 //
 // It compacts only while few writes are coming. Otherwise Pebble gets there by
 // itself, and at less cost, since a compaction by hand first forces a flush.
@@ -72,7 +71,7 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := errors.Join(e.drain(), e.recount(recountStep)); err != nil {
 		return err
 	}
-	e.settleIfBusy()
+	e.prepareMemory()
 	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
 	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
 		return err
@@ -102,20 +101,4 @@ func (e *Engine) shedLogs(written, logged int64) error {
 		return e.db.Flush()
 	}
 	return nil
-}
-
-// settleIfBusy moves the cache and the census to huge pages once there are enough
-// keys to have touched most of them. Until then they take memory only as it is used.
-func (e *Engine) settleIfBusy() {
-	if e.census.count.Load() < e.opts.versionCacheBytes()/bytesPerBucket {
-		return
-	}
-	e.settled.Do(func() {
-		e.cache.settle()
-		settle(e.shortcut.changed.lines)
-	})
-	if f := e.census.filters.Load().current; f != nil {
-		f.settled.Do(func() { settle(f.words) })
-		runtime.KeepAlive(f)
-	}
 }
