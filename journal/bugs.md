@@ -272,3 +272,14 @@ After an outage of 7 s they held every replica's worker for up to 3 s more. Thos
 ### Repair was not paced (`TestRepairIsPaced`)
 
 Every range of a dead store added a learner at once. A store's leaders now fill at most 48.
+
+### A current read could wait for the next tick (`TestReadThatFindsNoVoterPromptIsAskedAboutWhenOneAnswers`)
+
+With peers half a millisecond to a millisecond away, a read that came while both owed an answer was counted on neither, so their
+answers began no round for it. Unless another read followed, it waited up to 100 ms. It now counts on both.
+
+### A small `Txn` could ask for any amount of memory (`TestTxnCannotMultiplyAValueWithoutBound`)
+
+The limit of 128 operations is for each path, so nested `Txn`s of a few kilobytes named one value of 1.5 MiB 720 times, and were
+answered with over 1 GiB, encoded on a worker. A larger request would have ended the node. The limit on a `Range`'s response now holds
+for a `Txn`'s too, and only one with a few reads is answered on a worker.

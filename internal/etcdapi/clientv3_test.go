@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -142,6 +143,23 @@ func TestErrors(t *testing.T) {
 	}
 	if left, err := c.Get(ctx, "", clientv3.WithPrefix()); err != nil || left.Count != 0 {
 		t.Errorf("the failed requests left %v: %v", left, err)
+	}
+}
+
+// A few kilobytes can name one large value thousands of times.
+func TestTxnCannotMultiplyAValueWithoutBound(t *testing.T) {
+	t.Parallel()
+	c, ctx := dial(t, startCluster(t).Endpoints()[0]), t.Context()
+	put, err := c.Put(ctx, "k", strings.Repeat("v", client.MaxValueSize))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, get := range []clientv3.Op{clientv3.OpGet("k"), clientv3.OpGet("k", clientv3.WithRev(put.Header.Revision))} {
+		inner := clientv3.OpTxn(nil, slices.Repeat([]clientv3.Op{get}, 24), nil)
+		_, err := c.Txn(ctx).Then(slices.Repeat([]clientv3.Op{inner}, 30)...).Commit()
+		if status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "seam:") {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 

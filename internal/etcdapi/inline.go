@@ -10,6 +10,9 @@ import (
 	"github.com/seamkv/seam/internal/rpc"
 )
 
+// inlineRanges bounds how many copies of a value are encoded on one of the store's workers.
+const inlineRanges = 4
+
 // A step is a call that takes one operation on one key.
 type step[Response any] struct {
 	op      client.Op
@@ -58,7 +61,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		}
 	case "Txn":
 		r, t := new(pb.TxnRequest), new(txn)
-		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.past != nil {
+		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.past != nil || t.ranges > inlineRanges {
 			break
 		}
 		if st, err := in.s.txnStep(t, r); err == nil {

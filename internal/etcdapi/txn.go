@@ -40,6 +40,8 @@ type txn struct {
 	// past holds the answers to the ranges that name a revision. History does not
 	// change, so they are read beforehand.
 	past map[*pb.RangeRequest]pastRange
+	// bytes is the size of the ranges' answers. Nested, thousands can name one value.
+	bytes int
 
 	header *pb.ResponseHeader
 	before *mvccpb.KeyValue // nil if absent
@@ -68,6 +70,9 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 			return nil, err
 		}
 		t.past[request] = pastRange{resp, err}
+		if err := t.weigh(resp); err != nil {
+			return nil, err
+		}
 	}
 	st, err := s.txnStep(&t, r)
 	switch {
@@ -172,8 +177,8 @@ func (t *txn) name(key, rangeEnd []byte) error {
 	return nil
 }
 
-// respond plays the transaction through. It fails just where the plan made sure
-// that nothing was written.
+// respond plays the transaction through. Unless the response is too large, it fails
+// just where the plan made sure that nothing was written.
 func (t *txn) respond(r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	resp, branch := &pb.TxnResponse{Header: t.header, Succeeded: true}, r.GetSuccess()
 	for _, c := range r.GetCompare() {
@@ -198,6 +203,7 @@ func (t *txn) respondOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
 		answer, ok := t.past[op.RequestRange]
 		if !ok {
 			answer.resp = rangeOfOne(op.RequestRange, t.state, t.header)
+			answer.err = t.weigh(answer.resp)
 		}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: answer.resp}}, answer.err
 	case *pb.RequestOp_RequestPut:
@@ -210,6 +216,16 @@ func (t *txn) respondOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
 	}
 	resp, err := t.respond(op.GetRequestTxn())
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
+}
+
+func (t *txn) weigh(resp *pb.RangeResponse) error {
+	for _, kv := range resp.GetKvs() {
+		t.bytes += footprint(kv.Key, kv.Value)
+	}
+	if t.bytes > maxResponseBytes {
+		return errResponseTooLarge
+	}
+	return nil
 }
 
 func (t *txn) respondPut(r *pb.PutRequest) (*pb.PutResponse, error) {

@@ -127,7 +127,7 @@ func (s *Store) confirm(reads []unconfirmed) {
 }
 
 // enlist gives the read to all its other voters, and counts on as few as it needs:
-// the prompt ones that were last the first to confirm a read.
+// the prompt ones that were last the first to confirm a read, or else on all.
 func (read *unconfirmed) enlist(voters []*voter, now time.Duration) {
 	read.unanswered, read.needs = len(voters), (len(voters)+1)/2
 	lacking := read.needs
@@ -137,6 +137,9 @@ func (read *unconfirmed) enlist(voters []*voter, now time.Duration) {
 			v.needed = true
 			lacking--
 		}
+	}
+	for _, v := range voters {
+		v.needed = v.needed || lacking > 0
 	}
 }
 
