@@ -33,6 +33,7 @@ const (
 	ledgerWorkers = 4
 	// A step is a worker's round, and the reads that a node answers meanwhile.
 	stepWrites, stepReads = 15, 13
+	stepsPerScan          = 100
 )
 
 // BenchmarkLedger is one node's share of the ledger's traffic, on a real disk,
@@ -79,8 +80,9 @@ func BenchmarkLedger(b *testing.B) {
 	used, after := cpuTime()-loadCPU, e.Metrics()
 
 	var took []time.Duration
+	var scanning time.Duration
 	for _, w := range l.workers {
-		took = append(took, w.took...)
+		took, scanning = append(took, w.took...), scanning+w.scanning
 	}
 	slices.Sort(took)
 	accounts := float64(ledgerAccounts / *ledgerScale)
@@ -91,6 +93,7 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(after.Shortcuts-before.Shortcuts)/float64(len(took)*(stepWrites+stepReads)), "shortcuts/req")
 	b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-us/round")
 	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/round")
+	b.ReportMetric(float64(scanning.Microseconds())*stepsPerScan/float64(len(took)), "us/scan")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(len(took)*stepWrites), "table-B/write")
 	b.ReportMetric(float64(after.TableBytes>>20), "table-MiB")
 	b.ReportMetric(float64(after.CompactionDebt>>20), "debt-MiB")

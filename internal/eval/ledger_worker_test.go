@@ -3,6 +3,7 @@
 package eval
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -29,6 +30,7 @@ type ledgerWorker struct {
 	now, stepTime int64
 	due           [][]pastRead // by step
 	took          []time.Duration
+	scanning      time.Duration
 
 	write    seampb.Write
 	mutation seampb.Mutation
@@ -120,7 +122,9 @@ func (w *ledgerWorker) second() {
 	for i := range time.Second / time.Duration(w.stepTime) {
 		time.Sleep(time.Until(began.Add(i * interval)))
 		w.round()
-		w.reads()
+		if w.reads(); len(w.took)%stepsPerScan == 0 {
+			w.scan()
+		}
 	}
 	for i := range len(w.ranges) - 1 {
 		w.tend(i)
@@ -196,6 +200,23 @@ func (w *ledgerWorker) verify(read pastRead) {
 		w.Errorf("a read of %s found %v, want version %d (%v)", w.lookup.Key, w.response.Item, read.version, err)
 	}
 	w.response.Item = nil
+}
+
+func (w *ledgerWorker) scan() {
+	const length = 16
+	began := time.Now()
+	first := ledgerKey(2 * w.rnd.IntN(len(w.versions)/2-length))
+	start, _ := w.locate(nil, first)
+	end, _ := w.locate(nil, first+2*length)
+	v, err := w.engine.Pin(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
+	var out seampb.Response
+	if err == nil {
+		err = Scan(v, keys.Span{}, w.now, &seampb.Read{Shape: seampb.Read_SCAN, Key: start, Limit: length}, &out)
+		v.Close()
+	}
+	if w.scanning += time.Since(began); err != nil || len(out.Items) != length || !bytes.Equal(out.Items[0].Key, start) {
+		w.Errorf("a scan from %s found %v (%v)", start, out.Items, err)
+	}
 }
 
 // tend sweeps a range when a replica would.

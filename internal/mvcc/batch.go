@@ -63,7 +63,8 @@ func (b *Batch) Commit() (err error) {
 	return err
 }
 
-// writeThrough gives the changes straight to Pebble, after all earlier ones.
+// writeThrough gives the changes straight to Pebble, after all earlier ones. The
+// cache has yet to be told.
 func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	if err := b.e.drain(); err != nil {
 		return err

@@ -30,7 +30,7 @@ var ErrCorrupt = errors.New("mvcc: corrupt data")
 type Options struct {
 	// CacheBytes is the memory for cached data.
 	CacheBytes int64
-	// MemTableBytes is the size of one write buffer. A few exist at a time.
+	// MemTableBytes is the size of one of Pebble's memtables. A few exist at a time.
 	MemTableBytes int64
 	Logger        *slog.Logger
 	// Demote is called by each goroutine that is about to flush or compact.

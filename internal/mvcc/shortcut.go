@@ -79,6 +79,7 @@ func (f *finder) seekTables(s *shortcut, hash uint64, key []byte) (ts int64, ok 
 	if after == 0 {
 		return 0, true
 	}
+	// The latest entry counts. If two tables have it, only Pebble knows which prevails.
 	plain := true
 	for _, t := range l.stretches[after-1].tables {
 		if t.tableFile != nil && !t.mayHave(prefix) || bytes.Compare(t.last, prefix) < 0 {
@@ -111,9 +112,7 @@ func (e *Engine) refreshShortcut() {
 		return // the last listing is still good
 	}
 	infos := slices.Concat(levels...)
-	slices.SortFunc(infos, func(a, b pebble.SSTableInfo) int {
-		return bytes.Compare(startOf(a.Smallest.UserKey), startOf(b.Smallest.UserKey))
-	})
+	slices.SortFunc(infos, func(a, b pebble.SSTableInfo) int { return bytes.Compare(startOf(a), startOf(b)) })
 
 	next, open, room := listing{through: through, listed: true}, map[uint64]*tableFile{}, e.opts.shortcutBytes()
 	var overlapping []*table
@@ -126,7 +125,7 @@ func (e *Engine) refreshShortcut() {
 			}
 			open[number], room = file, room-file.memory()
 		}
-		start := startOf(info.Smallest.UserKey)
+		start := startOf(info)
 		overlapping = slices.DeleteFunc(overlapping, func(t *table) bool { return bytes.Compare(t.last, start) < 0 })
 		overlapping = append(overlapping, &table{file, info.Smallest.UserKey, info.Largest.UserKey, info.Virtual})
 		next.stretches = append(next.stretches, stretch{start, slices.Clone(overlapping)})
@@ -134,7 +133,10 @@ func (e *Engine) refreshShortcut() {
 	s.replace(next, open)
 }
 
-func startOf(stored []byte) []byte { return stored[:prefixLen(stored)] }
+// startOf returns a table's first key without its timestamp.
+func startOf(info pebble.SSTableInfo) []byte {
+	return info.Smallest.UserKey[:prefixLen(info.Smallest.UserKey)]
+}
 
 // replace puts a listing in use, and closes the files that it does not need.
 func (s *shortcut) replace(next listing, open map[uint64]*tableFile) {

@@ -44,7 +44,7 @@ func (o Options) shortcutBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<
 
 const filterPolicy = bloom.FilterPolicy(10)
 
-// pebbleOptions holds the choices measured in journal/engine-tuning.md.
+// pebbleOptions holds the choices measured in journal/engine-tuning.md and steady-state.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
 	e.wal = &walFS{FS: newFailStopFS(e), e: e}
@@ -58,7 +58,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*memTable), // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
-		L0CompactionThreshold:       16,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       stallSublevels,
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
@@ -84,10 +84,10 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
+		o.TargetFileSizes[level] = max(memTable/8, 256<<10)
 	}
-	o.Levels[0].BlockSize = 4 << 10        // the other levels follow
-	o.Levels[0].IndexBlockSize = 512 << 10 // so that a table has only one
+	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
+	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the shortcut needs
 	o.Levels[0].FilterPolicy = filterPolicy
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.EnsureDefaults()
