@@ -208,7 +208,7 @@ func (r *Replica) learnChange() {
 }
 
 // removed reports whether the replica has applied its own removal.
-func (r *Replica) removed() bool { return r.layout != nil && r.desc().Replica(r.id) == nil }
+func (r *Replica) removed() bool { return r.layout != nil && r.memberStore(r.id) == 0 }
 
 func (r *Replica) handOver(replica uint64) bool {
 	l := r.raft.leader

@@ -43,11 +43,10 @@ func (r *Replica) Step(from uint64, m *wire.Message) {
 // recognize reports whether to listen to a replica. One that was removed is told
 // so; one that is newer than the descriptor is remembered, so it can be answered.
 func (r *Replica) recognize(store, replica uint64) bool {
-	desc := r.desc()
-	if m := desc.Replica(replica); m != nil {
-		return m.Store == store && replica != r.id
+	if listed := r.memberStore(replica); listed != 0 {
+		return listed == store && replica != r.id
 	}
-	if replica < desc.GetNextReplica() {
+	if replica < r.desc().GetNextReplica() {
 		r.tell(store, r.rangeID, &wire.Control{News: r.View().Route()})
 		return false
 	}
@@ -60,8 +59,8 @@ func (r *Replica) recognize(store, replica uint64) bool {
 
 // storeOf returns the store of a replica, or 0.
 func (r *Replica) storeOf(replica uint64) uint64 {
-	if m := r.desc().Replica(replica); m != nil {
-		return m.Store
+	if store := r.memberStore(replica); store != 0 {
+		return store
 	}
 	return r.raft.strangers[replica]
 }

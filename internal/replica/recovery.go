@@ -133,9 +133,8 @@ func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 	// that would know of the range's later members. They could be anywhere, so every
 	// store is asked. Only their descriptors count: their logs bind nobody.
 	asked, widely := witnesses, listed && (len(witnesses) == 0 || slices.ContainsFunc(witnesses, r.gone))
-	known := r.env.Cluster().IDs()
 	if widely {
-		asked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses, known))))
+		asked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses, r.env.Cluster().IDs()))))
 	}
 	missing := slices.DeleteFunc(slices.Clone(asked), func(store uint64) bool {
 		return store == r.env.Store || rec.answers[store] != nil || r.gone(store)
@@ -149,7 +148,7 @@ func (r *Replica) survey(rec *recovery) (witnesses []uint64, complete bool) {
 		rec.missing = missing
 		r.publish()
 	}
-	if widely && (r.host.Now() < rec.since+gossipTime || r.env.Accompanied && len(known) <= 1) {
+	if widely && (r.host.Now() < rec.since+gossipTime || r.env.Accompanied && r.env.Cluster().Len() <= 1) {
 		return nil, false
 	}
 	return witnesses, listed && len(missing) == 0

@@ -23,6 +23,7 @@ type Replica struct {
 	state State
 	// layout is nil until the replica is initialized.
 	layout  *wire.Layout
+	roster  roster
 	data    eval.State
 	applied position
 	// durable is the index up to which the applied state would survive a power cut.

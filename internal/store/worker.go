@@ -48,11 +48,11 @@ type worker struct {
 	random    *rand.Rand
 	timers    timerHeap
 	sleepsTil time.Duration
-	// gatherUntil is set by a round that writes to the log.
-	gatherUntil time.Duration
-	chores      []func()
-	scheduled   []*replica.Replica
-	active      []*replica.Replica
+	// wroteAt is the last round that wrote to the log, and gatherUntil may be set by it.
+	wroteAt, gatherUntil time.Duration
+	chores               []func()
+	scheduled            []*replica.Replica
+	active               []*replica.Replica
 	// taken is the round's calls that no replica has yet. A disk error may leave some.
 	taken []assignedCall
 
@@ -225,10 +225,7 @@ func (w *worker) flush() {
 	if w.hasLogWork() { // first, since it takes the longest
 		acks, callbacks := w.acks, w.afterLog
 		w.acks, w.afterLog = nil, nil
-		w.mu.Lock()
-		w.writing, w.gathering = w.writing+1, true
-		w.mu.Unlock()
-		w.gatherUntil = w.now + gatherAtMost
+		w.beginWrite()
 		s.writeLog(w.logBatch, func() {
 			acks.send(s) // straight from the log's goroutine: a commit is waiting for these
 			w.deposit(func(in *inbox) {
@@ -243,6 +240,17 @@ func (w *worker) flush() {
 		w.resubmits = nil
 		s.runtime.Go(TaskRead, func() { s.route(calls) })
 	}
+}
+
+// beginWrite has a busy worker gather. A quiet one would only pay for the timer.
+func (w *worker) beginWrite() {
+	busy := w.now < w.wroteAt+2*gatherAtMost
+	if w.wroteAt = w.now; busy {
+		w.gatherUntil = w.now + gatherAtMost
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writing, w.gathering = w.writing+1, busy
 }
 
 func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
