@@ -99,7 +99,8 @@ func oneFullDiskDrill() Script {
 			led, failures := r.metric(victim, leadersGauge), r.metric(victim, reopens)
 			r.measure("with more written than its disk holds, %v has %d MiB free, leads %d ranges and has failed %d times; %s",
 				victim, r.metric(victim, "seam_disk_free_bytes")>>20, led, failures, t.since(began))
-			err := errors.Join(expect(led == 0, "the full node still leads"), expect(r.metric(victim, "seam_store_up") == 1, "the full node is down"))
+			err := errors.Join(expect(r.metric(victim, diskFull) == 1, "the disk did not fill"),
+				expect(led == 0, "the full node still leads"), expect(r.metric(victim, "seam_store_up") == 1, "the full node is down"))
 			began = r.now()
 			_, added := r.cluster.Add(r.ctx)
 			err = errors.Join(err, added, await(r.ctx, drillLimit, r.whole))

@@ -2,8 +2,10 @@ package chaos
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync"
@@ -84,13 +86,22 @@ func (r *recorder) newLabel(size int) string {
 	return fmt.Sprintf("v%dx%d", r.serial.Add(1), size)
 }
 
+const noisyFrom = 32 << 10
+
 // expand returns the value that a label stands for: the label and a space, over
-// and over, up to the size that it names.
+// and over, up to the size that it names. A value that is meant to fill disks
+// has them once, and then noise, which no compression shrinks.
 func expand(label string) string {
 	_, digits, _ := strings.Cut(label, "x")
 	size, err := strconv.ParseUint(digits, 10, 20)
 	if err != nil {
 		return label
+	}
+	if size >= noisyFrom {
+		value := make([]byte, size)
+		_, _ = rand.NewChaCha8(sha256.Sum256([]byte(label))).Read(value)
+		copy(value, label+" ")
+		return string(value)
 	}
 	return strings.Repeat(label+" ", int(size)/(len(label)+1)+1)
 }
