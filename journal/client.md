@@ -33,6 +33,31 @@ benchmark it made batches of 80-100 where they had been 10-12, and I expected th
 
 It was removed. A starved process batches by itself, so it may deserve another try on a quiet machine.
 
+## Plain frames, not a gRPC stream
+The client first spoke `KV.Stream` (until `87d2c7a`), which the nodes still serve for other languages. There a batch passes two goroutines on its way out and two on
+its way in, at each end. It now sends the same messages in the checksummed frames that nodes use, on the same port, and that is one each way.
+
+The ledger, every answer checked, on a machine with a load average of 20 to 230. "At once" means that both clusters ran together on the same cores, so as to suffer alike.
+
+| | | ops/s | servers' CPU, µs an op | driver's | write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3 nodes, closed loop, at once | gRPC | 33,700; 35,000; 28,300 | 29; 29; 35 | 19; 22; 26 | 140; 148; 198 |
+| | frames | 37,200; 35,300; 21,200 | 27; 27; 47 | 18; 21; 26 | 137; 152; 262 |
+| the same, alternately | gRPC | 72,000; 85,000; 115,000 | 39; 34; 26 | 28; 20; 19 | 255; 97; 98 |
+| | frames | 151,000; 129,000; 86,000 | 20; 22; 34 | 14; 21; 19 | 61; 88; 123 |
+| 3 nodes, 10,000 ops/s, at once | gRPC | | 136; 139; 137 | 47; 47; 44 | 68; 41; 54 |
+| | frames | | 132; 137; 134 | 41; 42; 39 | 48; 41; 49 |
+| 3 nodes, 30,000 ops/s, alternately | gRPC | | 114; 110; 112 | 44; 42; 53 | 20; 8.9; 13 |
+| | frames | | 108; 113; 110 | 29; 41; 31 | 7.7; 13; 9.1 |
+| 12 nodes, 2,000 ops/s, alternately | gRPC | | 1,131; 1,105; 1,312 | 290; 295; 308 | 252; 10; 12 |
+| | frames | | 1,086; 1,150; 1,143 | 238; 281; 249 | 11; 8.7; 7.5 |
+
+**Choice.** Frames, by less than I expected. At saturation batches are large, and the difference is lost in the noise. Below it the driver saves 5-20% and the servers about 2%,
+and the tail is a little shorter in most runs. The client also no longer needs a gRPC channel for each node.
+
+On the node, neither a yield before sending (114, 116, 113 µs) nor having the reader send its own batch's responses (117, 110, 106) beat the plain sender (108, 113, 110), and neither
+was committed. Decoding requests into slabs was not built: all decoding is 3% of a node's profile. The driver's profile is flat, with system calls at 14% and allocation at 13%.
+
 ## Looking up a route
 A profile put a quarter of the client's time in the route lookup, which was a copy-on-write B-tree (commit `5ec5abb`) that follows
 a pointer for each key that it compares. The directory is now two flat levels with the keys packed side by side.

@@ -27,3 +27,38 @@ shared and badly overloaded (load average 60 for the first two pairs, over 100 f
 | etcd 3.7.5 | 6,900; 9,600; 11,800; 10,000; 9,700 | 233; 221; 166; 180; 184 |
 
 In the first two pairs Seam's write p99.9 was about 1 s against etcd's 0.4-0.5 s, and in the last three it was no worse. I did not find the cause.
+
+## A gRPC server of our own
+**The problem.** An operation cost the servers 87-107 µs through this API, and 28-45 natively. grpc-go gives each call a goroutine, a
+context and a map of headers. Worse, each call then reached the store alone, so each current read asked both peers for its own confirmation.
+
+**What was built.** `internal/rpc`, on `x/net`'s framer and HPACK. The connection's reader decodes a call on one key and starts it through a
+`client.Batch`, and when the socket is empty the local ones go to the store together. Whoever has a result encodes it into the connection's
+output. Spans, large values and all other services get a goroutine and their generated handlers, so grpc-go's server is gone altogether; passing
+those on to it would have needed a second HTTP/2 hop. The last commit with grpc-go, tuned with fixed windows, 512 stream workers and a buffer pool, is `87d2c7a`.
+
+The machine was shared, with a load average of 20 to 230, and identical runs differed twofold. So besides alternating, both versions were run
+*at once* on the same cores, where they suffer alike. Three nodes on one core, etcd's client, a closed loop of 1,024, every answer checked:
+
+| | | ops/s | servers' CPU, µs an op | reads and writes of the kernel, an op | write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| at once | grpc-go | 5,500; 5,100; 7,200 | 95; 100; 73 | 0.73; 0.72; 0.66 | 914; 881; 557 |
+| | `rpc` | 10,000; 10,100; 12,800 | 47; 47; 37 | 0.38; 0.35; 0.35 | 467; 434; 346 |
+| alternately | grpc-go | 9,000; 6,600; 15,700 | 111; 151; 63 | | 509; 588; 273 |
+| | `rpc` | 20,100; 13,800; 17,800 | 49; 72; 56 | | 202; 309; 242 |
+| alternately, a core each, a loop of 512 | grpc-go | 30,300; 33,800; 35,300 | 96; 85; 82 | | 94; 73; 83 |
+| | `rpc` | 46,000; 50,100; 32,300 | 61; 57; 90 | | 48; 49; 76 |
+
+At saturation the cost is halved, which is why it stays. **Below saturation no gain showed:** at 12,000 ops/s on a core each, both took 227-243 µs, since a
+node's rounds shrink until they fill its core. And etcd's client takes 70-100 µs for a call itself, so on a shared machine it is now the larger part.
+
+**Small things, tried at 1,500 ops/s and at once.** Letting the reader write its own batch's responses, to save a wake-up: 454, 413 and 388 µs against 421, 447
+and 392. It was dropped, and not committed. Answering pings at most every 20 ms, since etcd's client pings after every response to measure bandwidth: 421, 447 and 392 µs against
+426, 437 and 412, which is noise. In the quietest run it saved 1.8 of 15.9 system calls, and it stays for that. etcd's messages still go through reflection, which is about 5% of a node's profile.
+To confirm a current read from a follower, and not forward it, was not tried: it takes the same round trips.
+
+**A reader that does the work can be stuck in it,** on a disk that hangs, with calls behind it that other nodes could answer. After 100 ms another goroutine takes over the connection.
+
+**How it is checked.** By grpc-go's client, by frames written by hand (floods, resets, windows that shrink), by a fuzz target and by real `etcdctl`; and once with curl, which
+is nghttp2. No client built on gRPC's C core was at hand. h2spec passes 108 of its 145 cases, skips 4 and fails 33. Its requests are not gRPC, so most of those get a 415 before the error that it waits for; but
+it is also true that the server checks only the four headers that it uses, and ignores priorities and the frames of closed streams.

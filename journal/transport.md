@@ -27,7 +27,7 @@ small message at a time the CPU ranges overlap, a smaller gap than I had guessed
 
 **A wrong first reading.** The first run had gRPC at 70-101 µs for 8 of 4 KiB, ten times the frames. That was its default
 buffer pool, which has no size between 32 KiB and 1 MiB: a backlog just over 32 KiB took a 1 MiB buffer. The table is
-with a pool of every power of two. The clients' port, which is gRPC, needs such a pool for the same reason.
+with a pool of every power of two.
 
 ## Noticing a dead connection
 After a partition TCP stays quiet for about as long as the partition lasted, as it doubles its pauses. `TCP_USER_TIMEOUT`

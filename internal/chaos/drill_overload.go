@@ -50,8 +50,8 @@ func starved(script Script, loops int) Script {
 // overloadDrill finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
-// Through the etcd API it is milder: a closed loop of many patient callers.
-func overloadDrill(viaEtcd bool) Script {
+// The crowd is milder: a closed loop of many patient callers.
+func overloadDrill(viaEtcd, crowd bool) Script {
 	return Script{nodes: 3, direct: true, cramped: true, settings: overloadSettings, play: func(r *run) error {
 		r.ledgerViaEtcd = viaEtcd
 		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(24)
@@ -70,8 +70,7 @@ func overloadDrill(viaEtcd bool) Script {
 		doubts := r.growth(nodes, failovers)
 		cfg.Rate, cfg.Duration, cfg.Timeout = 3*peak.OpsPerSecond, 20*time.Second, time.Second
 		offered := fmt.Sprintf("%.0f ops/s offered", cfg.Rate)
-		if viaEtcd {
-			// That driver has a caller for each request, and so many at most.
+		if crowd {
 			cfg.Rate, cfg.Concurrency, cfg.Timeout, offered = 0, 8192, 10*time.Second, "8,192 callers"
 		}
 		flood, err := r.runLedger(cfg)

@@ -35,6 +35,7 @@ type Call struct {
 	c        *conn
 	id       uint32
 	method   *method
+	timeout  time.Duration
 	deadline time.Time   // zero if there is none
 	closed   atomic.Bool // the stream; set under c.mu
 
@@ -175,6 +176,9 @@ func (call *Call) sendBuffer(buf *[]byte) {
 // goroutine, and never waits for the client.
 func (call *Call) Reply(response any, err error) {
 	c := call.c
+	if now := time.Now(); call.timeout > 0 {
+		c.s.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
+	}
 	var buf *[]byte
 	if err == nil {
 		buf, err = c.s.encode(response)

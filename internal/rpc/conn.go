@@ -54,6 +54,7 @@ type conn struct {
 	frames        *http2.Framer // writes to out
 	block         bytes.Buffer
 	headers       *hpack.Encoder // writes to block
+	usual         usualBlocks
 	window        int64
 	initialWindow int64
 	blocked       []*Call // those with a backlog, in turn

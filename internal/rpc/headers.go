@@ -71,5 +71,5 @@ func appendStatus(fields []hpack.HeaderField, st *status.Status) []hpack.HeaderF
 		}
 	}
 	// HTTP forbids a space at either end of a value.
-	return append(fields, hpack.HeaderField{Name: "grpc-message", Value: strings.Trim(string(escaped), " "), Sensitive: true})
+	return append(fields, hpack.HeaderField{Name: "grpc-message", Value: strings.Trim(string(escaped), " ")})
 }

@@ -104,6 +104,15 @@ func (p *peer) expect(want string) {
 	}
 }
 
+func (p *peer) skipTo(want string) {
+	p.t.Helper()
+	for got := p.next(); got != want; got = p.next() {
+		if got == "closed" {
+			p.t.Fatalf("the connection closed before %q", want)
+		}
+	}
+}
+
 var scripts = map[string]struct {
 	play func(*peer)
 	want string

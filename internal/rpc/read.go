@@ -33,7 +33,8 @@ var (
 // reader is the receiving half of a connection. One goroutine has it at a time.
 type reader struct {
 	*conn
-	in      *bufio.Reader
+	intake  intake
+	in      *bufio.Reader // of intake
 	parser  *http2.Framer
 	decoder *hpack.Decoder
 	request request // the block of headers that is being read
@@ -41,7 +42,8 @@ type reader struct {
 }
 
 func (c *conn) read(opening string) {
-	r := &reader{conn: c, in: bufio.NewReaderSize(c.nc, 2*frameSize)}
+	r := &reader{conn: c, intake: intake{nc: c.nc}}
+	r.in = bufio.NewReaderSize(&r.intake, 2*frameSize)
 	r.parser, r.decoder = http2.NewFramer(nil, r.in), hpack.NewDecoder(tableSize, r.request.take)
 	r.parser.SetMaxReadFrameSize(frameSize)
 	r.parser.SetReuseFrames()
@@ -226,7 +228,7 @@ func (r *reader) openCall(id uint32) {
 	r.calls[id] = call
 	timeout, valid := parseTimeout(req.timeout)
 	if req.timeout != "" {
-		call.deadline = time.Now().Add(timeout)
+		call.timeout, call.deadline = timeout, r.intake.arrived.Add(timeout)
 	}
 	switch {
 	case !req.grpc:
@@ -276,6 +278,10 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 		body = call.in
 		call.setInput(nil)
 	}
+	if now := time.Now(); call.timeout > 0 && !r.s.shedder.admit(now, now.Sub(r.intake.arrived), call.timeout) {
+		call.finish(errOverloaded)
+		return nil, nil, nil
+	}
 	r.running++
 	return call, body, nil
 }
@@ -315,6 +321,7 @@ func (r *reader) takeSettings(f *http2.SettingsFrame) error {
 			r.initialWindow = int64(s.Val)
 		case http2.SettingHeaderTableSize:
 			r.headers.SetMaxDynamicTableSizeLimit(s.Val)
+			r.usual = usualBlocks{}
 		}
 	}
 	r.frames.WriteSettingsAck()

@@ -255,6 +255,21 @@ func TestErrorsEndOnlyTheirCalls(t *testing.T) {
 	}
 }
 
+func TestHeadersSurviveTheTablesTurnover(t *testing.T) {
+	cc := newFixture(t).client()
+	for i := range 200 {
+		text := strings.Repeat("x", i*7%300+1)
+		if _, err := invoke(t.Context(), cc, "Fail", []byte(text)); status.Convert(err).Message() != text {
+			t.Fatal(err)
+		}
+		for range i % 5 {
+			if _, err := invoke(t.Context(), cc, "Inline", []byte{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
 func TestCallIsItsCallersContext(t *testing.T) {
 	f := newFixture(t)
 	cc := f.client()

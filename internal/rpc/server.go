@@ -51,8 +51,9 @@ type Inline interface {
 type Server struct {
 	codec Codec
 	// budget bounds held: requests not yet taken, and responses that wait for a window.
-	budget int64
-	held   atomic.Int64
+	budget  int64
+	held    atomic.Int64
+	shedder shedder
 
 	methods  map[string]*method // by path
 	services map[string]grpc.ServiceInfo

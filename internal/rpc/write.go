@@ -67,7 +67,11 @@ func (call *Call) send(message []byte) (kept bool) {
 	c := call.c
 	if !call.answering {
 		call.answering = true
-		c.writeHeaders(call.id, false, httpOK, grpcContent)
+		if c.usual.headers == nil {
+			c.usual.headers = c.writeFields(call.id, false, httpOK, grpcContent)
+		} else {
+			c.writeBlock(call.id, false, c.usual.headers)
+		}
 	}
 	for len(message) > 0 && call.window > 0 && c.canSend() && len(c.blocked) == 0 {
 		message = call.sendFrame(message)
@@ -134,20 +138,30 @@ func (call *Call) finish(st *status.Status) {
 }
 
 func (call *Call) sendTrailers() {
-	fields := make([]hpack.HeaderField, 0, 5)
-	if !call.answering {
-		fields = append(fields, httpOK, grpcContent, noCompression)
+	c, block := call.c, new([]byte)
+	if call.status == statusOK && call.answering {
+		block = &c.usual.success
+	} else if call.status == errOverloaded {
+		block = &c.usual.refusal
 	}
-	call.endWith(appendStatus(fields, call.status))
+	if *block != nil {
+		c.writeBlock(call.id, true, *block)
+	} else if call.answering {
+		*block = c.writeFields(call.id, true, appendStatus(nil, call.status)...)
+	} else {
+		*block = c.writeFields(call.id, true, appendStatus([]hpack.HeaderField{httpOK, grpcContent, noCompression}, call.status)...)
+	}
+	call.end()
 }
 
 // refuseHTTP ends a request that is not gRPC.
 func (call *Call) refuseHTTP(code, why string) {
-	call.endWith(appendStatus([]hpack.HeaderField{{Name: ":status", Value: code}, grpcContent}, status.New(codes.Internal, why)))
+	fields := []hpack.HeaderField{{Name: ":status", Value: code}, grpcContent}
+	call.c.writeFields(call.id, true, appendStatus(fields, status.New(codes.Internal, why))...)
+	call.end()
 }
 
-func (call *Call) endWith(fields []hpack.HeaderField) {
-	call.c.writeHeaders(call.id, true, fields...)
+func (call *Call) end() {
 	if call.ended {
 		call.close()
 	} else {
@@ -160,10 +174,25 @@ func (call *Call) reset(code http2.ErrCode) {
 	call.close()
 }
 
-func (c *conn) writeHeaders(id uint32, last bool, fields ...hpack.HeaderField) {
+// usualBlocks are encoded headers that nearly every call sends, or nil. They refer to
+// HPACK's table, and hold until that changes.
+type usualBlocks struct{ headers, success, refusal []byte }
+
+// writeFields returns the block if it could be used again: one that takes a byte for
+// each field has only referred to the table.
+func (c *conn) writeFields(id uint32, last bool, fields ...hpack.HeaderField) []byte {
 	c.block.Reset()
 	for _, field := range fields {
 		c.headers.WriteField(field)
 	}
-	c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: last})
+	c.writeBlock(id, last, c.block.Bytes())
+	if c.block.Len() == len(fields) {
+		return bytes.Clone(c.block.Bytes())
+	}
+	c.usual = usualBlocks{}
+	return nil
+}
+
+func (c *conn) writeBlock(id uint32, last bool, block []byte) {
+	c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: last})
 }

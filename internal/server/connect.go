@@ -63,8 +63,10 @@ type framed struct {
 	cancel context.CancelFunc
 
 	sending sync.Mutex
-	out     []byte
 }
+
+// outputs holds buffers for frames, which idle connections need not keep.
+var outputs = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
 	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer)}
@@ -134,14 +136,13 @@ func (f *framed) Send(batch *seampb.ResponseBatch) error { return f.write(frame.
 func (f *framed) write(kind frame.Kind, m frame.Message) error {
 	f.sending.Lock()
 	defer f.sending.Unlock()
-	f.out = kind.Append(f.out[:0], m)
+	out := outputs.Get().(*[]byte)
+	defer outputs.Put(out)
+	*out = kind.Append((*out)[:0], m)
 	f.client.SetWriteDeadline(time.Now().Add(writeTime))
-	_, err := f.client.Write(f.out)
+	_, err := f.client.Write(*out)
 	if err != nil {
 		f.cancel()
-	}
-	if cap(f.out) > 8*readBuffer {
-		f.out = nil
 	}
 	return err
 }

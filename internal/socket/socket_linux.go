@@ -1,9 +1,12 @@
 package socket
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -27,4 +30,17 @@ func Tune(conn net.Conn) {
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpRTOMinMicros, int(leastTimeout.Microseconds()))
 		})
 	}
+}
+
+// Unread returns how many bytes have arrived and wait to be read, or 0 if that is not known.
+func Unread(conn net.Conn) (bytes int) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+		}
+	}
+	return bytes
 }

@@ -6,3 +6,6 @@ import "net"
 
 // Tune does nothing: only Linux lets a connection choose its retransmission timeout.
 func Tune(net.Conn) {}
+
+// Unread is not known here.
+func Unread(net.Conn) int { return 0 }

@@ -16,12 +16,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 )
 
 const (
 	// etcdCallers bounds the calls in flight. Requests beyond it wait in the driver.
-	etcdCallers = 8192
+	etcdCallers = 64 << 10
 	etcdPage    = 2048
 )
 
@@ -128,14 +130,15 @@ func (e *etcdStore) leastBusy() (best *endpoint) {
 	return best
 }
 
-// read retries until the deadline. A member that lags calls a revision "future".
+// read retries until the deadline, as a member that lags calls a revision "future".
+// It does not press a member that is overloaded.
 func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	if at != 0 {
 		opts = append(opts, clientv3.WithRev(at), clientv3.WithSerializable())
 	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
 		resp, err := e.do(ctx, clientv3.OpGet(string(key), opts...))
-		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || !sleep(ctx, pause) {
+		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.ResourceExhausted || !sleep(ctx, pause) {
 			return resp.Get(), err
 		}
 	}

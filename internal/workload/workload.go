@@ -232,13 +232,16 @@ func every(interval time.Duration, fn func()) (stop func()) {
 }
 
 // attempts is how often work outside the measured traffic is tried, each time
-// for Config.Timeout, before the run is given up.
+// for Config.Timeout or more, before the run is given up.
 const attempts = 6
+
+// leastStepTime keeps a short timeout for the traffic from failing the load, whose steps are large.
+const leastStepTime = 10 * time.Second
 
 // persist retries a step that is safe to repeat.
 func (r *run) persist(ctx context.Context, step func(context.Context) error) error {
 	for attempt := 1; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, r.Timeout)
+		limited, cancel := context.WithTimeout(ctx, max(r.Timeout, leastStepTime))
 		err := step(limited)
 		cancel()
 		if err == nil || attempt == attempts || !sleep(ctx, r.Timeout/100) {

@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/socket"
+)
+
+func TestSheddingNeedsProofAndEnds(t *testing.T) {
+	var s shedder
+	now := time.Now()
+	for range 10_000 {
+		if !s.admit(now, time.Second/2, time.Second) {
+			t.Fatal("a burst was refused")
+		}
+	}
+	for range 5000 {
+		s.end(now, 0, time.Second, false)
+	}
+	if !s.admit(now, 0, time.Second) {
+		t.Fatal("failures began the shedding")
+	}
+	for range lateCalls {
+		s.end(now, 0, time.Second, true)
+	}
+	now = now.Add(rateMemory)
+	if s.admit(now, 0, time.Second) || !s.admit(now, 0, time.Minute) || s.admit(now, 25*time.Second, time.Minute) {
+		t.Error("the wrong calls were refused")
+	}
+	if !s.admit(now.Add(sheddingLasts), 0, time.Second) {
+		t.Error("the shedding went on")
+	}
+}
+
+func TestLateCallsGetOthersRefused(t *testing.T) {
+	p := newFixture(t).peer()
+	for id := range uint32(lateCalls) {
+		p.open(2*id+1, "Inline", "grpc-timeout", "1n")
+		p.WriteData(2*id+1, true, message(""))
+	}
+	p.skipTo("127 status 8")
+	p.call(129, "Inline", "with no deadline")
+	p.skipTo("129 status 0")
+}
+
+func TestIntakeKnowsWhenBytesCame(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says what a socket holds")
+	}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	near, far := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+	defer far.Close()
+	sent := noise(5 * busyRead)
+	near.Write(sent)
+	near.Close()
+	for socket.Unread(far) < len(sent) {
+		runtime.Gosched()
+	}
+	in, got := &intake{nc: far}, make([]byte, len(sent))
+	io.ReadFull(in, got[:busyRead])
+	fetched := time.Now()
+	if _, err := io.ReadFull(in, got[busyRead:]); err != nil || !bytes.Equal(got, sent) || in.arrived.After(fetched) {
+		t.Errorf("the rest came %v after the first read: %v", in.arrived.Sub(fetched), err)
+	}
+}
