@@ -183,11 +183,10 @@ func (r *run) connect(script Script) (err error) {
 	}
 	web := &http.Transport{TLSClientConfig: secure.Clone(), IdleConnTimeout: time.Second}
 	for _, addr := range script.metrics {
-		m := &meter{web: web, url: scheme + addr}
-		if err := m.sample(r.ctx); err != nil {
-			return err
-		}
-		r.meters = append(r.meters, m)
+		r.meters = append(r.meters, &meter{web: web, url: scheme + addr})
+	}
+	if err := inParallel(len(r.meters), 64, func(i int) error { return r.meters[i].sample(r.ctx) }); err != nil {
+		return err
 	}
 	for _, addr := range r.endpoints {
 		via, err := dialEtcd(addr, secure)
