@@ -103,6 +103,7 @@ type monitor struct {
 	began, last time.Duration
 	lanes       []*lane
 	total       *tally
+	minutes     []Latencies // the total as it stood at the end of each minute of traffic
 }
 
 // begin starts a phase. The work of Running is its duration.
@@ -123,10 +124,13 @@ func (m *monitor) stop() {
 
 func (m *monitor) show() {
 	r := m.r
+	recent, now, done := m.collect(), r.now(), m.done.Load()
+	if m.phase == Running && now-m.began >= time.Duration(len(m.minutes)+1)*time.Minute {
+		m.minutes = append(m.minutes, m.total.latencies())
+	}
 	if r.Progress == nil {
 		return
 	}
-	recent, now, done := m.collect(), r.now(), m.done.Load()
 	p := Progress{
 		Phase: m.phase, Elapsed: now - m.began,
 		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead),

@@ -87,6 +87,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	report.Ranges, report.Merges = r.census.result()
 	report.ArchivedSpans, report.MergesAsked = r.archive.archived.Load(), r.archive.asked.Load()
 	report.measure(r.monitor.result(), r.archive.failed.Load())
+	report.Minutes = r.monitor.minutes
 }
 
 func (r *run) newLanes(end time.Duration) []*lane {

@@ -29,13 +29,9 @@ type Report struct {
 	Merges      int   `json:"merges"`
 	MergesAsked int64 `json:"merges_asked"`
 
-	Write        Latency `json:"write"`
-	Read         Latency `json:"read"`
-	FollowerRead Latency `json:"follower_read"`
-	// HotAdd is the adds of Config.HotRate, which Write leaves out.
-	HotAdd Latency `json:"hot_add"`
-	// SendLag is the driver's own part in those latencies.
-	SendLag Latency `json:"send_lag"`
+	Latencies
+	// Minutes has the latencies from the start of the traffic to the end of each minute.
+	Minutes []Latencies `json:"minutes,omitempty"`
 
 	Ranges        int   `json:"ranges"`
 	ArchivedSpans int64 `json:"archived_spans"`
@@ -56,6 +52,17 @@ type Report struct {
 	Started     time.Time `json:"started"`
 	Seconds     float64   `json:"duration_s"`
 	LoadSeconds float64   `json:"load_s"`
+}
+
+// Latencies describes every class of requests over some time.
+type Latencies struct {
+	Write        Latency `json:"write"`
+	Read         Latency `json:"read"`
+	FollowerRead Latency `json:"follower_read"`
+	// HotAdd is the adds of Config.HotRate, which Write leaves out.
+	HotAdd Latency `json:"hot_add"`
+	// SendLag is the driver's own part in those latencies.
+	SendLag Latency `json:"send_lag"`
 }
 
 // Latency describes one class of requests, failed ones included.
@@ -90,24 +97,45 @@ func newReport(c Config, prefix string) *Report {
 	}
 }
 
-func (r *Report) latencies() [classes]*Latency {
-	return [classes]*Latency{&r.Write, &r.Read, &r.FollowerRead, &r.HotAdd, &r.SendLag}
+func (l *Latencies) byClass() [classes]*Latency {
+	return [classes]*Latency{&l.Write, &l.Read, &l.FollowerRead, &l.HotAdd, &l.SendLag}
 }
 
-func (r *Report) measure(t *tally, failedArchivals int64) {
-	r.Answers = Answers{t.answers[Leader], t.answers[Follower]}
-	r.setLatencies(t)
-	r.OpsPerSecond = float64(t.served) / r.Seconds
-	r.Errors = t.errors() + failedArchivals
-}
-
-func (r *Report) setLatencies(t *tally) {
-	for c, l := range r.latencies() {
+func (t *tally) latencies() (all Latencies) {
+	for c, l := range all.byClass() {
 		h := t.micros[c]
 		ms := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
 		text, _ := h.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // fails only for another version
 		*l = Latency{h.TotalCount(), t.failed[c], ms(50), ms(99), ms(99.9), ms(100), string(text)}
 	}
+	return all
+}
+
+// pool combines one set of latencies from each report.
+func pool(reports []*Report, of func(*Report) *Latencies) (Latencies, error) {
+	all := newTally()
+	for _, r := range reports {
+		for c, l := range of(r).byClass() {
+			h, err := hdrhistogram.Decode([]byte(l.HDR))
+			if err != nil {
+				return Latencies{}, fmt.Errorf("a histogram of shard %v: %w", r.Covers, err)
+			}
+			all.micros[c].Merge(h)
+			all.failed[c] += l.Errors
+		}
+	}
+	return all.latencies(), nil
+}
+
+func (r *Report) measure(t *tally, failedArchivals int64) {
+	r.Answers = Answers{t.answers[Leader], t.answers[Follower]}
+	r.setLatencies(t.latencies())
+	r.OpsPerSecond = float64(t.served) / r.Seconds
+	r.Errors = t.errors() + failedArchivals
+}
+
+func (r *Report) setLatencies(l Latencies) {
+	r.Latencies = l
 	r.FollowerReadsAnswered = 1 - float64(r.FollowerRead.Errors)/float64(max(1, r.FollowerRead.Count))
 	if told := r.Answers.Leader + r.Answers.Follower; told > 0 {
 		r.FollowerReadsByFollowers = new(float64(r.Answers.Follower) / float64(told+r.FollowerRead.Errors))
@@ -120,7 +148,7 @@ func Merge(reports []*Report) (*Report, error) {
 	if len(reports) == 0 {
 		return nil, errors.New("no reports")
 	}
-	first, all := reports[0], newTally()
+	first, minutes := reports[0], len(reports[0].Minutes)
 	sum := &Report{
 		Format: reportFormat, Seed: first.Seed, Prefix: first.Prefix, Shards: first.Shards,
 		Accounts: first.Accounts, Rate: first.Rate, Started: first.Started, Seconds: first.Seconds,
@@ -134,21 +162,24 @@ func Merge(reports []*Report) (*Report, error) {
 		case r.VerifiedKeys == 0:
 			return nil, fmt.Errorf("shard %v did not finish its verification", r.Covers)
 		}
-		for c, l := range r.latencies() {
-			h, err := hdrhistogram.Decode([]byte(l.HDR))
-			if err != nil {
-				return nil, fmt.Errorf("a histogram of shard %v: %w", r.Covers, err)
-			}
-			all.micros[c].Merge(h)
-			all.failed[c] += l.Errors
-		}
+		minutes = min(minutes, len(r.Minutes))
 		sum.add(r)
 	}
 	slices.Sort(sum.Covers)
 	if len(sum.Covers) != sum.Shards || len(slices.Compact(slices.Clone(sum.Covers))) != sum.Shards {
 		return nil, fmt.Errorf("each of %d shards must be reported once, but these are %v", sum.Shards, sum.Covers)
 	}
+	all, err := pool(reports, func(r *Report) *Latencies { return &r.Latencies })
+	if err != nil {
+		return nil, err
+	}
 	sum.setLatencies(all)
+	sum.Minutes = make([]Latencies, minutes)
+	for m := range minutes {
+		if sum.Minutes[m], err = pool(reports, func(r *Report) *Latencies { return &r.Minutes[m] }); err != nil {
+			return nil, err
+		}
+	}
 	// The shard that ended last read the total after every acknowledged add.
 	if h := sum.House; h.Total < h.Added || h.Total > h.Added+h.InDoubt {
 		sum.WrongAnswers++

@@ -294,3 +294,24 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMinutesArePooledFromTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, f := small(), newFake()
+		c.Concurrency, c.Duration, c.ArchiveRate = 1, 130*time.Second, 0.1
+		part, err := Run(t.Context(), c, f, f)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sum, err := Merge([]*Report{part})
+		if err != nil || len(sum.Minutes) != 2 {
+			t.Fatalf("%+v, %v", sum, err)
+		}
+		for m, l := range sum.Minutes {
+			got, want := l.Write.Count, sum.Write.Count*int64(m+1)*60/130
+			if got < want*9/10 || got > want*11/10 {
+				t.Errorf("%d writes by the end of minute %d, want about %d", got, m+1, want)
+			}
+		}
+	})
+}
