@@ -46,7 +46,7 @@ CPU µs for a request, each changed alone, before the first stall was fixed:
 | 128 MiB memtables | 12.1, 13.1, 13.7 | |
 
 With the stall fixed, **16 KiB blocks and a threshold of 8** together took 14.3, 14.6 and 14.6 against 19.7, 19.7 and 20.0,
-and are what Seam uses. I had expected more files in L0 to cost more than they saved; the cache and the census leave few
+and were what Seam used until [steady-state.md](steady-state.md). I had expected more files in L0 to cost more than they saved; the cache and the census leave few
 lookups to pay for them. Snappy stays: the benchmark's values do not compress, so it shows only the cost, and that is small.
 Larger memtables help, and are the caller's choice.
 

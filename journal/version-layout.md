@@ -14,6 +14,8 @@ run, every answer checked, a real disk, and a sweep of all history at the end. I
 
     GOMAXPROCS=1 go test ./internal/eval -run - -bench Ledger -benchtime 80000x
 
+That is the benchmark as of `63e8855`. [steady-state.md](steady-state.md) has the present one, and what it led to.
+
 The machine was shared, with load averages from 7 to 150 on 32 cores, and one binary's figure moved by 40% within minutes.
 Runs made one after another told nothing. So variants ran at the same time, one thread each, and **only figures in one
 column may be compared**. Runs are 8 simulated seconds from a cold cache, which overstates misses. They were made before

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	ledgerScale = flag.Int("ledger.scale", 15, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
+	ledgerScale = flag.Int("ledger.scale", 5, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
 	ledgerNamed = flag.Bool("ledger.named", false, "give each of its writes a request ID")
