@@ -17,8 +17,8 @@ const (
 	pageRows    = 2000
 	// atOnce is how many nodes are examined at a time.
 	atOnce = 64
-	// Beyond so many nodes, only the first counts the keys that are not the run's.
-	// Each count reads the whole cluster, which may hold a ledger too.
+	// Up to so many nodes must recover in turn, and each counts every key. Beyond, only
+	// the first counts those that are not the run's, which may be a whole ledger.
 	allCountUpTo = 25
 )
 
@@ -90,7 +90,11 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 // awaitService waits until every node takes a write to every lane, and a
 // current read of every range.
 func (r *run) awaitService(ctx context.Context) error {
-	return inParallel(len(r.etcd), atOnce, func(i int) error {
+	width := 1
+	if len(r.etcd) > allCountUpTo {
+		width = atOnce
+	}
+	return inParallel(len(r.etcd), width, func(i int) error {
 		via, prefix := r.etcd[i], ""
 		for lane := range lanes {
 			op := checker.Op{Kind: checker.Put, Key: r.laneKey(lane, "account", int64(accountsInLane+i%atOnce)), Value: r.newLabel(0)}

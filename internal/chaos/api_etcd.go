@@ -144,10 +144,13 @@ func previous(kvs ...*mvccpb.KeyValue) *checker.Row {
 	return new(newRow(nil, kvs[0].Value, kvs[0].ModRevision))
 }
 
-// count makes a current read of every range under a prefix. It is not recorded.
+// count makes a current read of every range, and counts the keys under a prefix. It is not recorded.
 func (e *etcdAPI) count(ctx context.Context, prefix string) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*patience)
 	defer cancel()
 	_, err := e.kv.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err == nil && prefix != "" { // despite the limit, each range's leader must be confirmed
+		_, err = e.kv.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithKeysOnly(), clientv3.WithLimit(1))
+	}
 	return err
 }

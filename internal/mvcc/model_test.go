@@ -76,7 +76,7 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 			w.open()
 			defer func() { check(t, w.e.Close()) }()
 			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb, w.disturb, w.catchUp, w.tidy}
-			for range 120 {
+			for range 164 {
 				steps[w.rnd.IntN(len(steps))]()
 			}
 			w.horizon = w.last
