@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -135,6 +136,8 @@ func (cn *conn) handshake() error {
 	pong, err := link.receive()
 	if err == nil {
 		err = c.recognize(pong.Cluster)
+	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
+		err = errNoGreeting
 	}
 	if err != nil {
 		return err

@@ -19,7 +19,10 @@ const (
 	readBuffer       = 32 << 10
 )
 
-var errHungUp = errors.New("the node closed the connection")
+var (
+	errHungUp     = errors.New("the node closed the connection")
+	errNoGreeting = errors.New("the node hung up on plain text")
+)
 
 // A link carries frames to one node and back; journal/client.md says why it is not
 // a gRPC stream. One goroutine receives.

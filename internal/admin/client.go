@@ -232,13 +232,15 @@ func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 	})
 }
 
-// Plain words gRPC's account of a failed connection for an operator, and leaves
+// Plain words a client's account of a failed connection for an operator, and leaves
 // any other message as it is.
 func Plain(message string) string {
 	before, reason, ok := strings.Cut(message, "connection error: desc = ")
 	switch {
-	case !ok:
-		return message
+	case !ok: // the Go client's words, if any
+		return strings.NewReplacer(
+			"tls: first record does not look like a TLS handshake", "the node does not use TLS: use --insecure",
+			"hung up on plain text", "hung up: if it uses TLS, use --certs").Replace(message)
 	case strings.Contains(reason, "connection refused"):
 		reason = "connection refused"
 	case strings.Contains(reason, "does not look like a TLS handshake"):
