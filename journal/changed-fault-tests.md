@@ -86,3 +86,12 @@ The test requires that some read be refused, which happens when one waits 30 ms,
 Once workers gathered their work, a small install took too few pieces, and no read was refused: every answer was right, and the
 test failed for what it had not covered. It keeps all its schedules, and runs each again with a pause of 40 ms. It also was the
 occasion to let the simulator's storms stall two more kinds of task, the engine's drain and the log's upkeep.
+
+## The etcd API's overload drills, and the client's fake nodes (not yet read by a second reader)
+
+| test | change |
+| --- | --- |
+| `overload-etcd` | The closed loop is kept as `overload-etcd-crowd`, with the same limits. The name now means an open loop at three times the peak with a timeout of 1 s, beside 12 busy loops. The number of loops was chosen while it failed ([every run](overload.md)). |
+| the ledger's driver | Work outside the measured traffic has at least 10 s for an attempt. Through the etcd API it keeps up to 65,536 calls in flight, not 8,192, and **does not repeat a read that was refused for overload**, which then counts as failed. |
+| the client's tests | The fake nodes speak frames, not gRPC. Their scripts and demands are the same. The server's tests of overload, slow clients, stopping and hung stores run both ways. |
+| `server/intake_test.go` | Removed with what it tested. |

@@ -42,7 +42,7 @@ and the driver could not offer what it claimed. The drill now checks the driver'
 Next it took the peak from 8,192 in flight under the 1 s timeout, which was itself an overload.
 
 ## The etcd API: heartbeats in the run queue
-The etcd API has a goroutine for each call. In `overload-etcd`, with 8,192 callers and a third of a busy
+The etcd API had a goroutine for each call, until it got [a server of its own](etcd-api.md). In `overload-etcd`, with 8,192 callers and a third of a busy
 core for each node, followers gave up on 3 live leaders, and in another run on 34.
 
 **The cause.** A temporary build logged `/sched/goroutines/runnable`, `/sched/latencies`, the age of each
@@ -53,7 +53,7 @@ one with a fix and one without, and that brought on failovers both times.
 
 **What was tried.** Both make a connection's reader yield, so that the excess stays in the socket.
 1. **Yield at every 32nd call.** It shortened the queue, but cost ordinary throughput. It was not committed.
-2. **Yield at every 512th, and time it.** If that took 25 ms, yield at every 32nd for 2 s. This is `server/intake.go`.
+2. **Yield at every 512th, and time it.** If that took 25 ms, yield at every 32nd for 2 s. This was `server/intake.go`, which went with the goroutines.
 
 Not tried: making the reader wait for handlers, since gRPC holds the connection's lock there; and fewer streams for a
 connection, since writes stalled by a failover would then block every other call.
@@ -180,7 +180,30 @@ gRPC counts a call's timeout from when the server reads it, so a node that is be
 
 Both were removed. In the second, `ss` showed 228 KB waiting at the node and 1.6 MB in the *client's* socket, where the node cannot
 see it. And the connection's reader took 39% of the node's time in a short profile, so even perfect refusals might not leave 70%.
-So `overload-etcd` stays a closed loop. Callers of that API must bound their own calls in flight.
+
+**With Seam's own gRPC server** a refusal is cheaper, and a reader that is behind fetches up to 4 MiB from the socket, which brings the client's queue to where its age can be seen.
+Once calls have proved late, a node refuses those that have waited for a set part of their time, or that have too many ahead of them (`rpc/admit.go`). `overload-etcd` is
+the open loop again, beside busy loops, and the closed one is `overload-etcd-crowd`. Every run that reached the flood, with a load average of 25 to 100 and no failover in any:
+
+| version | busy loops | offered, ops/s | share of the peak; of its writes | the driver's lag, p99 ms |
+| --- | --- | --- | --- | --- |
+| no refusals | 6 | 45,000 | 5%; 4% | 1,168 |
+| a wait of 1/4; only late successes are proof | 0 | 48,000 | 8%; 11% | 519 |
+| the same | 24 | 23,000 | 2%; 2% | 58 |
+| a long wait is proof too, and the driver does not repeat a refused read | 12 | 36,000 | 20%; 16% | 138 |
+| a wait of 1/3, and more calls open | 12 | 22,000 | 10%; 10% | 71 |
+| a wait of 1/4, and fewer open | 12 | 45,000 | 7%; 5% | 618 |
+| **a wait of 1/12, which was kept** | 12 | 23,000 | **96%; 88%** | 82 |
+| the same | 12 | 54,000 | 1%; 1% | 1,358 |
+| the same | 12 | 33,000 | 19%; 16% | 300 |
+| the same, with 14 cores for the driver and not 7 | 12 | 46,000 | 53%; 49% | 431 |
+
+So the kept version passed **once in four runs**, and that run is the one by which it was chosen. In the other three the driver was behind as well, by more than the drill allows. A profile of such a
+flood had etcd's client using 9 of 10 cores, with responses unread in its sockets, so those runs say little about the node; but nothing shows that the node would have passed them.
+Callers of that API should still bound their own calls in flight.
+
+The other drills since that server. `overload-etcd-crowd`: 82% and 70% of the peak. `overload-starved`: 114% of the writes. `overload`, with 7 cores for the driver: 78% and 187% of the writes.
+With 2 or 3 cores for it, all three runs failed, as it lagged by 1 to 1.5 s; they made 139%, 35% and 80%.
 
 ## Large values
 `overload-large` has 2,048 callers of 1 MiB values on nodes with `node.memory=512MiB`. With the bound on reads that await confirmation
@@ -188,7 +211,9 @@ already in place, a node took 528 to 590 MiB. Its live heap was under 140: Go's 
 itself. With 64 MiB set aside it took 472.
 
 Through the etcd API it took 914-989 MiB. Large calls now share a budget, which brought ranges from 843 to 530, but not puts (961):
-gRPC takes in every call's request before the handler can refuse it. `overload-large-etcd` fails, and is kept to show it.
+grpc-go takes in every call's request before the handler can refuse it. Seam's own server refuses a message at its first frame if too many bytes
+are on their way, and `overload-large-etcd` then took 457 and 475 MiB. With the Go client's frames `overload-large` first failed, at 566 MiB. Each large frame had a new
+buffer; with a pool the next run took 507, which is a thin margin.
 
 ## Background work
 A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times 5 ms, snapshots (at both

@@ -85,4 +85,4 @@ One node at 100,000 ops/s, of 24 s of CPU in 8 s:
 | flushes and compactions, which a longer run would raise | 3% |
 
 Allocation is 10%, spread through these. Next to try: confirm current reads with one follower and not both; write a range's
-applied position once a checkpoint and not once a round; plain frames for the Go client, as between nodes.
+applied position once a checkpoint and not once a round.
