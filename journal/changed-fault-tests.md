@@ -16,7 +16,7 @@ someone who did not write it. These were checked that way.
 | The simulator no longer reuses request IDs in a second storm | Right: one ID on two different writes is the client's error. Only the corrected form was committed. |
 | A rehearsal after a wipe keeps the node's new store (eab0cef) | Right: a second loss is outside the promises. It still cuts all power, and reads every key without the old store. |
 | The `corrupt` drill asks only that a node is not whole while its snapshots are garbled (b618366) | **Proved nothing.** It passed with the snapshots' checksum taken out, since a node with wrong data is not whole either. It now requires a refusal and that nobody is outvoted, and fails without the checksum. |
-| The `corrupt` drill, now that frames have a checksum | **Awaits its second reader.** Garbled snapshots must now be refused as frames, and still none installed; without the frames' checksum the drill fails. A chunk's own checksum is left to the simulator and the engine's tests. A new step garbles a log entry, which must be refused. The wrong replica is made by a change that CRC32C cannot see, and must be outvoted as before. |
+| The `corrupt` drill, now that frames have a checksum | Read by a second reader, below. Garbled snapshots must now be refused as frames, and still none installed; without the frames' checksum the drill fails. A chunk's own checksum is left to the simulator and the engine's tests. A new step garbles a log entry, which must be refused. The wrong replica is made by a change that CRC32C cannot see, and must be outvoted as before. |
 | The `overload` drill finds its peak with two closed loops, on one shared core (8eb6e6d) | Stricter: the peak is the better of two, and the driver must keep up. But cheap reads could meet its 70% alone, so the writes must now meet it too. In the two runs since, on a busy machine, they made 68% and 48%, and it failed. |
 | `overload-etcd` is a closed loop with a timeout of 10 s (8eb6e6d) | Weaker than `overload`, and kept: callers that wait cannot outrun a node. Tried as an open loop with 1 s, the ledger timed out while loading. The drill failed as it was (for the fix, see [overload.md](overload.md)), and nothing shows the etcd API at three times its peak. |
 | `schedule8` expects `UNKNOWN_OUTCOME` for a cut-off leader's write (7dd9383) | Right: the leader now gives up before it can know, and the script still requires that the write did not land. |
@@ -67,11 +67,11 @@ chunks' checksum (one run). That one is now held only by `TestImportRefusesDamag
 
 The drills subtract those again, so each fails on exactly what it did: a failed write, current read or archival.
 
-Not yet read by a second person: the overload drills pinned their nodes to core number `NumCPU-1`, which under `taskset` could be
+The overload drills pinned their nodes to core number `NumCPU-1`, which under `taskset` could be
 outside the drill's own cores. They now take the last core that the drill may use, and sample memory four times a second, not once.
 No limit, rate or time changed.
 
-## Teams, and the end of a large run (not yet read by a second reader)
+## Teams, and the end of a large run
 
 | test | change |
 | --- | --- |
@@ -95,3 +95,58 @@ occasion to let the simulator's storms stall two more kinds of task, the engine'
 | the ledger's driver | Work outside the measured traffic has at least 10 s for an attempt. Through the etcd API it keeps up to 65,536 calls in flight, not 8,192, and **does not repeat a read that was refused for overload**, which then counts as failed. |
 | the client's tests | The fake nodes speak frames, not gRPC. Their scripts and demands are the same. The server's tests of overload, slow clients, stopping and hung stores run both ways. |
 | `server/intake_test.go` | Removed with what it tested. |
+
+## A second reader on everything from 406d14b to 5911ed1
+
+By reading the tests' diffs, unless a run is named.
+
+| test | verdict |
+| --- | --- |
+| the placement model | **Weaker in eight bounds, and not restored;** see below. |
+| `recovery`, with over 25 endpoints | Was weaker: most nodes read only the run's ranges. Each now also reads the whole keyspace with a limit of one key, for which every range's leader must be confirmed. Only the first reads all the data. Tried on three nodes with the threshold lowered, and not yet at size. |
+| `recovery`, 64 nodes at a time | Was weaker: the 30 s had been for all nodes in turn. Up to 25 nodes, they are again. Above that it is still each node's own time. |
+| `durable`, `staged` and the first sample of metrics, 64 at a time | As strict: the same requests, with the same patience. |
+| the workload, with over 12 endpoints | As strict: the demands are the same, and nothing changes up to 12. |
+| the engine's model test | Was weaker, and unlisted: new kinds of step took a quarter of its writes, reads and sweeps. It has 164 steps, not 120, which gives them back. |
+| drill `corrupt` | As strict in what must not happen, and it gains the log entry. It no longer reaches a chunk's own checksum. It passed at c285886. |
+| the drills' count of failures | The same set as before. |
+| the `overload` drills' core and sampling | Stricter: more samples can only raise the peak of memory. |
+| `overload-etcd` | Stricter: the old drill lives on unchanged as `overload-etcd-crowd`. The new open loop has 12 busy loops, so it measures a slowed node against that node's own peak. |
+| `log_outlasts_the_engine` | As strict: the dropped entry forces the state that it was written for, and the answer is the same. |
+| `TestReadsDuringSubsumptionAtEveryInterleaving` | As strict: every old schedule is still checked. Only the demand for a refusal can be met by the new ones. |
+| the simulator's wait after founding | Stricter: storms no longer wait. Scripts wait 3 s in one place where they waited 1 s and 2 s. |
+| storms stall seven kinds of task, and half let ranges doze | Wider. Each of the five old kinds is drawn less often for a seed. |
+| the transport's, directory's, client's and audit's tests | As strict: they follow new formats and names. The bound on the directory's leaves moved to `keys`. `intake_test.go` went with its code. |
+
+### The placement model's bounds
+
+| case | old bound | now | takes |
+| --- | --- | --- | --- |
+| 3 stores to 12, moves | 4,725 | 5,625 | 5,196 and 5,320 |
+| the same with stale facts | 2,700 | 3,600 | 3,444 |
+| 3 stores to 9 | 1,300 | 1,500 | 1,404 |
+| a dead store, moves for each replica | 1.1 | 1.3 | 1.2 |
+| skewed load | 2,500 | 3,150 | 2,820 |
+| 12 stores, and then a hot span | 1,450; 200 | 1,900; 260 | 1,769; 236 |
+| one store added to 300, seconds | 60 | 150 | 109 |
+
+The old tests were not wrong: the policy got worse in these respects as it got better in others. Most of the waste is detours. A move is judged
+by the mean of the stores that it leaves and joins, so it may leave one that is below its share, or join one above. Forbidding that brought
+nearly every count of moves within its old bound, but balance came later: with lower gains too, after 435 s at 300 stores, where 240 are allowed.
+Of some 35 settings of the gains, one met every old bound in the table on the test's seed: the rule and half the gain for following only up to
+19 stores, and twice the gain for single replicas. It then moved a replica after coming to rest, which the test forbids; missed a bound on the next seed;
+raised the peers at 12 stores from 3 to 7; and balanced 1,008 stores after 512 s. That is fitting a seed, so it was not kept.
+**The bounds stay loosened, and the policy owes the difference.**
+
+### Mutants that were caught by luck
+
+Two survived at e91da6c with no change to their tests. `R7 one-holder` was hidden because the new index overwrites a subsumed replica's keys when
+the install ends; `install_holds_the_keys` now looks while it is under way. `R13 sweep` needs an unsynced file to outlive a crash, which in the
+simulator is chance, so it is now held by the staging area's own test.
+
+## `disk-one-full` did not always fill its disk (awaits a second reader)
+
+It failed at c285886 with "the full node still leads", and 298 MiB free. Its 500 MB of values were a label repeated, which the engine
+stores in about 30 MiB. So the disk had only ever filled with logs, when writes outran their truncation, and on a starved machine they did not.
+The values are now noise, and the drill also requires that the node says it is full. No count, size or limit changed. In its one run since,
+it passed, with 0 MiB free and no failure of the store; the cluster was whole 39 s after the fourth node joined.
