@@ -85,7 +85,7 @@ No limit, rate or time changed.
 The test requires that some read be refused, which happens when one waits 30 ms, and it pauses 10 ms before each piece of work.
 Once workers gathered their work, a small install took too few pieces, and no read was refused: every answer was right, and the
 test failed for what it had not covered. It keeps all its schedules, and runs each again with a pause of 40 ms. It also was the
-occasion to let the simulator's storms stall two more kinds of task, the engine's drain and the log's upkeep.
+occasion to let the simulator's storms stall one more kind of task, the engine's drain.
 
 ## The etcd API's overload drills, and the client's fake nodes (not yet read by a second reader)
 

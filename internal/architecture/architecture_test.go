@@ -71,10 +71,7 @@ func TestDependenciesGoOneWay(t *testing.T) {
 		list, bound := outside[f.pkg]
 		allowed := strings.Fields(list)
 		if i := slices.Index(core, f.pkg); i >= 0 {
-			allowed, bound = core[:i:i], true
-		}
-		if f.path == realRuntime {
-			allowed = append(allowed, "background")
+			allowed, bound = core[:i], true
 		}
 		for _, spec := range f.Imports {
 			imported, _ := strconv.Unquote(spec.Path.Value)

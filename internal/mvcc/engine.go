@@ -33,8 +33,6 @@ type Options struct {
 	// MemTableBytes is the size of one of Pebble's memtables. A few exist at a time.
 	MemTableBytes int64
 	Logger        *slog.Logger
-	// Demote is called by each goroutine that is about to flush or compact.
-	Demote func()
 	// Fatal is called once, from any goroutine, if the disk fails or is found
 	// corrupt. It must not block. From then on every write returns that error.
 	Fatal func(error)

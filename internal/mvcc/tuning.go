@@ -22,9 +22,6 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	if o.Demote == nil {
-		o.Demote = func() {}
-	}
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
 	}
@@ -72,10 +69,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},
-			FlushBegin:      func(pebble.FlushInfo) { e.opts.Demote() },
-			CompactionBegin: func(pebble.CompactionInfo) { e.opts.Demote() },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
-			FlushEnd:        e.flushEnded,
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
+			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(pebble.CompactionInfo) {
 				e.reshaped.Store(true)
 				e.shortcut.tablesChanged()

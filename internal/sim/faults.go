@@ -151,7 +151,7 @@ func (s *storm) deaf(n *Node) func() {
 }
 
 func (s *storm) stallTasks(n *Node) func() {
-	task := pick(s.c, store.TaskLog, store.TaskSync, store.TaskRead, store.TaskSnapshot, store.TaskSweep, store.TaskDrain, store.TaskMaintain).String()
+	task := pick(s.c, store.TaskLog, store.TaskSync, store.TaskRead, store.TaskSnapshot, store.TaskSweep, store.TaskDrain).String()
 	return n.Hold(func(w Work) bool { return w.Task == task }).Release
 }
 

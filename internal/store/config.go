@@ -53,9 +53,6 @@ type Config struct {
 	// PatrolShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	PatrolShare time.Duration
-
-	// demote lowers the priority of the engine's own goroutines. Start sets it.
-	demote func()
 }
 
 // Runtime gives a store time and threads.
@@ -83,11 +80,10 @@ const (
 	TaskSnapshot
 	TaskSweep
 	TaskDrain
-	TaskMaintain
 )
 
 func (t Task) String() string {
-	return [...]string{"log", "sync", "read", "snapshot", "sweep", "drain", "maintain"}[t]
+	return [...]string{"log", "sync", "read", "snapshot", "sweep", "drain"}[t]
 }
 
 // Network carries batches to other stores, whose Receive is then called.

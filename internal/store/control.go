@@ -100,14 +100,12 @@ func (c *control) tick() {
 		s.syncEngine()
 	}
 	if c.ticks%maintainTicks == 0 && !c.maintaining.Swap(true) {
-		s.runtime.Go(TaskMaintain, func() {
+		s.runtime.Go(TaskSweep, func() {
+			defer c.maintaining.Store(false)
 			if err := s.env.Log.Maintain(); err != nil {
 				s.fail(err)
 			}
-			s.runtime.Go(TaskSweep, func() {
-				defer c.maintaining.Store(false)
-				s.env.Engine.Tidy()
-			})
+			s.env.Engine.Tidy()
 		})
 	}
 }

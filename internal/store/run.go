@@ -3,8 +3,6 @@ package store
 import (
 	"sync"
 	"time"
-
-	"github.com/seamkv/seam/internal/background"
 )
 
 // Running is a store on real goroutines and clocks.
@@ -19,7 +17,7 @@ func Start(cfg Config) (*Running, error) {
 	for range max(cfg.Workers, 1) + 1 {
 		m.wake = append(m.wake, make(chan struct{}, 1))
 	}
-	cfg.Runtime, cfg.demote = m, background.Enter
+	cfg.Runtime = m
 	s, err := Open(cfg)
 	if err != nil {
 		return nil, err
@@ -53,21 +51,10 @@ type machine struct {
 	work    sync.WaitGroup
 }
 
-func (m *machine) Wall() int64         { return time.Now().UnixNano() }
-func (m *machine) Mono() time.Duration { return time.Since(m.started) + time.Second }
-func (m *machine) Fail(err error)      { m.failed <- err }
-
-func (m *machine) Go(task Task, fn func()) {
-	if task == TaskLog || task == TaskRead || task == TaskMaintain { // requests wait for these
-		m.work.Go(fn)
-		return
-	}
-	m.work.Add(1)
-	background.Go(func() {
-		defer m.work.Done()
-		fn()
-	})
-}
+func (m *machine) Wall() int64          { return time.Now().UnixNano() }
+func (m *machine) Mono() time.Duration  { return time.Since(m.started) + time.Second }
+func (m *machine) Go(_ Task, fn func()) { m.work.Go(fn) }
+func (m *machine) Fail(err error)       { m.failed <- err }
 
 func (m *machine) Wake(loop int) {
 	select {

@@ -89,7 +89,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory := cfg.Settings.NodeMemory
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
 		CacheBytes: memory * 3 / 8, MemTableBytes: min(memory/32, 128<<20), Logger: s.env.Logger, Fatal: s.fail,
-		Go: func(work func()) { s.runtime.Go(TaskDrain, work) }, Demote: cfg.demote,
+		Go: func(work func()) { s.runtime.Go(TaskDrain, work) },
 	})
 	if err != nil {
 		return err

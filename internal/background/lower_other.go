@@ -1,8 +1,0 @@
-//go:build !linux
-
-package background
-
-const canLower = false
-
-func lower()             {}
-func onMainThread() bool { return false }
