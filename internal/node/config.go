@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/shred"
 )
 
 // Config is the command line of "seam start".
@@ -88,7 +89,7 @@ func (c *Config) complete() error {
 		c.Workers = min(max(cores/2, 1), 8)
 	}
 	if c.FS == nil {
-		c.FS = vfs.Default
+		c.FS = shred.New()
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()
