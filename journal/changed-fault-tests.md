@@ -132,7 +132,7 @@ By reading the tests' diffs, unless a run is named.
 
 The old tests were not wrong: the policy got worse in these respects as it got better in others. Most of the waste is detours. A move is judged
 by the mean of the stores that it leaves and joins, so it may leave one that is below its share, or join one above. Forbidding that brought
-nearly every count of moves within its old bound, but balance came later: with lower gains too, after 435 s at 300 stores, where 240 are allowed.
+nearly every count of moves within its old bound, but balance came later: with one choice of gains, after 435 s at 300 stores, where 240 are allowed.
 Of some 35 settings of the gains, one met every old bound in the table on the test's seed: the rule and half the gain for following only up to
 19 stores, and twice the gain for single replicas. It then moved a replica after coming to rest, which the test forbids; missed a bound on the next seed;
 raised the peers at 12 stores from 3 to 7; and balanced 1,008 stores after 512 s. That is fitting a seed, so it was not kept.
@@ -150,3 +150,10 @@ It failed at c285886 with "the full node still leads", and 298 MiB free. Its 500
 stores in about 30 MiB. So the disk had only ever filled with logs, when writes outran their truncation, and on a starved machine they did not.
 The values are now noise, and the drill also requires that the node says it is full. No count, size or limit changed. In its one run since,
 it passed, with 0 MiB free and no failure of the store; the cluster was whole 39 s after the fourth node joined.
+
+## The judge looks for an order before it searches (awaits a second reader)
+
+On the record of 1,008 nodes, where 5,040 callers overlap on a few hot keys, porcupine took 31 GiB and gave no verdict.
+`checker/order.go` now first tries to build the order from the timestamps. It uses the same model and the same bounds of time, and can only say yes.
+Whatever it cannot order goes to porcupine as before. No workload, limit or demand changed, and that record was judged as it was saved.
+`TestFindsOrderAgreesWithTheGeneralSearch` compares the two on 6,000 keys, legal and not.

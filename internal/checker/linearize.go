@@ -47,7 +47,20 @@ var registerModel = porcupine.Model{
 // checkLinearizable looks for one order of the key's writes and current reads
 // that agrees with real time, with every answer and with the timestamps.
 func (k *key) checkLinearizable(timeout time.Duration) {
-	var ops []porcupine.Operation
+	ops := k.currentOps()
+	if findsOrder(ops) {
+		return
+	}
+	switch porcupine.CheckOperationsTimeout(registerModel, ops, timeout) {
+	case porcupine.Unknown:
+		k.fail(Undecided, fmt.Sprintf("no linearization of %d operations was found or ruled out in %v", len(ops), timeout))
+	case porcupine.Illegal:
+		_, info := porcupine.CheckOperationsVerbose(registerModel, ops, timeout)
+		k.explainIllegal(ops, info)
+	}
+}
+
+func (k *key) currentOps() (ops []porcupine.Operation) {
 	for _, s := range k.steps {
 		if !s.op.isCurrent() {
 			continue
@@ -58,13 +71,7 @@ func (k *key) checkLinearizable(timeout time.Duration) {
 		}
 		ops = append(ops, op)
 	}
-	switch porcupine.CheckOperationsTimeout(registerModel, ops, timeout) {
-	case porcupine.Unknown:
-		k.fail(Undecided, fmt.Sprintf("no linearization of %d operations was found or ruled out in %v", len(ops), timeout))
-	case porcupine.Illegal:
-		_, info := porcupine.CheckOperationsVerbose(registerModel, ops, timeout)
-		k.explainIllegal(ops, info)
-	}
+	return ops
 }
 
 // explainIllegal shows the end of the longest order that works, and the steps
