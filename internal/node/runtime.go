@@ -27,6 +27,7 @@ const collectEvery = 5
 // journal/tail-latency.md. It affects the whole process, so only a process that is
 // one node should call it. GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
 func TuneRuntime(s settings.Settings) {
+	tuneMalloc()
 	if os.Getenv("GOMAXPROCS") == "" {
 		// Go lets a flush or a compaction keep a processor for 10 ms at a time. With
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
