@@ -1,9 +1,9 @@
 # The tail of the main job
 
-The limit is a write p99 of 10 ms. It is **not held reliably at 100,000 ops/s on 12 cores**, and this is the record of what
-helped, what did not, and what is left. Unless it says otherwise, a figure is from 3 nodes of 4 cores on one virtual
-machine whose host was shared. The host's load moved the p99 by a factor of three or more between identical runs, which is
-more than most of these changes do, so single runs are marked as such.
+The limit is a write p99 of 10 ms. This is the record of getting from 1 to 2.6 s at 100,000 ops/s to 5.5 to 6.9 ms at 175,000,
+in the order in which it happened. Unless it says otherwise, a figure is from 3 nodes of 4 cores on one virtual machine with
+one disk, whose host was shared. The host's load moved the p99 by a factor of three between identical runs, which is more than
+most of these changes do, so single runs are marked as such.
 
 ## A node that is catching up: seconds
 
@@ -16,7 +16,8 @@ follower reads elsewhere, as they do for a draining node. With the other changes
 measured apart, the p99 of the same run is 10 to 32 ms. Two runs in ten still had writes wait 300 to 600 ms after
 the node returned. The cause was not established. The percentiles fit a stall of *all* writes, on both other nodes at once,
 while most reads went on. That points at the Raft logs' syncs, and so at the one disk that the three nodes shared with
-the returned node's snapshots. The test is to give each node a disk of its own.
+the returned node's snapshots. It has not been seen in the runs at the end of this page, and
+[deleting files](deleting-files.md) turned out to stall the disk in just that way.
 
 ## The version cache takes every write
 
@@ -69,20 +70,41 @@ between rounds, syncs and sends (`380ceb8`, removed in `386c5dc`). At 160,000 op
 The worst figures came with a busy host. Sleeping is itself a wake-up, so the saving is small, and the latency shows nothing.
 It deserves another try on a machine of one's own.
 
-## Where the CPU goes
+## Asking what a slow write overlapped
 
-One node at 100,000 ops/s, of 24 s of CPU in 8 s:
+A profile says where the CPU goes, and nothing about the last percent. What moved things was a throwaway build that logged
+every log sync, worker round, engine commit, flush and collection of over 1.5 ms, on all three nodes, and every write of over
+6 ms. A script then said which of them each slow write had overlapped. At 175,000 ops/s, one run a row:
 
-| | share |
-| --- | --- |
-| reading and writing sockets | 18% |
-| committing to Pebble and the cache, mostly cache misses in the memtable's skip list | 13% |
-| Raft: stepping messages and handling its output | 15% |
-| routing and doing reads | 10% |
-| the scheduler | 8% |
-| evaluating writes | 6% |
-| writing and syncing the Raft log | 5% |
-| flushes and compactions, which a longer run would raise | 3% |
+| | write p99 (ms) | CPU µs an op | slow writes mostly overlapped |
+| --- | --- | --- | --- |
+| `393fb5f` | 25.4 | 60 | a long round (91%) |
+| [commits go to a buffer](write-behind.md); writes to peers are [direct](transport.md#nobody-wakes-to-write); confirmations [gather](current-reads.md) | 15.7 | 59 | a slow log sync (90%) |
+| workers [keep the log's pace](workers-and-exclusive-steps.md#how-often-a-worker-runs), and one voter is asked first | 8.6 | 52 | a slow log sync (89%) |
+| the same over 40 s, with a node paused | 9.8 to 11.2 | 48 | a slow log sync (95%) |
+| files are [deleted gradually](deleting-files.md) | 5.5 to 6.9 | 48 | |
 
-Allocation is 10%, spread through these. Next to try: confirm current reads with one follower and not both; write a range's
-applied position once a checkpoint and not once a round.
+The second row saved no CPU, which I had not expected: the rounds that no longer waited for Pebble just became twice as many.
+
+## A second try at low priority: worse
+
+Linux 6.12 lets a thread that wakes preempt one with a longer time slice. In a first experiment, flushes, compactions and drains
+on such threads gave a write p99 of 6.0, 7.6 and 13.9 ms against 9.9, 15.2, 23.0 and 24.7, so I built it properly, with a pool
+of threads for all long work (`154d617`, removed in `2a2088b`). Alternating, three runs each:
+
+| | write p99 (ms) | current read p99 | follower read p99 |
+| --- | --- | --- | --- |
+| low priority | 13.6, 7.1, 7.9 | 4.0, 3.8, 4.1 | 3.4, 3.0, 3.4 |
+| none | 6.8, 11.4, 13.4 | 2.8, 2.7, 3.2 | 1.9, 1.6, 1.9 |
+
+The first result had been the disk's luck. The likely reason for the reads is that a thread which the kernel sets aside still
+holds one of Go's processors, with the goroutines queued on it. `SCHED_IDLE` (25.2 and 7.1 ms), a short slice for every thread
+(23.0, 15.2), no spare processors (14.0, 22.0, 8.1) and huge pages for Go's heap (15.7 against 15.7) showed nothing either.
+
+## What is left
+
+- An operation costs 48 µs at 175,000 ops/s and 24 at saturation. The difference is system calls and wake-ups for small batches.
+- With 8,000 ranges on three nodes it costs 77 µs at 120,000 ops/s, and the p99 was 35 ms (one run). Every write is then an
+  entry of its own, and touches some twenty cold cache lines of Raft's state on each node. Owning the replication loop would
+  cut that; using the library was judged worth more.
+- While one node is away, a commit needs both remaining disks, so it waits for the slower and not the faster.

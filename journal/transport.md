@@ -29,6 +29,13 @@ small message at a time the CPU ranges overlap, a smaller gap than I had guessed
 buffer pool, which has no size between 32 KiB and 1 MiB: a backlog just over 32 KiB took a 1 MiB buffer. The table is
 with a pool of every power of two.
 
+## Nobody wakes to write
+
+The writer was a goroutine, so every message woke a thread before it left, and on a busy virtual machine a wake-up can take
+milliseconds. Now the sender makes the system call itself, without blocking; only what the kernel does not take is left to a
+goroutine (`socket/eager.go`). That sits under TLS, so both kinds of connection have it. Senders that meet still share a write.
+It went in with two other changes, and [was measured only with them](tail-latency.md#asking-what-a-slow-write-overlapped).
+
 ## Noticing a dead connection
 After a partition TCP stays quiet for about as long as the partition lasted, as it doubles its pauses. `TCP_USER_TIMEOUT`
 would not help behind a proxy or against a paused process, whose kernel still acknowledges. A ping would queue behind a

@@ -24,6 +24,40 @@ share a worker. Only the first option was ruled out by a measurement; the second
 An exclusive step must not wait for the disk. That is why a split's right half and a snapshot's target share the state
 Installing: ownership changes at once, and the replica starts when a background sync says that its state is durable.
 
+## How often a worker runs
+
+A worker that wakes for every message ran 13,000 rounds a second on each node, each with its own system calls, and so used 85% of
+four cores at two fifths of the peak's load. Sleeping between rounds [had not helped](tail-latency.md#pacing-less-cpu-no-less-latency).
+
+But most of what arrives needs the log, and cannot have it until the sync under way has ended. So a busy worker lets work gather
+until its last write is durable. The end of the sync wakes it, which costs nothing more; a timer of 1 ms keeps a slow disk from
+delaying commits that the other two have made. A worker that has not written for 2 ms does not gather, so a lightly loaded node
+behaves as before. Alternating, three runs each at 175,000 ops/s:
+
+| | CPU µs an op | write p50 (ms) | write p99 | current read p99 |
+| --- | --- | --- | --- | --- |
+| wakes for everything | 54.0, 52.8, 53.1 | 2.0, 1.9, 1.9 | 10.0, 14.0, 8.0 | 4.4, 4.3, 4.0 |
+| gathers | 48.4, 48.8, 48.3 | 2.3, 2.2, 2.3 | 13.6, 7.1, 7.9 | 4.0, 3.8, 4.1 |
+
+It buys a tenth of the CPU for 0.35 ms at the median. The p99 here is the disk's ([deleting-files.md](deleting-files.md)).
+
+One worker on four cores used 5 to 7% less CPU than two, in three pairs of runs, and three used 1% more. But with 8,000 ranges
+one was the bottleneck (p99 69 ms against 18 to 46 at 100,000 ops/s, single runs), so there is still one for every two cores.
+
+Within a round, replicas that somebody waits for are applied and answered before those that only follow. Work that comes by the
+thousand (a checkpoint's truncations, the news that a peer is gone) is done 96 pieces to a round; all at once it made rounds of
+up to 38 ms.
+
+## Idle ranges
+
+8,000 idle ranges cost 12% of a core on each node. Half was each leader looking its range over once a second, and a sixth was
+sorting all replicas to count them. Now a store looks at about a thousand ranges a second at most, down to once in 8 s each, while
+gossip shows every store well and near its share. The moment it does not, all leaders are roused, so a drain or a repair is no
+slower. That gave 4.7 to 4.9%. The price is that an emptied range among thousands may wait 8 s longer to merge.
+
+A range that is split keeps its leader, so splitting 8,000 ways left one node leading them all for half a minute. A new range now
+gets one draw at a gain that closes the whole gap: 3 s after such a split the nodes led 2,777, 2,658 and 2,565.
+
 ## Raft without its snapshots or its clock
 
 The library resets its log inside `Step`, and may ignore a snapshot without saying so; both have cost others staged files
