@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -133,6 +134,17 @@ func (n *node) cpuTime() time.Duration {
 		return n.spent
 	}
 	return n.spent + cpuTime(n.process.Pid)
+}
+
+// diskUsed returns the size of the node's files.
+func (n *node) diskUsed() (size int64) {
+	_ = filepath.Walk(n.dir, func(_ string, info os.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
 }
 
 // sleep waits for d, and reports whether ctx is still alive.

@@ -31,7 +31,8 @@ type result struct {
 		LoadSeconds  float64 `json:"load_s"`
 	}
 	serverCPU, driverCPU             time.Duration
-	peakRSS                          int64 // of any one node
+	restart                          time.Duration // the longest, until the node was ready
+	peakRSS, disk                    int64         // of any one node
 	subsumed, snapshots, byFollowers float64
 	peakStaged, staged               float64
 }
@@ -77,7 +78,10 @@ func (r *result) String() string {
 	if r.system != "etcd" {
 		text += fmt.Sprintf(" merges=%d subsumed=%.0f staged=%.0f/%.0f", p.Merges, r.subsumed, r.peakStaged, r.staged)
 	}
-	text += fmt.Sprintf(" rss=%dMiB", r.peakRSS>>20)
+	text += fmt.Sprintf(" rss=%dMiB disk=%dMiB load=%.0fs", r.peakRSS>>20, r.disk>>20, p.LoadSeconds)
+	if r.restart > 0 {
+		text += fmt.Sprintf(" restart=%.1fs", r.restart.Seconds())
+	}
 	if r.void != nil {
 		text += " VOID: " + strings.ReplaceAll(r.void.Error(), "\n", "; ")
 	}
@@ -118,7 +122,9 @@ func (r *result) columns() (names, values []string) {
 	add("peak_staged_bytes", r.peakStaged)
 	add("staged_bytes", r.staged)
 	add("peak_rss_bytes", r.peakRSS)
+	add("disk_bytes", r.disk)
 	add("load_s", p.LoadSeconds)
+	add("restart_s", r.restart.Seconds())
 	addLatency("hot_add", p.HotAdd)
 	if p.ByFollowers != nil {
 		add("follower_reads_by_followers", *p.ByFollowers)

@@ -27,6 +27,7 @@ const nodeCount = 3
 type run struct {
 	*options
 	system   system
+	program  string // the seam that drives, which is also the one that serves
 	security string // the flag of Seam's commands
 	nodes    []*node
 	counters *counters
@@ -55,7 +56,7 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	defer func() {
 		for _, n := range r.nodes {
 			n.end(syscall.SIGKILL)
-			res.peakRSS = max(res.peakRSS, n.peakRSS)
+			res.peakRSS, res.disk = max(res.peakRSS, n.peakRSS), max(res.disk, n.diskUsed())
 			void = errors.Join(n.crashes, void, os.RemoveAll(n.dir))
 		}
 		switch {
@@ -84,12 +85,11 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 }
 
 func (o *options) newRun(ctx context.Context, res *result, dir, witnessDir string) (r *run, err error) {
-	r = &run{options: o, result: res, security: "--insecure"}
-	program := filepath.Join(o.bin, "seam")
+	r = &run{options: o, result: res, program: filepath.Join(o.bin, "seam"), security: "--insecure"}
 	var secure *tls.Config
 	if res.system == "seam-tls" {
 		certs := filepath.Join(witnessDir, "certs") // which is not kept with the logs
-		if secure, err = makeCerts(ctx, program, certs); err != nil {
+		if secure, err = makeCerts(ctx, r.program, certs); err != nil {
 			return nil, err
 		}
 		r.security = "--certs=" + certs
@@ -104,9 +104,9 @@ func (o *options) newRun(ctx context.Context, res *result, dir, witnessDir strin
 		return r, nil
 	}
 	if res.system == "baseline" {
-		program = o.baseline
+		r.program = o.baseline
 	}
-	r.system, r.counters = seam{program, witnessDir, r.security, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
+	r.system, r.counters = seam{r.program, witnessDir, r.security, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
 	return r, nil
 }
 
@@ -127,12 +127,15 @@ func (r *run) driverCommand() []string {
 	if strings.HasSuffix(r.result.system, "etcd") {
 		api = "etcd"
 	}
-	return append([]string{
-		filepath.Join(r.bin, "seam"), "bench", "ledger", "--json", r.security, "--endpoints", endpoints(r.nodes), "--api", api,
+	args := []string{
+		r.program, "bench", "ledger", "--json", r.security, "--endpoints", endpoints(r.nodes), "--api", api,
 		"--accounts", strconv.Itoa(r.accounts), "--ranges", strconv.Itoa(r.ranges), "--rate", strconv.Itoa(r.result.rate),
-		"--duration", r.duration.String(), "--hot-rate", strconv.Itoa(r.hotRate),
-		fmt.Sprint("--archive=", r.archive && r.result.system != "seam-calm"), "--ask-merge-after", "0",
-	}, r.driverFlags...)
+		"--duration", r.duration.String(), fmt.Sprint("--archive=", r.archive && r.result.system != "seam-calm"), "--ask-merge-after", "0",
+	}
+	if r.hotRate > 0 { // an older driver lacks the flag
+		args = append(args, "--hot-rate", strconv.Itoa(r.hotRate))
+	}
+	return append(args, r.driverFlags...)
 }
 
 // drive runs the driver to its end, and follows its phases by their progress lines.
@@ -227,10 +230,15 @@ func (r *run) fault(ctx context.Context, n *node, kind string) error {
 	}
 	r.counters.restarted(n)
 	sleep(ctx, r.faultFor)
+	began := time.Now()
 	if err := n.start(); err != nil {
 		return err
 	}
-	return r.system.undrain(ctx, n)
+	err := r.system.undrain(ctx, n)
+	took := time.Since(began)
+	log.Printf("   %s is ready, %v after its start", n.name, took.Round(time.Millisecond))
+	r.result.restart = max(r.result.restart, took)
+	return err
 }
 
 // conclude checks the cluster once it has caught up, and takes the last counts.
