@@ -21,7 +21,7 @@ published before any message that reveals it, and a read that finds the applied 
 
 ## How many messages
 
-At first each batch of reads asked both followers at once. A busy node gets some 10,000 batches a second, so that was 40,000
+At first each batch of reads asked both followers at once. A busy node gets up to 10,000 batches a second, which could mean 40,000
 small writes to sockets. Now reads gather while a peer has a round to answer, which needs no timer; and only the voter that
 last answered first is asked every time. The other is asked at most once a millisecond, about what is still unconfirmed, and at
 once if the first is overdue or denies a read. Below 1,000 batches a second both are always asked, so the quicker one counts.

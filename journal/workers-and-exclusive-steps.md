@@ -45,8 +45,8 @@ One worker on four cores used 5 to 7% less CPU than two, in three pairs of runs,
 one was the bottleneck (p99 69 ms against 18 to 46 at 100,000 ops/s, single runs), so there is still one for every two cores.
 
 Within a round, replicas that somebody waits for are applied and answered before those that only follow. Work that comes by the
-thousand (a checkpoint's truncations, the news that a peer is gone) is done 96 pieces to a round; all at once it made rounds of
-up to 38 ms.
+thousand (a checkpoint's truncations, the news that a peer is gone) is done 96 pieces to a round; done all at once, it is the likely
+cause of rounds of up to 38 ms with 8,000 ranges.
 
 ## Idle ranges
 
@@ -55,7 +55,7 @@ sorting all replicas to count them. Now a store looks at about a thousand ranges
 gossip shows every store well and near its share. The moment it does not, all leaders are roused, so a drain or a repair is no
 slower. That gave 4.7 to 4.9%. The price is that an emptied range among thousands may wait 8 s longer to merge.
 
-A range that is split keeps its leader, so splitting 8,000 ways left one node leading them all for half a minute. A new range now
+A range that is split keeps its leader, so splitting 8,000 ways left one node leading them all, to be evened out at 7% a second. A new range now
 gets one draw at a gain that closes the whole gap: 3 s after such a split the nodes led 2,777, 2,658 and 2,565.
 
 ## Raft without its snapshots or its clock

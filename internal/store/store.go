@@ -34,7 +34,7 @@ type Store struct {
 	staging *staging.Area
 
 	// world is held shared by a worker in a round, and exclusively by one that
-	// runs steps involving several replicas. Those steps do no blocking I/O.
+	// runs steps involving several replicas. Those steps never wait for a sync.
 	world   sync.RWMutex
 	workers []*worker
 	control *control
