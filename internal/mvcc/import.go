@@ -82,7 +82,7 @@ func (i *Import) add(chunk []byte) error {
 
 	if !i.spilled {
 		i.small = append(i.small, entries...)
-		if int64(len(i.small)) <= min(maxSmallImport, i.e.opts.MemTableBytes/8) {
+		if int64(len(i.small)) <= i.e.smallImportBytes() {
 			return nil
 		}
 		entries, i.small, i.spilled = i.small, nil, true
@@ -181,3 +181,6 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
 }
+
+// smallImportBytes is the most that an import may hold without a table of its own.
+func (e *Engine) smallImportBytes() int64 { return min(maxSmallImport, e.opts.MemTableBytes/8) }

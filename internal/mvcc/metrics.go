@@ -41,7 +41,16 @@ func (e *Engine) Metrics() Metrics {
 // waits for the manifest's fsync.
 func (e *Engine) Overloaded() bool {
 	if e.reshaped.Load() && e.reshaped.Swap(false) {
-		e.overloaded.Store(len(e.db.DebugCurrentVersion().L0SublevelFiles) >= stallSublevels/2)
+		e.overloaded.Store(e.sublevels() >= stallSublevels/2)
 	}
 	return e.overloaded.Load()
 }
+
+// Backlogged reports whether an import of about that size should wait for the
+// compactions. One that needs a table forces a flush, and so adds up to two
+// sublevels: a few such a second would make the engine Overloaded.
+func (e *Engine) Backlogged(importBytes int64) bool {
+	return importBytes > e.smallImportBytes() && e.sublevels() >= stallSublevels/4
+}
+
+func (e *Engine) sublevels() int { return len(e.db.DebugCurrentVersion().L0SublevelFiles) }

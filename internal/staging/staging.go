@@ -21,6 +21,9 @@ import (
 // ErrFull means that a snapshot does not fit in the budget now.
 var ErrFull = errors.New("staging: too many snapshot bytes are staged")
 
+// ErrBacklog means that the engine has yet to digest earlier snapshots.
+var ErrBacklog = errors.New("staging: the engine is behind with its compactions")
+
 var errEnded = errors.New("staging: the snapshot was installed or discarded")
 
 // Area is a folder of snapshots with a budget of bytes. One snapshot alone may
@@ -51,9 +54,12 @@ func Open(fs vfs.FS, dir string, engine *mvcc.Engine, budget int64) (*Area, erro
 	return &Area{fs: fs, dir: dir, engine: engine, budget: budget, owned: map[string]struct{}{}}, nil
 }
 
-// Begin reserves room for a snapshot of about estimate bytes, or returns ErrFull.
-// The caller owns the snapshot, and must install or discard it.
+// Begin reserves room for a snapshot of about estimate bytes, or returns ErrFull or
+// ErrBacklog. The caller owns the snapshot, and must install or discard it.
 func (a *Area) Begin(span keys.Span, estimate int64) (*Snapshot, error) {
+	if a.engine.Backlogged(estimate) {
+		return nil, ErrBacklog
+	}
 	estimate = min(max(estimate, 0), a.budget)
 	a.mu.Lock()
 	defer a.mu.Unlock()
