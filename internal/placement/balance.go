@@ -36,6 +36,9 @@ const (
 // replicaTolerance is the gap between two stores that is not worth a move.
 func replicaTolerance(s *store) float64 { return max(1.5, 0.08*s.share) }
 
+// crowded counts the leader's replicas first-hand, as a tree of splits outruns gossip.
+func (p *plan) crowded() bool { return float64(p.r.Held) > 2*p.leader.share+crowdedBeyond }
+
 // chance is lower in a large cluster, where the facts are older.
 func (p *plan) chance(probability float64) bool {
 	return p.rnd.Float64() < probability*min(1, promptUpTo/float64(p.c.Len()))
@@ -180,7 +183,7 @@ func (p *plan) runLength() float64 { return min(max(p.leader.share/5, 1), longes
 // parts then begin, and multiply, elsewhere: so a young cluster spreads as fast
 // as it splits, rather than as fast as its founders can send.
 func (p *plan) escape() Step {
-	if float64(p.r.Held) <= 2*p.leader.share+crowdedBeyond || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
+	if !p.crowded() || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
 		return Step{}
 	}
 	for range 8 {

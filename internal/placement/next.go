@@ -138,7 +138,9 @@ func (p *plan) canAdd(s *store) bool {
 	return s.open() && !has
 }
 
-// chooseGoal gives up a move for balance at any sign of trouble.
+// chooseGoal gives up a move for balance at any sign of trouble. One is that the store
+// which it has reached is crowded: both halves of a split carry on, and so would a
+// thousand of their parts.
 func (p *plan) chooseGoal() {
 	switch {
 	case len(p.r.Align) > 0:
@@ -148,7 +150,8 @@ func (p *plan) chooseGoal() {
 	case p.canReach(p.r.Heading) && !slices.ContainsFunc(p.voters, func(s *store) bool { return !p.reachable(s) && !p.doomed(s) }):
 		to := team{p.store(p.r.Heading[0]), p.store(p.r.Heading[1]), p.store(p.r.Heading[2])}
 		failed := slices.ContainsFunc(p.r.Failed, func(id uint64) bool { _, has := p.member(p.store(id)); return !has && slices.Contains(p.r.Heading, id) })
-		if !failed && spreadOf(to[:], nil) >= p.c.attainable {
+		overrun := p.crowded() && slices.Contains(to[:], p.leader)
+		if !failed && !overrun && spreadOf(to[:], nil) >= p.c.attainable {
 			p.goal, p.heading = p.r.Heading, true
 		}
 	}

@@ -307,9 +307,24 @@ func TestRangeLeavesACrowdedStoreBeforeItSplits(t *testing.T) {
 	if !step.BeforeSplit || apply(&r, step) != nil {
 		t.Fatalf("it took the step %+v", step)
 	}
-	r.Splitting, r.Members[Replication].CaughtUp = false, true
+	r.Splitting, r.Members[Replication].CaughtUp, r.Held = false, true, 0 // as on the stores that will lead it
 	steps, err := converge(c, &r, rnd)
 	if err != nil || len(r.Heading) > 0 || slices.ContainsFunc(r.Members, func(m Member) bool { return m.Store <= 3 }) {
 		t.Errorf("after %s (%v) it is %+v", steps, err, r)
+	}
+}
+
+// A range that split on its way has left its heading to all of its parts.
+func TestPartsOfAMovingRangeDoNotCrowdItsGoal(t *testing.T) {
+	c, rnd := NewCluster(parseStores("a1 b2 c3 a4 b5 c6 a7 b8 c9")), rand.New(rand.NewPCG(1, 1))
+	r := parseRange("2 3 4")
+	r.Leader = 4
+	r.Heading, r.Splitting, r.Held = []uint64{4, 5, 6}, true, crowdedBeyond
+	if step := Next(c, r, rnd); step.Store != 5 || !slices.Equal(step.Heading, r.Heading) {
+		t.Errorf("with room at its goal, it took the step %+v", step)
+	}
+	r.Held++
+	if step := Next(c, r, rnd); step.Action != AddLearner || slices.Contains(step.Heading, 4) {
+		t.Errorf("with its goal crowded, it took the step %+v", step)
 	}
 }
