@@ -283,3 +283,21 @@ answers began no round for it. Unless another read followed, it waited up to 100
 The limit of 128 operations is for each path, so nested `Txn`s of a few kilobytes named one value of 1.5 MiB 720 times, and were
 answered with over 1 GiB, encoded on a worker. A larger request would have ended the node. The limit on a `Range`'s response now holds
 for a `Txn`'s too, and only one with a few reads is answered on a worker.
+
+## Open: a small disk that fills fast can stop its store for good
+
+Once `disk-one-full` really filled its 512 MiB, it failed one run of two. The reserve did not hold: the disk reached its last block, a write to the
+engine's log failed, and the store could not reopen, having no room to flush what it recovered. The other nodes served every request and the cluster
+became whole without it, but the drill could not read back through that node. The logs show compactions and the Raft log's spare files each
+running into the end of the disk. And when a compaction gives up, its room returns for a moment, and the replicas that are behind take it.
+
+Four remedies were tried, each on top of those before, three runs at once. None was enough, so none was kept.
+
+| remedy | passed |
+| --- | --- |
+| memtables of a 256th of the disk (from here on, a 128th) | 0 of 3 |
+| compactions stop with 24 MiB left | 1 of 3 |
+| spares leave 64 MiB alone | 1 of 3 |
+| room counts only after 3 s, and is looked at every 50 ms | 1 of 3 |
+
+Not tried: a ballast file that is given up to reopen, and counting entries that are logged but not yet applied as space already spent.

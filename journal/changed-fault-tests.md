@@ -148,8 +148,8 @@ simulator is chance, so it is now held by the staging area's own test.
 
 It failed at c285886 with "the full node still leads", and 298 MiB free. Its 500 MB of values were a label repeated, which the engine
 stores in about 30 MiB. So the disk had only ever filled with logs, when writes outran their truncation, and on a starved machine they did not.
-The values are now noise, and the drill also requires that the node says it is full. No count, size or limit changed. In its one run since,
-it passed, with 0 MiB free and no failure of the store; the cluster was whole 39 s after the fourth node joined.
+The values are now noise, and the drill also requires that the node says it is full. No count, size or limit changed. It then passed once
+and **failed** once, on [a real bug](bugs.md#open-a-small-disk-that-fills-fast-can-stop-its-store-for-good), which is open.
 
 ## The judge looks for an order before it searches (awaits a second reader)
 
