@@ -301,3 +301,11 @@ Four remedies were tried, each on top of those before, three runs at once. None 
 | room counts only after 3 s, and is looked at every 50 ms | 1 of 3 |
 
 Not tried: a ballast file that is given up to reopen, and counting entries that are logged but not yet applied as space already spent.
+
+### A moving range's parts all followed it (`TestPartsOfAMovingRangeDoNotCrowdItsGoal`)
+
+Over a thousand went to the same three stores, and loading 300 servers failed. [scale.md](scale.md) has this and the next.
+
+### A store took snapshots until it refused every write (`TestSnapshotsAreRefusedBeforeWritesAre`)
+
+Each ingest adds to L0. Large snapshots now wait from half the depth at which writes are refused.
