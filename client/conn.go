@@ -81,7 +81,7 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 		}
 	case cn.closed != nil:
 		return cn.closed
-	case window.room() <= 0:
+	case cn.windows.room(kind) <= 0:
 		window.held = append(window.held, k)
 		cn.watch.expect()
 		return errHeld

@@ -11,6 +11,8 @@ const (
 	// A node may owe as many answers as it gives in queueTime, plus minWindow.
 	queueTime = 250 * time.Millisecond
 	minWindow = 512
+	// yieldingWindow takes the place of minWindow for reads, while writes are held.
+	yieldingWindow = 256
 	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
 	// that opened by a whole burst would make each larger than the last.
 	rateMemory = time.Second
@@ -54,8 +56,6 @@ type window struct {
 	held   []*call
 }
 
-func (w *window) room() int { return minWindow + int(w.earned) - w.owed }
-
 // letGo has the calls that are held try again. They were never sent, so none is in doubt.
 func (w *window) letGo() {
 	if len(w.held) > 0 {
@@ -66,16 +66,27 @@ func (w *window) letGo() {
 
 type windows [kinds]window
 
+func (ws *windows) room(kind uint64) int {
+	least := minWindow
+	if ws.yields(kind) {
+		least = yieldingWindow
+	}
+	return least + int(ws[kind].earned) - ws[kind].owed
+}
+
+// yields reports whether a kind gives way to writes that are held. Reads are cheap, and
+// would take ever more of the node. If it is only the disk that is slow, they need little room.
+func (ws *windows) yields(kind uint64) bool { return kind != writeKind && len(ws[writeKind].held) > 0 }
+
 // answered takes a response. A refusal for overload is quick, but is no reason to
-// send more. Nor is a read while writes are held: reads are cheap, and would take
-// ever more of the node. If it is only the disk that is slow, minWindow is ample for them.
+// send more.
 func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
 	kind, worth := resp.Tag%kinds, 2*roundTrip
 	w := &ws[kind]
 	if w.owed = max(w.owed-1, 0); resp.Error.GetCode() == seampb.Error_OVERLOADED {
 		return
 	}
-	if kind == writeKind || len(ws[writeKind].held) == 0 {
+	if !ws.yields(kind) {
 		worth += queueTime
 	}
 	w.earned += min(float64(worth)/float64(rateMemory), 1)
@@ -85,7 +96,7 @@ func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
 func (ws *windows) release() (calls []*call) {
 	for i := range ws {
 		w := &ws[i]
-		rest := len(w.held) - min(max(w.room(), 0), len(w.held))
+		rest := len(w.held) - min(max(ws.room(uint64(i)), 0), len(w.held))
 		calls = append(calls, w.held[rest:]...)
 		clear(w.held[rest:])
 		w.held = w.held[:rest]

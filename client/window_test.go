@@ -9,7 +9,7 @@ import (
 
 // burst fills a window, has it all answered after a pause, and returns how many were sent.
 func (ws *windows) burst(kind uint64, pause time.Duration, refusal *seampb.Error) int {
-	sent := ws[kind].room()
+	sent := ws.room(kind)
 	ws[kind].owed += sent
 	ws.age(0, pause)
 	for range sent {
@@ -24,7 +24,7 @@ func TestWindowSettlesAtANodeThatAnswersInBursts(t *testing.T) {
 		var ws windows
 		var took time.Duration
 		for range 200 {
-			took = time.Duration(ws[writeKind].room()) * time.Second / time.Duration(rate)
+			took = time.Duration(ws.room(writeKind)) * time.Second / time.Duration(rate)
 			ws.burst(writeKind, took, nil)
 		}
 		if took < queueTime || took > 3*queueTime {
@@ -36,7 +36,7 @@ func TestWindowSettlesAtANodeThatAnswersInBursts(t *testing.T) {
 func TestRefusalsOpenNoWindow(t *testing.T) {
 	var ws windows
 	ws.burst(writeKind, 0, &seampb.Error{Code: seampb.Error_OVERLOADED})
-	if room := ws[writeKind].room(); room != minWindow {
+	if room := ws.room(writeKind); room != minWindow {
 		t.Errorf("there is room for %d", room)
 	}
 }
@@ -48,6 +48,9 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 		ws.answered(&seampb.Response{Tag: kind}, 0)
 		if earned := ws[kind].earned > 0; earned != (kind == writeKind) {
 			t.Errorf("kind %d earned: %t", kind, earned)
+		}
+		if less := ws.room(kind) < minWindow; less == (kind == writeKind) {
+			t.Errorf("kind %d has room for %d", kind, ws.room(kind))
 		}
 	}
 }
