@@ -25,6 +25,9 @@ import (
 // mergesPerSecond bounds the automatic merges that one store's leaders begin.
 const mergesPerSecond = 100
 
+// engineWorkBytes is what the engine takes beside its cache, to compact and read large values.
+const engineWorkBytes = 80 << 20
+
 // Store is safe for concurrent use.
 type Store struct {
 	env     replica.Env
@@ -88,7 +91,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory := cfg.Settings.NodeMemory
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
-		CacheBytes: memory * 3 / 8, MemTableBytes: min(memory/32, 128<<20), Logger: s.env.Logger, Fatal: s.fail,
+		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: min(memory/32, 128<<20), Logger: s.env.Logger, Fatal: s.fail,
 		Go: func(work func()) { s.runtime.Go(TaskDrain, work) },
 	})
 	if err != nil {
