@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,15 +13,15 @@ import (
 )
 
 const (
-	// Shedding begins when lateCalls have waited half their time for the reader, or succeeded
-	// with under a quarter of it left, within rateMemory. It ends sheddingLasts after its last refusal.
+	// Shedding begins when lateCalls have waited a quarter of their time for the reader, or succeeded
+	// with under half of it left, within rateMemory. It ends sheddingLasts after its last refusal.
 	lateCalls     = 64
 	rateMemory    = 500 * time.Millisecond
 	sheddingLasts = 2 * time.Second
 	// Meanwhile a call may have waited for the reader for one part in waitShare of its
 	// time. The calls ahead of it may be minOpen, and what ends in one part in workShare.
-	waitShare = 12
-	workShare = 8
+	waitShare = 6
+	workShare = 5
 	minOpen   = 256
 
 	// A read of busyRead bytes suggests that more is waiting. Up to maxAhead is fetched.
@@ -40,24 +41,33 @@ type shedder struct {
 	since       time.Time
 	rate        float64 // calls ended in a second
 	until       time.Time
+	shedding    atomic.Bool // as of the last call that was judged
 }
 
-// admit takes a call, for which end must follow, or returns false.
-func (s *shedder) admit(now time.Time, waited, timeout time.Duration) bool {
+// refuses judges a call whose headers have waited so long for the reader, and whose
+// connection has so many responses that wait for a window.
+func (s *shedder) refuses(now time.Time, waited, timeout time.Duration, unsent int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if passed := now.Sub(s.since); passed >= rateMemory {
 		s.rate, s.ended, s.late, s.since = float64(s.ended)/passed.Seconds(), 0, 0, now
 	}
-	if waited > timeout/2 {
+	if waited > timeout/4 {
 		s.noteLate(now)
 	}
-	if now.Before(s.until) && (waited > timeout/waitShare || float64(s.open) >= minOpen+s.rate*timeout.Seconds()/workShare) {
+	shedding := now.Before(s.until)
+	if s.shedding.Store(shedding); shedding && (waited > timeout/waitShare || float64(s.open+unsent) >= minOpen+s.rate*timeout.Seconds()/workShare) {
 		s.until = now.Add(sheddingLasts)
-		return false
+		return true
 	}
+	return false
+}
+
+// begin counts a call whose request is whole, until end.
+func (s *shedder) begin() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.open++
-	return true
 }
 
 func (s *shedder) end(now time.Time, left, timeout time.Duration, succeeded bool) {
@@ -65,7 +75,7 @@ func (s *shedder) end(now time.Time, left, timeout time.Duration, succeeded bool
 	defer s.mu.Unlock()
 	s.open--
 	s.ended++
-	if succeeded && left < timeout/4 {
+	if succeeded && left < timeout/2 {
 		s.noteLate(now)
 	}
 }

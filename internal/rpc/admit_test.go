@@ -14,25 +14,35 @@ import (
 func TestSheddingNeedsProofAndEnds(t *testing.T) {
 	var s shedder
 	now := time.Now()
+	admit := func(now time.Time, waited, timeout time.Duration) bool {
+		if s.refuses(now, waited, timeout, 0) {
+			return false
+		}
+		s.begin()
+		return true
+	}
 	for range 10_000 {
-		if !s.admit(now, time.Second/2, time.Second) {
+		if !admit(now, time.Second/4, time.Second) {
 			t.Fatal("a burst was refused")
 		}
 	}
 	for range 5000 {
 		s.end(now, 0, time.Second, false)
 	}
-	if !s.admit(now, 0, time.Second) {
+	if !admit(now, 0, time.Second) {
 		t.Fatal("failures began the shedding")
 	}
 	for range lateCalls {
 		s.end(now, 0, time.Second, true)
 	}
 	now = now.Add(rateMemory)
-	if s.admit(now, 0, time.Second) || !s.admit(now, 0, time.Minute) || s.admit(now, 25*time.Second, time.Minute) {
+	if admit(now, 0, time.Second) || !admit(now, 0, time.Minute) || admit(now, 25*time.Second, time.Minute) {
 		t.Error("the wrong calls were refused")
 	}
-	if !s.admit(now.Add(sheddingLasts), 0, time.Second) {
+	if !s.refuses(now, 0, time.Minute, 1<<20) {
+		t.Error("responses that wait for a window did not count")
+	}
+	if !admit(now.Add(sheddingLasts), 0, time.Second) {
 		t.Error("the shedding went on")
 	}
 }
@@ -46,6 +56,9 @@ func TestLateCallsGetOthersRefused(t *testing.T) {
 	p.skipTo("127 status 8")
 	p.call(129, "Inline", "with no deadline")
 	p.skipTo("129 status 0")
+	p.open(131, "Inline", "grpc-timeout", "1H")
+	p.WriteData(131, true, message("with time to spare"))
+	p.skipTo("131 status 0")
 }
 
 func TestIntakeKnowsWhenBytesCame(t *testing.T) {

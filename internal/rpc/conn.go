@@ -27,9 +27,16 @@ const (
 	// pongEvery spaces the answers to pings. gRPC's clients measure bandwidth with a
 	// new ping as soon as the last is answered, which doubles the packets of a call.
 	pongEvery = 20 * time.Millisecond
+	// gaugeTime delays the answer to gaugePing. grpc-go makes its window twice what came
+	// before the answer, but only at a record rate. After one prompt answer it would stay
+	// at about 128 KiB, which a busy node that is slow to see it returned cannot live on.
+	gaugeTime = 250 * time.Millisecond
 )
 
 var drainPing, keepalivePing = [8]byte{'d'}, [8]byte{'k'}
+
+// gaugePing is what grpc-go measures bandwidth with.
+var gaugePing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 // conn is one client. Its reader starts calls, anyone may queue frames without
 // waiting, and its writer sends all that has gathered.
@@ -94,10 +101,14 @@ func (c *conn) unlock() {
 	work := c.out.Len() > 0 || c.finished()
 	c.mu.Unlock()
 	if work {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		c.wakeWriter()
+	}
+}
+
+func (c *conn) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -186,7 +197,11 @@ func (c *conn) takePing(f *http2.PingFrame) {
 	waiting := c.ping != nil
 	c.pong()
 	c.ping = new(f.Data)
-	if wait := pongEvery - time.Since(c.lastPong); wait <= 0 {
+	wait := pongEvery - time.Since(c.lastPong)
+	if f.Data == gaugePing {
+		wait = gaugeTime
+	}
+	if wait <= 0 {
 		c.pong()
 	} else if !waiting {
 		time.AfterFunc(wait, func() {

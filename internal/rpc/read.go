@@ -2,13 +2,13 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"math"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -26,6 +26,7 @@ var (
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
 	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
 
+	errBadTimeout   = status.New(codes.Internal, "malformed grpc-timeout")
 	errTooManyCalls = status.New(codes.ResourceExhausted, "the connection has too many unfinished calls")
 	errTooManyBytes = status.New(codes.ResourceExhausted, "the connection has too many bytes of requests on their way")
 )
@@ -36,18 +37,18 @@ type reader struct {
 	intake  intake
 	in      *bufio.Reader // of intake
 	parser  *http2.Framer
-	decoder *hpack.Decoder
+	decoder decoder
 	request request // the block of headers that is being read
+	earlier []byte  // its fragments before the last
 	relief  *time.Timer
 }
 
 func (c *conn) read(opening string) {
-	r := &reader{conn: c, intake: intake{nc: c.nc}}
+	r := &reader{conn: c, intake: intake{nc: c.nc}, decoder: decoder{limit: tableSize}}
 	r.in = bufio.NewReaderSize(&r.intake, 2*frameSize)
-	r.parser, r.decoder = http2.NewFramer(nil, r.in), hpack.NewDecoder(tableSize, r.request.take)
+	r.parser = http2.NewFramer(nil, r.in)
 	r.parser.SetMaxReadFrameSize(frameSize)
 	r.parser.SetReuseFrames()
-	r.decoder.SetMaxStringLength(maxHeaderBytes)
 	r.relief = time.AfterFunc(math.MaxInt64, r.run)
 	r.relief.Stop()
 	if err := r.open(opening); err != nil {
@@ -81,6 +82,30 @@ func (r *reader) open(opening string) error {
 type batch struct {
 	byService map[string]Inline
 	started   bool
+	// While calls are being refused, the rest are started by another goroutine. Else
+	// the reader would fall behind, and find all of them too old.
+	deferred []wholeCall
+}
+
+type wholeCall struct {
+	*Call
+	body []byte
+}
+
+func newBatch() *batch { return &batch{byService: map[string]Inline{}} }
+
+func (b *batch) startDeferred() {
+	if len(b.deferred) == 0 {
+		return
+	}
+	go func(calls []wholeCall) {
+		own := newBatch()
+		for _, call := range calls {
+			call.startUnary(call.body, own)
+		}
+		own.flush()
+	}(b.deferred)
+	b.deferred = nil
 }
 
 func (b *batch) flush() {
@@ -93,11 +118,12 @@ func (b *batch) flush() {
 // run reads until the connection ends, or until another goroutine has taken over
 // because a Flush is stuck, as it would be on a disk that hangs.
 func (r *reader) run() {
-	b := &batch{byService: map[string]Inline{}}
+	b := newBatch()
 	defer b.flush()
+	defer b.startDeferred()
 	for {
 		if !r.hasFrame() {
-			if b.started {
+			if b.startDeferred(); b.started {
 				r.relief.Reset(relieveAfter)
 				b.flush()
 				if !r.relief.Stop() {
@@ -105,7 +131,7 @@ func (r *reader) run() {
 				}
 			}
 			r.heard.Store(true)
-			r.awaitRoom()
+			r.handOver()
 		}
 		f, err := r.parser.ReadFrame()
 		if err == nil {
@@ -180,8 +206,12 @@ func (r *reader) takeFrame(f http2.Frame, b *batch) (err error) {
 	case *http2.PushPromiseFrame:
 		err = errProtocol
 	}
-	r.unlock()
-	if whole != nil {
+	r.mu.Unlock() // the writer is woken once for all that was read, by handOver
+	switch {
+	case whole == nil:
+	case len(body) <= frameSize && r.s.shedder.shedding.Load():
+		b.deferred = append(b.deferred, wholeCall{whole, bytes.Clone(body)})
+	default:
 		whole.startUnary(body, b)
 	}
 	return err
@@ -201,11 +231,16 @@ func (r *reader) takeHeaders(f http2.FrameHeader, fragment []byte, last bool) er
 	if r.request.size += frameHeaderSize + int(f.Length); r.request.size > maxHeaderBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	if _, err := r.decoder.Write(fragment); err != nil || last && r.decoder.Close() != nil {
+	if !last || r.earlier != nil {
+		if r.earlier = append(r.earlier, fragment...); !last {
+			return nil
+		}
+		fragment, r.earlier = r.earlier, nil
+	}
+	if !r.decoder.decode(fragment, &r.request) {
 		return errCompression
 	}
 	switch id := f.StreamID; {
-	case !last:
 	case id%2 == 0:
 		return errProtocol
 	case id <= r.lastID: // gRPC's requests have no trailers
@@ -224,19 +259,25 @@ func (r *reader) openCall(id uint32) {
 		return
 	}
 	req := &r.request
-	call := &Call{c: r.conn, id: id, method: r.s.methods[req.path], window: r.initialWindow, credit: window, ended: req.ended}
+	m := r.s.methods[req.path]
+	if req.timeout > 0 && req.grpc && m != nil && m.unary != nil {
+		if now := time.Now(); r.s.shedder.refuses(now, now.Sub(r.intake.arrived), req.timeout, len(r.blocked)) {
+			r.refuse(id)
+			return
+		}
+	}
+	call := &Call{c: r.conn, id: id, method: m, window: r.initialWindow, credit: window, ended: req.ended}
 	r.calls[id] = call
-	timeout, valid := parseTimeout(req.timeout)
-	if req.timeout != "" {
-		call.timeout, call.deadline = timeout, r.intake.arrived.Add(timeout)
+	if req.timeout > 0 {
+		call.timeout, call.deadline = req.timeout, r.intake.arrived.Add(req.timeout)
 	}
 	switch {
 	case !req.grpc:
 		call.refuseHTTP("415", "only gRPC is served on this port")
 	case !req.post:
 		call.refuseHTTP("405", "a gRPC call is a POST")
-	case req.timeout != "" && !valid:
-		call.finish(status.Newf(codes.Internal, "malformed grpc-timeout %q", req.timeout))
+	case req.badTimeout:
+		call.finish(errBadTimeout)
 	case call.method == nil:
 		call.finish(status.Newf(codes.Unimplemented, "unknown method %s", req.path))
 	case r.running >= 2*maxStreams:
@@ -278,9 +319,8 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 		body = call.in
 		call.setInput(nil)
 	}
-	if now := time.Now(); call.timeout > 0 && !r.s.shedder.admit(now, now.Sub(r.intake.arrived), call.timeout) {
-		call.finish(errOverloaded)
-		return nil, nil, nil
+	if call.timeout > 0 {
+		r.s.shedder.begin()
 	}
 	r.running++
 	return call, body, nil

@@ -5,7 +5,7 @@
 // connection's reader, take all that one read brought as a batch, and answer from
 // wherever the results turn up. journal/etcd-api.md has the reasons and the numbers.
 //
-// Frames and HPACK are golang.org/x/net's. There is no compression, and handlers
+// Frames and HPACK's encoder are golang.org/x/net's. There is no compression, and handlers
 // neither see nor set metadata.
 package rpc
 

@@ -17,6 +17,8 @@ const (
 	// the reader stops, which is all that a flood from a client that does not read achieves.
 	outData = 128 << 10
 	outMost = 4 << 20
+	// muchOutput is worth a write at once.
+	muchOutput = 16 << 10
 )
 
 // write sends the output until the connection ends.
@@ -28,8 +30,12 @@ func (c *conn) write() {
 		case <-c.ctx.Done():
 			return
 		}
-		runtime.Gosched() // whoever is ready to run adds to the output first
 		c.mu.Lock()
+		if c.out.Len() < muchOutput {
+			c.mu.Unlock()
+			runtime.Gosched() // whoever is ready to run adds to the output first
+			c.mu.Lock()
+		}
 		sending, c.out = c.out, sending
 		finished := c.finished()
 		c.pump()
@@ -51,10 +57,12 @@ func (c *conn) write() {
 	}
 }
 
-func (c *conn) awaitRoom() {
+// handOver has the writer send what the reader has queued, and waits if that is too much.
+func (c *conn) handOver() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	for c.out.Len() > outMost && !c.closed {
+		c.wakeWriter()
 		c.room.Wait()
 	}
 }
@@ -141,17 +149,30 @@ func (call *Call) sendTrailers() {
 	c, block := call.c, new([]byte)
 	if call.status == statusOK && call.answering {
 		block = &c.usual.success
-	} else if call.status == errOverloaded {
-		block = &c.usual.refusal
 	}
 	if *block != nil {
 		c.writeBlock(call.id, true, *block)
 	} else if call.answering {
 		*block = c.writeFields(call.id, true, appendStatus(nil, call.status)...)
 	} else {
-		*block = c.writeFields(call.id, true, appendStatus([]hpack.HeaderField{httpOK, grpcContent, noCompression}, call.status)...)
+		*block = c.writeFields(call.id, true, onlyTrailers(call.status)...)
 	}
 	call.end()
+}
+
+func onlyTrailers(st *status.Status) []hpack.HeaderField {
+	return appendStatus([]hpack.HeaderField{httpOK, grpcContent, noCompression}, st)
+}
+
+// refuse ends a stream for overload, at its headers. It never becomes a Call.
+func (c *conn) refuse(id uint32) {
+	if c.usual.refusal != nil {
+		c.writeBlock(id, true, c.usual.refusal)
+	} else {
+		block := c.writeFields(id, true, onlyTrailers(errOverloaded)...)
+		c.usual.refusal = block
+	}
+	c.frames.WriteRSTStream(id, http2.ErrCodeNo) // the request is not wanted
 }
 
 // refuseHTTP ends a request that is not gRPC.
