@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,11 @@ func starved(script Script, loops int) Script {
 // The crowd is milder: a closed loop of many patient callers.
 func overloadDrill(viaEtcd, crowd bool) Script {
 	return Script{nodes: 3, direct: true, cramped: true, settings: overloadSettings, play: func(r *run) error {
-		r.ledgerViaEtcd = viaEtcd
+		if r.ledgerViaEtcd = viaEtcd; viaEtcd {
+			// etcd's client has a goroutine for each call. Collecting often among so many
+			// stacks would put the driver behind. The ballast is never touched.
+			defer runtime.KeepAlive(make([]byte, 2<<30))
+		}
 		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(24)
 		cfg.Accounts, cfg.Rate, cfg.Duration = 50_000, 0, 10*time.Second
 		peak := new(ledger.Report)

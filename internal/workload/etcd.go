@@ -36,8 +36,7 @@ type etcdStore struct {
 	endpoints []*endpoint
 	turn      atomic.Uint64
 
-	queue   chan func()
-	callers atomic.Int64
+	callers callers
 
 	mu   sync.Mutex
 	adds map[string][]pendingAdd // has a key while a caller is working on it
@@ -65,7 +64,7 @@ type pendingAdd struct {
 
 // dialEtcd connects to each endpoint, in the clear if security is nil.
 func dialEtcd(endpoints []string, security *tls.Config) (*etcdStore, error) {
-	e := &etcdStore{queue: make(chan func()), adds: map[string][]pendingAdd{}}
+	e := &etcdStore{callers: callers{turns: make(chan struct{}, etcdCallers)}, adds: map[string][]pendingAdd{}}
 	for _, addr := range endpoints {
 		c, err := clientv3.New(clientv3.Config{Endpoints: []string{addr}, TLS: security, Logger: zap.NewNop()})
 		if err != nil {
@@ -78,31 +77,11 @@ func dialEtcd(endpoints []string, security *tls.Config) (*etcdStore, error) {
 
 // Close must not be called during a Send.
 func (e *etcdStore) Close() (err error) {
-	close(e.queue)
+	e.callers.close()
 	for _, c := range e.endpoints {
 		err = errors.Join(err, c.Close())
 	}
 	return err
-}
-
-// spawn runs a job on a goroutine that is kept, with the deep stack that gRPC
-// has grown, for later jobs.
-func (e *etcdStore) spawn(job func()) {
-	select {
-	case e.queue <- job:
-		return
-	default:
-	}
-	if e.callers.Add(1) > etcdCallers {
-		e.queue <- job
-		return
-	}
-	go func() {
-		job()
-		for job := range e.queue {
-			job()
-		}
-	}()
 }
 
 // do makes a call. A leader that is handing over drops proposals unapplied, and
@@ -150,7 +129,7 @@ func (e *etcdStore) Send(req *Request, done func(Result)) {
 		e.add(pendingAdd{req, done})
 		return
 	}
-	e.spawn(func() {
+	e.callers.run(func() {
 		ctx, cancel := context.WithDeadline(context.Background(), req.Deadline)
 		defer cancel()
 		done(e.call(ctx, req))
@@ -210,7 +189,7 @@ func (e *etcdStore) add(a pendingAdd) {
 	if busy {
 		return
 	}
-	e.spawn(func() {
+	e.callers.run(func() {
 		guess := a.Guess
 		for batch := e.takeAdds(key); len(batch) > 0; batch = e.takeAdds(key) {
 			res := e.addAll(key, guess, batch)
