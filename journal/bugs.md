@@ -309,3 +309,11 @@ Over a thousand went to the same three stores, and loading 300 servers failed. [
 ### A store took snapshots until it refused every write (`TestSnapshotsAreRefusedBeforeWritesAre`)
 
 Each ingest adds to L0. Large snapshots now wait from half the depth at which writes are refused.
+
+### The etcd API's responses went stale behind the client's window (`TestBandwidthIsGaugedOverSomeTime`, drill `overload-etcd`)
+
+An overloaded node answered in time, and the answers waited for a window that never grew. [overload.md](overload.md) has this and the next.
+
+### `malloc` kept large blocks, and a node passed `node.memory` by 44% (drill `overload-large`)
+
+It showed only with many cores, as glibc has an arena for each thread.

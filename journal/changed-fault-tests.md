@@ -157,3 +157,10 @@ On the record of 1,008 nodes, where 5,040 callers overlap on a few hot keys, por
 `checker/order.go` now first tries to build the order from the timestamps. It uses the same model and the same bounds of time, and can only say yes.
 Whatever it cannot order goes to porcupine as before. No workload, limit or demand changed, and that record was judged as it was saved.
 `TestFindsOrderAgreesWithTheGeneralSearch` compares the two on 6,000 keys, legal and not.
+
+## The driver of the etcd API's overload drills (awaits a second reader)
+
+| test | change |
+| --- | --- |
+| `overload-etcd`, `overload-etcd-crowd` | The driver has a ballast of 2 GiB, so that it collects less often, and reuses its newest idle goroutine and not its oldest. No limit, rate, time or bound on calls in flight changed. It makes the driver's lag easier to meet, and by itself left the share served at 6% ([overload.md](overload.md#the-etcd-api-the-queue-was-of-responses)). |
+| `TestSheddingNeedsProofAndEnds` | It follows the policy: the burst that must not be refused has waited a quarter of its time, where it was half. It gains the responses that wait for a window. |

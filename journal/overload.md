@@ -166,7 +166,7 @@ with the old ones, alternately. With 250 ms, which was kept, it made 163 and 169
 Still true: writes that wait on one leaderless range use up the window
 of all writes to that node, for up to a second.
 
-## The etcd API at three times its peak: not solved
+## The etcd API at three times its peak: the first attempts
 As an open loop with a timeout of 1 s, the etcd API collapses: 1-4% of the peak is served, with no failover and within its memory.
 On a whole core the driver could not offer that much (its lag passed 1 s), so the runs that count had 12 or 24 busy loops beside the nodes.
 
@@ -200,10 +200,45 @@ the open loop again, beside busy loops, and the closed one is `overload-etcd-cro
 
 So the kept version passed **once in four runs**, and that run is the one by which it was chosen. In the other three the driver was behind as well, by more than the drill allows. A profile of such a
 flood had etcd's client using 9 of 10 cores, with responses unread in its sockets, so those runs say little about the node; but nothing shows that the node would have passed them.
-Callers of that API should still bound their own calls in flight.
+[The cause was found later.](#the-etcd-api-the-queue-was-of-responses)
 
 The other drills since that server. `overload-etcd-crowd`: 82% and 70% of the peak. `overload-starved`: 114% of the writes. `overload`, with 7 cores for the driver: 78% and 187% of the writes.
 With 2 or 3 cores for it, all three runs failed, as it lagged by 1 to 1.5 s; they made 139%, 35% and 80%.
+
+## The etcd API: the queue was of responses
+With 20 cores for the drill it still served 11%, with the driver 443 ms behind. So cores were not the matter, and there were four faults.
+
+1. **The driver's collector.** etcd's client needs a goroutine for a call. The driver kept them in a first-in, first-out pool, so all 37,000 stacks were
+   shrunk and grown again in turn, and collections were frequent. It now takes the last that finished, and the drill has a ballast. At 48,000 calls a second
+   it then used 3.2 cores and lagged by 7 ms; at 41,000 it had used 7, and lagged by 300. **The nodes still served 6%.**
+2. **The client's window.** A temporary log showed each node answering 6,000 calls a second within 300 ms, and the driver getting next to none.
+   Nearly every response was waiting for HTTP/2's window of the connection, which was 128 KiB. A starved node takes a quarter of a second to see that returned,
+   and its responses queued behind it, oldest first. Refusals need no window, so they went on. grpc-go widens the window only when a ping shows a record
+   bandwidth, and prompt answers had presumably set one early. That ping is now answered after 250 ms, and the window grew to 0.5-2 MiB. Responses that wait for a
+   window also count as calls ahead, which keeps a client with a fixed window from collapse.
+3. **The reader both refused and served.** One thread's share of the core was the limit, so it fell behind and refused for age what the node had room for.
+   While calls are being refused, the rest are now started by other goroutines.
+4. **A refusal was dear:** the reader took 41% of a node, and HPACK 15%. A call is now refused at its headers, before it has any state, and the writer is woken once for a
+   read and not for each frame. The server has its own HPACK decoder, which takes 250 ns for a usual call and allocates nothing; x/net's takes 385.
+
+The wrong guess was that the fourth would be enough. Every trial follows, one run each. From the second on they were shortened (one closed loop of 4-5 s, and a
+flood of 10-14 s), on 13 cores. "Wait" and "work" are the parts of a call's timeout that `rpc/admit.go` allows.
+
+| version | wait; work | offered, ops/s | share of the peak; of its writes | driver's lag, p99 ms |
+| --- | --- | --- | --- | --- |
+| as it was, on 20 cores; on 14 | 1/12; 1/8 | 45,000; 41,000 | 11%; 9%, and 19%; 15% | 443; 300 |
+| cheap refusals, on 10 cores | 1/4; 1/5 | 59,000 | 1%; 1% | 1,166 |
+| the driver mended, and proof comes sooner | 1/4; 1/5 | 48,000 | 6%; 8% | 7 |
+| the same, with the log; once more, only to look at its sockets | 1/4; 1/5 | 81,000 | 4%; 5% | 316 |
+| a writer with much to send does not yield | 1/16; 1/5 | 60,000 | 50%; 45% | 13 |
+| blocked responses count; the reader yields to the writer (not kept) | 1/10; 1/4 | 69,000 | 50%; 48% | 55 |
+| the ping is answered late | 1/10; 1/4 | 53,000 | 85%; 80% | 15 |
+| the same | 1/6; 1/4 | 68,000 | 53%; 51% | 67 |
+| the reader only sorts; the machine's disk filled up, and 18 leaders were given up | 1/6; 1/4 | 36,000 | 50%; 25% | 230 |
+| the same | 1/6; 1/4 | 70,000 | 89%; 79% | 65 |
+
+1/6 and 1/5 were kept, as some calls were late with 1/4. [The runs of the whole drill](#every-drill-three-times) came after that choice.
+The late ping has a price, which was not measured: a new connection keeps its first window of 64 KiB for 250 ms, which slows a large response on a long link.
 
 ## Large values
 `overload-large` has 2,048 callers of 1 MiB values on nodes with `node.memory=512MiB`. With the bound on reads that await confirmation
@@ -214,6 +249,16 @@ Through the etcd API it took 914-989 MiB. Large calls now share a budget, which 
 grpc-go takes in every call's request before the handler can refuse it. Seam's own server refuses a message at its first frame if too many bytes
 are on their way, and `overload-large-etcd` then took 457 and 475 MiB. With the Go client's frames `overload-large` first failed, at 566 MiB. Each large frame had a new
 buffer; with a pool the next run took 507, which is a thin margin.
+
+With more cores both drills **failed** by far: 616 and 738 MiB, and 684 through the etcd API. Go kept to its 192 MiB, and the rest was `malloc`'s: once a large block has been freed,
+glibc takes such blocks from an arena for each thread, and keeps them. With its threshold fixed at 128 KiB (`node/malloc_cgo.go`) a node took 463, 518, 489, 553, 499 and 497 MiB, so two of six runs still failed.
+The engine took up to 120 MiB beside its cache, the program included. The cache is now 80 MiB smaller, which is a twentieth of it by default, and the next runs took 433 and, through the etcd API, 413.
+What mapping each large block costs in speed did not show through the noise.
+
+## Reads still crowded out writes
+With cores to spare for the driver, `overload-starved` served 98% of the peak's writes, and then **69% and 68%**, while the total was 140%. Reads that earn nothing still had a window of 512.
+It is now 256 while writes are held, and the next run made 105% in all and 106% of the writes. `overload` had passed all four of its runs before that, with 122%, 120%, 116% and 89% of the writes,
+and `overload-etcd-crowd` its one, with 94%.
 
 ## Background work
 A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times 5 ms, snapshots (at both

@@ -61,6 +61,14 @@ func TestLateCallsGetOthersRefused(t *testing.T) {
 	p.skipTo("131 status 0")
 }
 
+func TestBandwidthIsGaugedOverSomeTime(t *testing.T) {
+	p, began := newFixture(t).peer(), time.Now()
+	p.WritePing(false, gaugePing)
+	if p.skipTo("ping \x02"); time.Since(began) < gaugeTime {
+		t.Error("the ping was answered at once")
+	}
+}
+
 func TestIntakeKnowsWhenBytesCame(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux says what a socket holds")

@@ -26,7 +26,7 @@ var staticFields = func() (fields []field) {
 
 // decoder reads HPACK (RFC 7541). Its table holds what fields mean and not their text,
 // so a usual call allocates nothing. gRPC's clients add each call's timeout to the
-// table, and with a general decoder that was most of the cost of a refusal.
+// table, and with a general decoder that was a third of an overloaded reader's work.
 type decoder struct {
 	table       [tableFields]field // a ring
 	added, kept uint
