@@ -284,14 +284,14 @@ The limit of 128 operations is for each path, so nested `Txn`s of a few kilobyte
 answered with over 1 GiB, encoded on a worker. A larger request would have ended the node. The limit on a `Range`'s response now holds
 for a `Txn`'s too, and only one with a few reads is answered on a worker.
 
-## Open: a small disk that fills fast can stop its store for good
+## A small disk that filled fast stopped its store for good (`disk-one-full`)
 
 Once `disk-one-full` really filled its 512 MiB, it failed one run of two. The reserve did not hold: the disk reached its last block, a write to the
 engine's log failed, and the store could not reopen, having no room to flush what it recovered. The other nodes served every request and the cluster
 became whole without it, but the drill could not read back through that node. The logs show compactions and the Raft log's spare files each
 running into the end of the disk. And when a compaction gives up, its room returns for a moment, and the replicas that are behind take it.
 
-Four remedies were tried, each on top of those before, three runs at once. None was enough, so none was kept.
+Four remedies were tried, each on top of those before, three runs at once. None was enough.
 
 | remedy | passed |
 | --- | --- |
@@ -317,3 +317,8 @@ An overloaded node answered in time, and the answers waited for a window that ne
 ### `malloc` kept large blocks, and a node passed `node.memory` by 44% (drill `overload-large`)
 
 It showed only with many cores, as glibc has an arena for each thread.
+Watching the files' sizes five times a second showed what they missed: tables grew by 50 MB *after* the store had stopped taking entries.
+A replica that catches up logs faster than it applies, so the space was already spent. **The fix** is all four, and to count that debt:
+the memtables, and twice the entries that are not yet applied. Guessing the debt from the log's recent growth passed 5 of 6 runs in each of two
+forms (and 0 of 6 with a slip of mine, by which it never fell). Counting it passed 8 of 8, with at least 8 MiB always free. A store also stays
+"full" while it is catching up, as it had flapped.

@@ -32,7 +32,9 @@ type Options struct {
 	CacheBytes int64
 	// MemTableBytes is the size of one of Pebble's memtables. A few exist at a time.
 	MemTableBytes int64
-	Logger        *slog.Logger
+	// KeepFree is the disk space that compactions leave to the logs and the flushes.
+	KeepFree int64
+	Logger   *slog.Logger
 	// Fatal is called once, from any goroutine, if the disk fails or is found
 	// corrupt. It must not block. From then on every write returns that error.
 	Fatal func(error)
@@ -61,6 +63,7 @@ type Engine struct {
 	wal                *walFS
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
 	writtenAtReclaim atomic.Int64
+	unflushed        atomic.Int64
 	// syncing counts the callers that are waiting for durability.
 	syncing atomic.Int32
 	// reshaped is set when the tree has changed since overloaded was.
@@ -122,12 +125,18 @@ func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error 
 		e.syncing.Add(1)
 		defer e.syncing.Add(-1)
 	}
+	e.unflushed.Add(int64(b.Len()))
 	if err := b.Commit(durability); err != nil {
 		e.fail(err)
 	} else if durability.Sync {
 		e.syncs.Add(1)
 	}
 	return e.err()
+}
+
+// Unflushed is about how many bytes the memtables will take on disk.
+func (e *Engine) Unflushed() int64 {
+	return min(e.unflushed.Load(), stallMemTables*e.opts.MemTableBytes)
 }
 
 // Syncs counts the times that a caller has waited for durability. Whatever else

@@ -25,7 +25,7 @@ type failStopFS struct {
 }
 
 func newFailStopFS(e *Engine) *failStopFS {
-	return &failStopFS{FS: tableFS{e.fs}, e: e, unlisted: map[string]bool{}}
+	return &failStopFS{FS: tableFS{roomFS{e.fs, e.dir, e.opts.KeepFree}}, e: e, unlisted: map[string]bool{}}
 }
 
 // try runs op unless the Engine has failed, and fails it if op does.

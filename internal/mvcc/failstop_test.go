@@ -65,3 +65,23 @@ func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
 		}
 	}
 }
+
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30}, nil
+}
+
+func TestCompactionsLeaveTheLastOfTheDiskToFlushes(t *testing.T) {
+	e := must(Open(nearlyFullFS{vfs.NewMem()}, "db", Options{KeepFree: 2 << 20}))
+	for ts := range int64(2) {
+		fill(t, e, "k", 100, 1+ts)
+		check(t, flush(e))
+	}
+	lower, upper := storedSpan(everything)
+	if err := e.db.Compact(t.Context(), lower, upper, false); err == nil {
+		t.Error("a compaction took the space")
+	}
+	check(t, e.Sync())
+	check(t, e.Close())
+}

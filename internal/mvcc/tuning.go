@@ -92,6 +92,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
 func (e *Engine) flushEnded(info pebble.FlushInfo) {
 	if info.Err == nil && !info.Ingest {
+		e.unflushed.Store(max(e.Unflushed()-int64(info.InputBytes), 0))
 		for _, table := range info.Output {
 			e.shortcut.flushed.Store(max(e.shortcut.flushed.Load(), int64(table.LargestSeqNum)))
 		}

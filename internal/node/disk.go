@@ -19,7 +19,12 @@ const (
 	asideFolder = "store.aside" // and then store.aside.2, and so on
 )
 
-const spaceEvery = 250 * time.Millisecond
+const (
+	// A disk is looked at often only while it could fill within a few seconds.
+	spaceEvery, tightSpaceEvery = 250 * time.Millisecond, 50 * time.Millisecond
+	tightSpace                  = 4 << 30
+	roomLasts                   = 2 * time.Second
+)
 
 func (n *Node) path(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, name) }
 
@@ -48,6 +53,12 @@ func (n *Node) fitToDisk() {
 	}
 }
 
+// diskBytes returns 0 if the disk's size is not known.
+func (n *Node) diskBytes() int64 {
+	usage, _ := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
+	return int64(usage.TotalBytes)
+}
+
 // reserve is the free space below which a disk counts as full. Deletes, and the
 // compactions that turn them into free space, need room to work in.
 func reserve(total uint64) uint64 { return min(total/8, 1<<30) }
@@ -67,12 +78,32 @@ func spaceLeft(usage vfs.DiskUsage, was replica.Space) replica.Space {
 	return replica.Ample
 }
 
-func (in *instance) checkSpace() {
+func (in *instance) watchSpace() {
+	for pause := tightSpaceEvery; sleep(in.ctx, pause); {
+		if pause = spaceEvery; in.checkSpace() < tightSpace {
+			pause = tightSpaceEvery
+		}
+	}
+}
+
+// checkSpace tells the store how much room it has, and returns that in bytes.
+func (in *instance) checkSpace() uint64 {
 	usage, err := in.n.cfg.FS.GetDiskUsage(in.n.cfg.Dir)
+	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
 	was := in.store.Space()
 	space := spaceLeft(usage, was)
-	if err != nil || space == was {
-		return
+	if space < was && usage.AvailBytes < 4*reserve(usage.TotalBytes) {
+		// A little room counts only if it lasts, one state at a time: a compaction that
+		// gives up frees some for a moment, and replicas that are behind would take it all.
+		if space = was - 1; space == replica.Ample && in.store.Lagging() {
+			space = was
+		}
+		if space < was && time.Since(in.crampedAt) < roomLasts {
+			return usage.AvailBytes
+		}
+	}
+	if in.crampedAt = time.Now(); err != nil || space == was {
+		return usage.AvailBytes
 	}
 	in.store.SetSpace(space)
 	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); space {
@@ -83,4 +114,5 @@ func (in *instance) checkSpace() {
 	default:
 		log.Info("the disk has room again")
 	}
+	return usage.AvailBytes
 }

@@ -29,6 +29,9 @@ const (
 
 // instance is one opening of a store, with all that depends on its ID.
 type instance struct {
+	// crampedAt is when the disk last had no more room than the store believes.
+	crampedAt time.Time
+
 	n       *Node
 	id      uint64
 	store   *store.Running
@@ -65,7 +68,7 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
-		Accompanied: len(cfg.Join) > 1,
+		DiskBytes: n.diskBytes(), Accompanied: len(cfg.Join) > 1,
 	})
 	if err != nil {
 		return nil, err
@@ -85,7 +88,7 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 		return nil, err
 	}
 	in.links.Store(l)
-	in.every(spaceEvery, in.checkSpace)
+	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil

@@ -99,17 +99,18 @@ func (b *Batch) Append(r *Range, entries []*raftpb.Entry) {
 func (b *Batch) appendRun(r *Range, entries []*raftpb.Entry) {
 	term := entries[0].GetTerm()
 	b.records = appendUvarints(b.records, kindAppend, r.id, r.LastIndex()+1, term, uint64(len(entries)))
-	var cost int64
+	var cost, size int64
 	for _, e := range entries {
 		at := len(b.records)
 		b.records = appendEntry(b.records, e)
 		s := newSlot(uint64(at), b.records[at:])
 		r.push(term, s)
 		r.cache.push(e)
-		cost += s.cost()
+		cost, size = cost+s.cost(), size+int64(len(e.Data))
 	}
 	r.unplaced += len(entries)
 	b.log.live.Add(cost)
+	b.log.unreleased.Add(size)
 }
 
 func newSlot(position uint64, encoded []byte) slot {

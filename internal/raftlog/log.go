@@ -40,6 +40,8 @@ type Options struct {
 	// SegmentBytes is the size of a busy log's files; a quiet log uses smaller
 	// ones. The default is 16 MiB.
 	SegmentBytes int64
+	// KeepFree is the disk space that spare files leave alone.
+	KeepFree int64
 	// Seed should be random. It picks a new log's first segment number, which
 	// keeps users from storing a value that looks like one of its frames.
 	Seed uint64
@@ -62,7 +64,8 @@ type Log struct {
 	// end is the position after the last queued byte. It changes under mu.
 	end atomic.Uint64
 	// live is roughly how many bytes it would take to write all ranges afresh.
-	live atomic.Int64
+	live       atomic.Int64
+	unreleased atomic.Int64
 
 	rangesMu sync.Mutex
 	ranges   map[uint64]*Range
@@ -185,3 +188,6 @@ func (l *Log) Maintain() error {
 	}
 	return nil
 }
+
+// Unreleased is the size of the entries appended since Open that are not yet released.
+func (l *Log) Unreleased() int64 { return l.unreleased.Load() }

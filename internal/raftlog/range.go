@@ -183,7 +183,9 @@ func (r *Range) Release(index uint64) {
 
 func (r *Range) evict(through uint64) {
 	if first := r.firstCached(); through >= first {
-		r.cache.dropFront(int(through - first + 1))
+		n := int(through - first + 1)
+		r.uncache(r.cache.all()[:n])
+		r.cache.dropFront(n)
 	}
 }
 
@@ -213,7 +215,9 @@ func (r *Range) cutAfter(index uint64) {
 	}
 	r.discount(r.slots.all()[r.slots.len()-n:])
 	r.slots.dropBack(n)
-	r.cache.dropBack(min(n, r.cache.len()))
+	cached := min(n, r.cache.len())
+	r.uncache(r.cache.all()[r.cache.len()-cached:])
+	r.cache.dropBack(cached)
 	r.unplaced = max(0, r.unplaced-n)
 	r.released = min(r.released, index)
 	r.terms = r.terms[:r.run(index)+1]
@@ -222,6 +226,7 @@ func (r *Range) cutAfter(index uint64) {
 // restart empties the log, so that it continues after base.
 func (r *Range) restart(base entryID) {
 	r.discount(r.slots.all())
+	r.uncache(r.cache.all())
 	r.slots, r.cache = deque[slot]{}, deque[*raftpb.Entry]{}
 	r.unplaced, r.released = 0, 0
 	r.base = base
@@ -245,4 +250,12 @@ func (r *Range) discount(slots []slot) {
 }
 
 // stateCost is what the range costs without its entries.
+func (r *Range) uncache(entries []*raftpb.Entry) {
+	var size int
+	for _, e := range entries {
+		size += len(e.Data)
+	}
+	r.log.unreleased.Add(-int64(size))
+}
+
 func (r *Range) stateCost() int64 { return rangeOverhead + int64(len(r.meta.Start)) }

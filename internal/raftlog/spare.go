@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"math"
 	"syscall"
 )
 
@@ -37,10 +38,25 @@ func (l *Log) smallestSegment() int64 {
 	return pageEnd(min(quietSegmentBytes, l.opts.SegmentBytes))
 }
 
+// roomForSpares keeps spares from taking the last blocks of a disk, which would fail
+// whichever file grew next.
+func (l *Log) roomForSpares() int64 {
+	if l.opts.KeepFree == 0 {
+		return math.MaxInt64
+	}
+	usage, err := l.fs.GetDiskUsage(l.path)
+	if err != nil {
+		return math.MaxInt64
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(int64(usage.AvailBytes)+totalSize(l.spares)-l.opts.KeepFree, 0) / maxSpareFactor
+}
+
 // provide brings the spares to the size that the load calls for, reusing freed
 // segments where it can, and deletes the rest of them.
 func (l *Log) provide(freed []*segment) error {
-	reserve := l.reserve()
+	reserve := min(l.reserve(), l.roomForSpares())
 	size := max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
 
 	l.mu.Lock()

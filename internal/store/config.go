@@ -50,6 +50,8 @@ type Config struct {
 	// Accompanied is set if the node was told of other nodes. On a disk that is not
 	// shown to be current, it then serves nothing until it has found one.
 	Accompanied bool
+	// DiskBytes is the size of the disk, or 0 if that is not known.
+	DiskBytes int64
 	// PatrolShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	PatrolShare time.Duration

@@ -30,6 +30,10 @@ func (s *Store) Missed() []uint64 { return s.env.Peers.Missed() }
 // Engine is for metrics and for reclaiming space. Its data is the replicas'.
 func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
 
+// Owed is the space that the store has spent but its disk does not show yet: what
+// is in memtables, and what is logged but not applied, which is written twice more.
+func (s *Store) Owed() int64 { return s.env.Engine.Unflushed() + 2*s.env.Log.Unreleased() }
+
 // SetSpace tells the store how much room its disk has.
 func (s *Store) SetSpace(space replica.Space) { s.env.SetSpace(space) }
 

@@ -88,11 +88,22 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
+// memTableBytes is so small a part of the disk that, when that counts as exhausted,
+// the unflushed memtables still fit. A store that could not flush them would not reopen.
+func (cfg *Config) memTableBytes() int64 {
+	size := min(cfg.Settings.NodeMemory/32, 128<<20)
+	if cfg.DiskBytes > 0 {
+		size = min(size, cfg.DiskBytes/128)
+	}
+	return size
+}
+
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory := cfg.Settings.NodeMemory
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
-		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: min(memory/32, 128<<20), Logger: s.env.Logger, Fatal: s.fail,
-		Go: func(work func()) { s.runtime.Go(TaskDrain, work) },
+		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
+		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
+		KeepFree: min(cfg.DiskBytes*3/64, 384<<20), // less than an exhausted disk has
 	})
 	if err != nil {
 		return err
@@ -103,6 +114,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	}
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
+		KeepFree: min(cfg.DiskBytes/8, 1<<30), // what a full disk has
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,59 @@
+package raftlog
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 4 << 20, TotalBytes: 1 << 30}, nil
+}
+
+func TestSparesLeaveTheLastOfTheDiskAlone(t *testing.T) {
+	for keep, wantSpares := range map[int64]bool{1 << 20: true, 8 << 20: false} {
+		l, err := Open(nearlyFullFS{vfs.NewMem()}, "log", Options{KeepFree: keep})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := l.Maintain(); err != nil || len(l.spares) > 0 != wantSpares {
+			t.Errorf("keeping %d bytes free, it has %d spares: %v", keep, len(l.spares), err)
+		}
+		if err := l.Close(); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// A count that leaked would in the end make an empty disk look full.
+func TestUnreleasedFollowsEveryWayThatEntriesGo(t *testing.T) {
+	l, err := Open(vfs.NewMem(), "log", Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	r, b := l.Range(1), l.NewBatch()
+	add := func(from, to, term uint64) func() {
+		return func() {
+			for index := from; index <= to; index++ {
+				b.Append(r, []*raftpb.Entry{{Index: &index, Term: &term, Data: []byte("x")}})
+			}
+		}
+	}
+	for i, step := range []struct {
+		do   func()
+		want int64
+	}{
+		{add(1, 10, 1), 10}, {func() { r.Release(2) }, 8}, {add(8, 8, 2), 6}, {func() { r.Truncate(4) }, 4},
+		{func() { b.Reset(r, 20, 2) }, 0}, {add(21, 23, 2), 3}, {func() { b.Drop(r) }, 0},
+	} {
+		step.do()
+		l.Write(b, nil)
+		if got := l.Unreleased(); got != step.want {
+			t.Errorf("after step %d it is %d, want %d", i, got, step.want)
+		}
+	}
+}
