@@ -229,15 +229,20 @@ flood of 10-14 s), on 13 cores. "Wait" and "work" are the parts of a call's time
 | as it was, on 20 cores; on 14 | 1/12; 1/8 | 45,000; 41,000 | 11%; 9%, and 19%; 15% | 443; 300 |
 | cheap refusals, on 10 cores | 1/4; 1/5 | 59,000 | 1%; 1% | 1,166 |
 | the driver mended, and proof comes sooner | 1/4; 1/5 | 48,000 | 6%; 8% | 7 |
-| the same, with the log; once more, only to look at its sockets | 1/4; 1/5 | 81,000 | 4%; 5% | 316 |
+| the same, with the log, twice | 1/4; 1/5 | 81,000; 74,000 | 4%; 5%, and 9%; 11% | 316; 92 |
 | a writer with much to send does not yield | 1/16; 1/5 | 60,000 | 50%; 45% | 13 |
 | blocked responses count; the reader yields to the writer (not kept) | 1/10; 1/4 | 69,000 | 50%; 48% | 55 |
 | the ping is answered late | 1/10; 1/4 | 53,000 | 85%; 80% | 15 |
 | the same | 1/6; 1/4 | 68,000 | 53%; 51% | 67 |
 | the reader only sorts; the machine's disk filled up, and 18 leaders were given up | 1/6; 1/4 | 36,000 | 50%; 25% | 230 |
 | the same | 1/6; 1/4 | 70,000 | 89%; 79% | 65 |
+| the rate outlasts a pause | 1/6; 1/5 | 76,000 | 80%; 74% | 99 |
+| the same | 1/6; 1/4 | 67,000 | 62%; 52% | 120 |
+| the same | 1/6; 1/7 | 77,000 | 83%; 78% | not noted |
+| the same | 1/4; 1/6 | 75,000 | 74%; 69% | not noted |
 
-1/6 and 1/5 were kept, as some calls were late with 1/4. [The runs of the whole drill](#every-drill-three-times) came after that choice.
+The reader now takes 11% of a node. 046a241 has 1/6 and 1/5. The last four trials came after its runs, and chose the 1/7 of 62d6346.
+[The runs of the whole drill](#every-drill-three-times) did not bear that choice out.
 The late ping has a price, which was not measured: a new connection keeps its first window of 64 KiB for 250 ms, which slows a large response on a long link.
 
 ## Large values
@@ -259,6 +264,25 @@ What mapping each large block costs in speed did not show through the noise.
 With cores to spare for the driver, `overload-starved` served 98% of the peak's writes, and then **69% and 68%**, while the total was 140%. Reads that earn nothing still had a window of 512.
 It is now 256 while writes are held, and the next run made 105% in all and 106% of the writes. `overload` had passed all four of its runs before that, with 122%, 120%, 116% and 89% of the writes,
 and `overload-etcd-crowd` its one, with 94%.
+
+## Every drill, three times
+From clean exports, two drills at once: `overload-etcd` on 13 cores, and the others on 7. Other work had the rest of the machine, and the disk. No run had a failover or a wrong answer.
+Shares are of the peak, and of its writes.
+
+| drill | at | runs |
+| --- | --- | --- |
+| `overload` | 046a241 | 147%; 102%. 133%; 101%. 130%; 95%. |
+| `overload-starved` | 046a241 | 124%; 111%. 97%; 108%. 123%; 88%. |
+| `overload-etcd` | 046a241 | 91%; 85%. **69%; 65%.** 77%; 72%. The driver's lag was 55, 114 and 65 ms. |
+| | 62d6346 | **73%; 68%. 62%; 60%. 67%; 63%. 14%; 12%. 60%; 57%.** The lag was 244, 164, 215, 924 and 179 ms. |
+| `overload-etcd-crowd` | 62d6346 | 99%. **51%. 60%.** |
+| `overload-large` | 046a241 | 465, 485 and **583** MiB. |
+| | 62d6346 | 351 and 317 MiB, in two runs that were meant to catch the 583 again, and served fewer calls. |
+| `overload-large-etcd` | 62d6346 | 453, 426 and 334 MiB. |
+
+**Not explained.** In `overload-etcd` the share falls as the driver's lag rises, and lag is taken from each call's second. Whether 62d6346 is worse than 046a241 cannot be told:
+they were not run alternately, and in the last minutes every drill was slower. The crowd's calls all succeeded, at about half the rate; those runs were not profiled, so a
+regression is not ruled out. Nor is it known whether the 583 MiB were Go's or the engine's.
 
 ## Background work
 A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times 5 ms, snapshots (at both
