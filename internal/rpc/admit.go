@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,11 +18,10 @@ const (
 	lateCalls     = 64
 	rateMemory    = 500 * time.Millisecond
 	sheddingLasts = 2 * time.Second
-	rateDecay     = 3 * time.Second
 	// Meanwhile a call may have waited for the reader for one part in waitShare of its
 	// time. The calls ahead of it may be minOpen, and what ends in one part in workShare.
 	waitShare = 6
-	workShare = 7
+	workShare = 5
 	minOpen   = 256
 
 	// A read of busyRead bytes suggests that more is waiting. Up to maxAhead is fetched.
@@ -52,9 +50,7 @@ func (s *shedder) refuses(now time.Time, waited, timeout time.Duration, unsent i
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if passed := now.Sub(s.since); passed >= rateMemory {
-		// One pause must not narrow the way, or each narrow period would bring on the next.
-		kept := s.rate * math.Exp(-float64(passed)/float64(rateDecay))
-		s.rate, s.ended, s.late, s.since = max(float64(s.ended)/passed.Seconds(), kept), 0, 0, now
+		s.rate, s.ended, s.late, s.since = float64(s.ended)/passed.Seconds(), 0, 0, now
 	}
 	if waited > timeout/4 {
 		s.noteLate(now)
