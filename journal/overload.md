@@ -297,3 +297,7 @@ It was measured with three nodes on two cores, 600,000 accounts in 12 ranges, `r
 
 So it rests, and the work still gets done, but **no gain shows**: these digests were too small a part of the load. It has not been measured
 with large snapshots. A digest is one step, so it rests only between ranges.
+
+## Where it stands
+62d6346 was taken back in 1905c99. One run each there, alone on 20 cores: `overload-etcd` served 74% of the peak and **69% of its writes, and so failed**;
+`overload-etcd-crowd` passed with 97%. So the etcd API no longer collapses, but sits at the limit rather than above it.
