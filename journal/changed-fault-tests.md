@@ -102,7 +102,7 @@ By reading the tests' diffs, unless a run is named.
 
 | test | verdict |
 | --- | --- |
-| the placement model | **Weaker in eight bounds, and not restored;** see below. |
+| the placement model | **Was weaker in eight bounds,** since restored; see below. |
 | `recovery`, with over 25 endpoints | Was weaker: most nodes read only the run's ranges. Each now also reads the whole keyspace with a limit of one key, for which every range's leader must be confirmed. Only the first reads all the data. Tried on three nodes with the threshold lowered, and not yet at size. |
 | `recovery`, 64 nodes at a time | Was weaker: the 30 s had been for all nodes in turn. Up to 25 nodes, they are again. Above that it is still each node's own time. |
 | `durable`, `staged` and the first sample of metrics, 64 at a time | As strict: the same requests, with the same patience. |
@@ -120,7 +120,7 @@ By reading the tests' diffs, unless a run is named.
 
 ### The placement model's bounds
 
-| case | old bound | now | takes |
+| case | old bound | loosened to | took |
 | --- | --- | --- | --- |
 | 3 stores to 12, moves | 4,725 | 5,625 | 5,196 and 5,320 |
 | the same with stale facts | 2,700 | 3,600 | 3,444 |
@@ -136,7 +136,9 @@ nearly every count of moves within its old bound, but balance came later: with o
 Of some 35 settings of the gains, one met every old bound in the table on the test's seed: the rule and half the gain for following only up to
 19 stores, and twice the gain for single replicas. It then moved a replica after coming to rest, which the test forbids; missed a bound on the next seed;
 raised the peers at 12 stores from 3 to 7; and balanced 1,008 stores after 512 s. That is fitting a seed, so it was not kept.
-**The bounds stay loosened, and the policy owes the difference.**
+
+**All eight bounds have since been restored,** by [changes to the policy](placement.md#winning-back-the-extra-moves), with the model, its seed and the newer bounds
+untouched. That entry has the results on other seeds, a few of which still miss. The restoration awaits a second reader.
 
 ### Mutants that were caught by luck
 

@@ -145,6 +145,43 @@ Following also had one gain for all lengths of run, though short runs have more 
 policy had not come to rest there either, and nobody had looked. All chances now fall in
 proportion beyond 250 stores.
 
+## Winning back the extra moves
+Teams came with eight of the model's bounds loosened. Counted by `Step.Reason`, the waste was nearly all in following a
+neighbor and in finishing those moves: after a store died, 198 repairs and then 33 follows. Its causes, and the cures:
+
+- **Detours.** A move was judged by the means of the stores left and joined. None may now be more than half the tolerance on the wrong side of its share.
+- **The repair chose well enough, and balancing undid it.** One successor's count was fresh and the other's seconds old. And a repair
+  cuts runs short, so many more ends follow than the gain is meant for. Balancing now nearly stops during repairs, and following counts only the gap beyond the tolerance.
+- **Moves that gossip cannot see yet.** With slow snapshots, far too many ranges set out before the new stores looked full. Replicas beyond
+  three for each leader are moves under way, and `pace` sets them against what the stores lack.
+- **Cold ranges made room for a hot span, and came back when it left.** They now wait for the hot ones.
+- **Slow ends.** Without detours single replicas must do more: they go sooner to an empty store, and to close a calm cluster's last gap.
+  A store with too many or too few leaders trades with any store across the mean.
+
+Twenty seeds (401-420) that had no part in choosing the gains, before and after. Moves are the median and the most.
+
+| case (bound) | moves | seeds over the bound | neighbors together, % | peers |
+| --- | --- | --- | --- | --- |
+| 3 stores to 12, one zone (4,725) | 5,266, 5,434 → 4,581, 4,681 | 20 → 0 | 88 → 82 | 9.6 → 10.6 |
+| three zones (4,725) | 5,106, 5,250 → 4,551, 4,631 | 20 → 0 | 91 → 86 | 6.9 → 7.7 |
+| stale facts (2,700) | 3,337, 3,806 → 2,475, 2,613 | 20 → 0 | 85 → 83 | 7.5 → 7.8 |
+| 3 stores to 9 (1,300) | 1,505, 2,000 → 1,242, 1,320 | 20 → 1 | 93 → 87 | 4.9 → 5.5 |
+| a dead store (1.1 for each replica) | 219, 369 → 203, 216 | about 10 → 0 | 82 → 74 | 4.8 → 5.0 |
+| skewed load (2,500) | 2,936, 3,364 → 2,368, 2,685 | 20 → 1 | 86 → 78 | 7.2 → 7.7 |
+| 12 stores, 600 ranges (1,450) | 1,661, 1,826 → 1,407, 1,501 | 20 → 1 | 91 → 84 | 5.6 → 7.1 |
+| then a hot span (200) | 219, 267 → 110, 143 | 16 → 0 | 88 → 80 | 5.7 → 7.2 |
+| 48 stores | 4,746, 5,482 → 4,063, 4,275 | | 91 → 87 | 3.1 → 4.1 |
+
+The price is in the last two columns: detours also tidied ranges onto teams. At 300 stores (4 seeds) it takes 25,700-26,000 moves, not 29,000,
+and 150-167 s, not 120, with 2.6 peers and 84% together. At 1,008 two seeds took 714 and 726 s with 54% together; the earlier policy took 787 s on the first, with 61%.
+All of this is the model: real processes were not measured again.
+
+The bounds hold on the test's seed, and not on every seed. Balance came late on 5 seeds of 20 with stale facts (10 before) and on 3 with the hot span
+(4 before), and 2 runs of 40 took a step after coming to rest (12 before). Two earlier versions failed the test's seed by such a step, which is what led to the last cure above.
+**One store added to 300** was balanced within 60 s on three seeds of four. On the fourth the cluster came to rest short of the goal, probably
+because the stores within reach had given all that they may. Two cures were not kept. Letting a move leave stores a whole tolerance below their share missed the bound at 9 stores on 7 seeds
+of 20. Letting single replicas leave stores twice as far below raised the peers at 300 stores to 4.0. Ignoring neighbors in a repair did not clearly help.
+
 ## Moving before splitting
 A new cluster's ranges split faster than its founders could send them away. So a range that is
 due to split, on a store with more than twice its share, moves first, and splits where it lands.
@@ -169,10 +206,9 @@ keeps its replicas. [scale.md](scale.md) has the measurement.
 ## What falls short
 - **Few peers cost failover headroom.** A dead store's leaders go to its two to four teammates, which
   lead up to half as much again until it is back or rebuilt.
-- A small cluster makes 10-30% more moves than it must, and 50% with slow snapshots and facts 10 s old.
-  The last few percent of balance come more slowly: one store added to 300 is within 20% of
-  the mean after 109 s, where it was 13.
-- A repair breaks up runs (92% together, then 78%, at 9 stores), and nothing mends them but later moves.
+- A small cluster makes up to 5% more moves than it must, and 10% with slow snapshots and facts 10 s old.
+  One store added to 300 is usually within 20% of the mean in half a minute, but can stop short of it.
+- A repair breaks up runs (87% together, then 74%, at 9 stores), and nothing mends them but later moves.
 - When nine of 12 stores start leaving at once, leaders that have not heard yet
   move replicas onto them: 5,300-5,700 moves where 4,500 were needed.
 - Replicas are balanced by count, not bytes. A full store takes no more, but sheds none.

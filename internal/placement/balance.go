@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -15,9 +16,14 @@ import (
 // Few ranges strike out for a team by themselves. Most follow a neighbor, so that
 // the keyspace lies on the teams in runs, and a merge seldom has to move data.
 const (
-	strikeGain = 0.9
+	strikeGain = 0.1
 	followGain = 0.07
-	shiftGain  = 0.1
+	shiftGain  = 0.15
+	// Single replicas go sooner to an empty store among full teammates, and to close
+	// a last small gap, which would otherwise keep the cluster from rest for minutes.
+	emptyBoost, finishBoost = 10, 16
+	// yieldPace slows the cold ranges of a store that its hot ones are about to leave.
+	yieldPace = 0.1
 	// Beyond promptUpTo stores, gossip slows in proportion to their number.
 	promptUpTo = 250
 	// longestRun is the length of run aimed for, if stores hold several such.
@@ -84,14 +90,19 @@ type prospect struct {
 	to team
 	// These are means: of the stores that it would leave, and of those it would join.
 	leftExcess, joinedExcess, leftLoad, joinedLoad float64
-	tolerance                                      float64
+	// These are the excess of the emptiest that it would leave, and of the fullest it would join.
+	leastLeft, mostJoined float64
+	tolerance             float64
 }
 
 func (m prospect) gap() float64 { return m.leftExcess - m.joinedExcess }
 
+// detour reports whether the means hide a store that would need another move to make up for this one.
+func (m prospect) detour() bool { return max(-m.leastLeft, m.mostJoined) > m.tolerance/2 }
+
 // consider reports whether the range could move to the stores.
 func (p *plan) consider(to team) (m prospect, ok bool) {
-	m.to = to
+	m.to, m.leastLeft, m.mostJoined = to, math.Inf(1), math.Inf(-1)
 	var moves, leading float64
 	for _, s := range to {
 		switch {
@@ -103,6 +114,7 @@ func (p *plan) consider(to team) (m prospect, ok bool) {
 			return m, false
 		}
 		moves++
+		m.mostJoined = max(m.mostJoined, s.excess())
 		m.joinedExcess, m.tolerance = m.joinedExcess+s.excess(), max(m.tolerance, replicaTolerance(s))
 		if !p.c.slow(s) {
 			m.joinedLoad, leading = m.joinedLoad+s.Load, leading+1
@@ -113,6 +125,7 @@ func (p *plan) consider(to team) (m prospect, ok bool) {
 	}
 	for _, s := range p.voters {
 		if !slices.Contains(to[:], s) {
+			m.leastLeft = min(m.leastLeft, s.excess())
 			m.leftExcess, m.leftLoad = m.leftExcess+s.excess()/moves, m.leftLoad+s.Load/moves
 		}
 	}
@@ -121,7 +134,16 @@ func (p *plan) consider(to team) (m prospect, ok bool) {
 }
 
 // evens reports whether a move would even out replicas, and not at the cost of load.
-func (p *plan) evens(m prospect) bool { return m.gap() > m.tolerance && !p.burdens(m) }
+func (p *plan) evens(m prospect) bool { return m.gap() > m.tolerance && !m.detour() && !p.burdens(m) }
+
+// takes decides on a move that evens out replicas. A small surplus on overloaded stores
+// is left to their hot ranges, which must go anyway: cold ones would have to come back.
+func (p *plan) takes(m prospect, probability float64) bool {
+	if p.cold() && m.leftLoad > p.c.meanLoad+p.c.loadTolerance() && m.leftExcess < p.leader.share/2 {
+		probability *= yieldPace
+	}
+	return p.chance(p.c.pace * probability)
+}
 
 func (p *plan) burdens(m prospect) bool {
 	return !p.cold() && m.joinedLoad+p.r.Load/Replication > max(m.leftLoad, p.c.meanLoad+p.c.loadTolerance()/2)
@@ -151,8 +173,10 @@ func (p *plan) follow() Step {
 		if !ok || !p.evens(m) || p.c.ring.scatters(m.to) {
 			continue
 		}
-		// Stores with a vast surplus must not flood the few that are next to them.
-		if gap := min(m.gap(), m.tolerance-2*m.joinedExcess); p.chance(followGain * p.runLength() * gap / max(m.to[0].share, 1)) {
+		// Only the gap beyond the tolerance counts, since after a repair runs are short and
+		// their ends many. And a vast surplus must not flood the few stores next to it.
+		gap := min(m.gap()-m.tolerance, m.tolerance-2*m.mostJoined)
+		if p.takes(m, min(followGain*p.runLength()*gap/max(m.to[0].share, 1), 1)) {
 			return p.setOut(m.to, "to balance replicas, beside a neighbor")
 		}
 	}
@@ -171,7 +195,7 @@ func (p *plan) strikeOut() Step {
 		return p.setOut(m.to, "to keep the stores' peers few")
 	}
 	run, held := p.runLength(), max(m.leftExcess+p.leader.share, 1)
-	if p.evens(m) && m.joinedExcess < 0 && p.chance(p.urgency()*min(strikeGain/run, shiftGain)/run*m.gap()/held) {
+	if p.evens(m) && m.joinedExcess < 0 && p.takes(m, p.urgency()*strikeGain/run*m.gap()/held) {
 		return p.setOut(m.to, "to balance replicas")
 	}
 	return Step{}
@@ -202,8 +226,8 @@ func (p *plan) escape() Step {
 }
 
 // shift may replace one replica by a store within reach. That adds peers, and so
-// is only for a gap that no move to the store's team would close: one between
-// teammates, such as a repair or a single new store leaves.
+// is only for a gap that no move to the store's team would close without a detour: one
+// between teammates, such as a repair or a single new store leaves.
 func (p *plan) shift() Step {
 	to, near := team(p.voters), p.c.ring.around(p.leader)
 	i, s := p.rnd.IntN(Replication), near[p.rnd.IntN(len(near))]
@@ -215,11 +239,17 @@ func (p *plan) shift() Step {
 	if !ok || !p.evens(m) || p.c.ring.scatters(to) {
 		return Step{}
 	}
-	if whole, ok := p.consider(p.c.track.teamAt(s.point(p.rnd.Float64()))); ok && whole.gap() > m.gap()/2 {
+	gain := shiftGain
+	switch whole, ok := p.consider(p.c.track.teamAt(s.point(p.rnd.Float64()))); {
+	case p.c.calm && m.gap() < 1.25*m.tolerance && !(ok && p.evens(whole)):
+		gain *= finishBoost
+	case !ok || whole.gap() <= m.gap()/2:
+		gain *= 1 + emptyBoost*max(-s.excess(), 0)/max(s.share, 1)
+	case !whole.detour():
 		return Step{}
 	}
 	gap := min(m.gap(), 4*(m.tolerance-m.joinedExcess))
-	if !p.chance(Replication * shiftGain / p.runLength() * gap / float64(max(from.Replicas, 1))) {
+	if !p.takes(m, Replication*gain/p.runLength()*gap/float64(max(from.Replicas, 1))) {
 		return Step{}
 	}
 	return p.setOut(to, "to balance replicas within a team")

@@ -41,7 +41,7 @@ func TestGrowAndShrink(t *testing.T) {
 		t.Run(fmt.Sprint(zones, " zones"), func(t *testing.T) {
 			m := threeStores(t, zones, 2000)
 			m.addStores(9, zones)
-			m.expect("12 stores", 0.1, 90, 4500*1.25)
+			m.expect("12 stores", 0.1, 90, 4500*1.05)
 			if m.together() < 0.8 {
 				t.Error("too many neighbors are on different stores")
 			}
@@ -68,7 +68,7 @@ func TestGrowWithStalerFactsAndSlowSnapshots(t *testing.T) {
 	m := threeStores(t, 3, 1000)
 	m.staleness, m.snapshots, m.inFlight = 10, 2, math.MaxInt
 	m.addStores(9, 3)
-	m.expect("12 stores", 0.1, 240, 2250*1.6)
+	m.expect("12 stores", 0.1, 240, 2250*1.2)
 }
 
 func TestUnequalZonesComeToRest(t *testing.T) {
@@ -82,7 +82,7 @@ func TestUnequalZonesComeToRest(t *testing.T) {
 func TestSilentStoreKeepsItsReplicasUntilDead(t *testing.T) {
 	m := threeStores(t, 3, 600)
 	m.addStores(6, 3)
-	m.expect("9 stores", 0.1, 90, 1500)
+	m.expect("9 stores", 0.1, 90, 1300)
 	m.stores[4].Status = Silent
 	m.expect("one silent", 0.1, 40, 0)
 	m.stores[4].Status = Live
@@ -90,7 +90,7 @@ func TestSilentStoreKeepsItsReplicasUntilDead(t *testing.T) {
 
 	held := m.stores[4].Replicas
 	m.stores[4].Status = Dead
-	m.expectGoal("one dead", func() bool { return m.stores[4].Replicas == 0 }, 10, held*13/10)
+	m.expectGoal("one dead", func() bool { return m.stores[4].Replicas == 0 }, 10, held*11/10)
 }
 
 func TestSkewedLoadSpreads(t *testing.T) {
@@ -99,18 +99,18 @@ func TestSkewedLoadSpreads(t *testing.T) {
 		m.ranges[i].Load = 10_000 / math.Pow(float64(rank+1), 0.9)
 	}
 	m.addStores(9, 3)
-	m.expectGoal("12 stores", func() bool { return m.even(load, 0.5) && m.even(leaders, 0.3) }, 120, 2250*1.4)
+	m.expectGoal("12 stores", func() bool { return m.even(load, 0.5) && m.even(leaders, 0.3) }, 120, 2250*1.1+25)
 }
 
 func TestHotSpanLeavesItsStores(t *testing.T) {
 	m := threeStores(t, 3, 600)
 	m.addStores(9, 3)
-	m.expect("12 stores", 0.1, 90, 1900)
+	m.expect("12 stores", 0.1, 90, 1450)
 	m.addRanges(36)
 	for _, r := range m.ranges[600:] {
 		r.Load = 2000
 	}
-	m.expectGoal("hot span", func() bool { _, mean, most := m.extent(load); return most < 1.4*mean }, 90, 260)
+	m.expectGoal("hot span", func() bool { _, mean, most := m.extent(load); return most < 1.4*mean }, 90, 200)
 }
 
 func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
@@ -137,7 +137,7 @@ func TestLargeClusterKeepsPeersFew(t *testing.T) {
 	m.addRanges(8000)
 	m.expect("300 stores", 0.2, 240, 24_000*1.3)
 	m.addStores(1, 3)
-	m.expect("one more", 0.2, 150, 400)
+	m.expect("one more", 0.2, 60, 400)
 	if mean, most := m.peers(); mean > 4 || most > 15 || m.together() < 0.8 {
 		t.Error("stores have too many peers, or neighbors are apart")
 	}

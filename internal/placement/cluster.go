@@ -44,7 +44,9 @@ type Cluster struct {
 	meanLeaders, meanLoad, rangeLoad float64
 	// slowAbove is the Delay from which a store is slow.
 	slowAbove time.Duration
-	calm      bool
+	// pace scales the chance of every move that evens out replicas.
+	pace float64
+	calm bool
 }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
@@ -76,6 +78,7 @@ func NewCluster(facts []Store) *Cluster {
 	assignShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
+	c.pace = pace(stores)
 	c.calm = !slices.ContainsFunc(stores, c.wantsChange)
 	return c
 }

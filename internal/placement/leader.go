@@ -49,6 +49,15 @@ func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
 func (c *Cluster) leaderTolerance() float64 { return max(1.5, 0.1*c.meanLeaders) }
 func (c *Cluster) loadTolerance() float64   { return max(500, 0.25*c.meanLoad) }
 
+// leadersApart reports whether a transfer between two stores is worth making. A store far
+// from the mean may share few ranges with one as far on the other side, and would take
+// minutes over its last transfers. So any store across the mean will do.
+func (c *Cluster) leadersApart(from, to *store) bool {
+	above, below := float64(from.Leaders)-c.meanLeaders, c.meanLeaders-float64(to.Leaders)
+	gap, tolerance := above+below, c.leaderTolerance()
+	return gap > tolerance || gap > 1.5 && min(above, below) > 0 && max(above, below) > tolerance/2
+}
+
 // ready reports whether s, a voter, could take over at once.
 func (p *plan) ready(s *store) bool {
 	m, _ := p.member(s)
@@ -108,7 +117,7 @@ func (p *plan) balanceLeaders() Step {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance load"}
 		}
 		gap := float64(from.Leaders - to.Leaders)
-		if gap <= p.c.leaderTolerance() || !p.cold() && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
+		if !p.c.leadersApart(from, to) || !p.cold() && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
 			continue
 		}
 		gain := leaderGain
