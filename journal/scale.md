@@ -51,8 +51,8 @@ again in its kernel, its tunnel and its virtual disk. The machines were 75-93% b
 2 ms to 6, with a p99 of 41.
 
 A profile of such a server has no peak: a fifth is system calls, a tenth the scheduler. What would help is fewer packets.
-Stores have since been put in [teams](placement.md#teams-and-runs), with two to four peers each. What that gains at this size
-is not measured.
+Stores have since been put in [teams](placement.md#teams-and-runs), with two to four peers each. In the next full run the floor's p99
+was 31 ms where it had been 116, on other machines and with much else changed. The moves kept the median store connected to 17-20 others.
 
 ## The slowest machines set the p99
 
@@ -113,7 +113,7 @@ Uniform keys did no better than skewed ones, and the bare round trip to the driv
 the main cause. But three things in placement worked against it, and are changed: a store had 20 peers at 48 and 8 at 12, so
 its batches were smaller; a young cluster of 48 took about 100 s to spread, and the run began after 40; and a range could take
 20,000 requests a second, a whole server's worth, without splitting. In a cluster of more than six, a range now splits at half
-the mean store's load. None of this can be measured on one machine's cores.
+the mean store's load. With these, a new transport and a driver for three servers instead of four, 48 gave 91% and 88% of 12.
 
 ## The promise check that did not finish
 
@@ -129,6 +129,63 @@ That rehearsal failed `sufficient`, and showed that any larger run would have: t
 node, so the Go client's share of the operations fell to 4%, and would have been 0.3% at 1,008. It now keeps a fifth. The next
 run failed `sufficient` too, with 181 of the Go client's swaps where 220 are needed: 81 nodes on 7 cores served a fifth of the operations
 that were due. Every other check held in both, and I did not run it again.
+
+## The promise check at 1,008 nodes: two more stops
+
+**It took minutes to begin.** It fetched each node's metrics in turn before recording, about 0.2 s each on those machines, and had not
+begun when the ledger and the pauses were over (278fa64). It now fetches 64 at once.
+
+**Its judge ran out of memory.** With 5,040 callers and answers that took a second, dozens of operations overlap on a hot key, and porcupine
+tries subsets of them. It held 31 GiB after 100 s, and I stopped it. But the timestamps give the order of nearly all writes, and a
+read that fits loses nothing by going first. `checker/order.go` builds that order and tests each step against the same model, and porcupine
+gets only the keys for which that fails. The saved record was then judged in 19 s, and passed. Deletes have no timestamp and are still
+searched: on made-up histories, overlaps of up to 500 ticks were all decided, and one of 900 was not.
+
+## One range's thousand parts followed it
+
+At 16eb427 the load of 60 million accounts failed: a driver's writes to one range were refused for a minute. Three stores that were no founders
+held 1,560, 1,368 and 846 replicas, where the share was 83. A range had been on its way to them when it began to split. Both halves of a split
+keep its heading, so every part went on to the same three, and those moves filled the queue in which a move to elsewhere would have waited.
+
+A move now ends when the store that it has reached is crowded (`TestPartsOfAMovingRangeDoNotCrowdItsGoal`). My first version ended it when any
+store of the goal was crowded by gossip's count, which made five of the model's tests slower or dearer than their limits. The next load took 47 s
+where that one had not finished in 130, and the fullest store that I saw had 406. That is one run each, with the change below and others between
+them. On 36 local processes the pile-up did not occur with either build (peaks of 456 and 410).
+
+## Snapshots made stores refuse all writes
+
+In the same run, write p99 rose to the 10 s timeout for some drivers at a time, while reads stayed at 40 ms. 114,645 requests failed in 400 s.
+I first suspected the moves of the journal's tails, and the logs showed nothing wrong with them. The metrics did: the stores that refused had 32 to 62
+sublevels in Pebble's L0, and served no write at all. A snapshot too large for a batch is ingested, which forces a flush, and they were counting two
+flushes for each snapshot. Balancing sent 45 snapshots a second in all, and one or two a second to a slow machine outran its compactions. At 32 sublevels
+a store refuses writes, but it went on accepting snapshots. The load that failed above had the same error.
+
+A store now refuses such a snapshot from 16 sublevels on (`TestSnapshotsAreRefusedBeforeWritesAre`). In the next run the deepest L0 in two looks at all stores was 24, and
+the two drivers whose reports I kept had no failure in 750 s. Compactions
+also lost their low priority between the two runs, so the credit is shared.
+
+**Not mended:** the moves themselves. Minutes after the load, the cluster still sends 35 to 45 snapshots a second, mostly to even out counts
+that moves for load have upset, where merges need two or three.
+
+## The simulator at 1,000 nodes is slow
+
+A profile of the run that seemed to hang had 77% of its time in the simulator's model of gossip, where every node weighs every other four times a
+second, inside a rehearsal, which boots a copy of the whole cluster. That cost is the model's, and is quadratic. With 300 nodes the run has 21
+rehearsals and takes 226 s, so 1,000 should take some 45 minutes. I gave it over 50, and it had not ended. A second profile, late in that time, was also in a rehearsal, but in the
+stores' own loops. Every wait there has a limit in simulated time, and none was exceeded, so I take it for slowness; **that is not proven**.
+
+## Every node reads every range
+
+With 1,014 nodes the check `recovery` failed: 52 s, where 30 are allowed. No range had been unavailable, and the ledger had had no
+failure. The check has each node make a current read of all 3,600 ranges, so each connects to every leader: the median node ended with 2,095 files and sockets,
+where an idle one has 44. That is a million connections and 3.6 million confirmed reads, and very likely the whole of the time, though I did not time it apart. With one node doing
+that read, the same step took 24 s. **Not mended**, and the check was left as it is. A read with a limit need not reach the ranges beyond its last row,
+unless it must count them or fix one timestamp for them all; or it could go through a few nodes that already have the connections.
+
+## Two mistakes in the last full run
+
+The promise check wants an answer from every server as it begins, and I began it while a lagging one was paused. The faults went unrecorded, and were
+dealt again in the 45 s of load that remained. Afterwards I cleared the drivers' folders for the next run without seeing that 18 of their 20 reports had not been copied.
 
 ## Suspects that were innocent
 
