@@ -46,9 +46,12 @@ func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
 	if isTable(name) {
-		fs.mu.Lock()
-		fs.unlisted[name] = true
-		fs.mu.Unlock()
+		if f, err = fs.FS.Create(name, category); err == nil {
+			fs.mu.Lock()
+			fs.unlisted[name] = true
+			fs.mu.Unlock()
+		}
+		return f, err
 	}
 	if base := fs.PathBase(name); !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.") {
 		return fs.FS.Create(name, category)

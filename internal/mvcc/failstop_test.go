@@ -82,6 +82,16 @@ func TestCompactionsLeaveTheLastOfTheDiskToFlushes(t *testing.T) {
 	if err := e.db.Compact(t.Context(), lower, upper, false); err == nil {
 		t.Error("a compaction took the space")
 	}
+	e.janitor.mu.Lock()
+	if len(e.janitor.recent) > 0 {
+		t.Error("a refused compaction left an iterator")
+	}
+	e.janitor.mu.Unlock()
 	check(t, e.Sync())
 	check(t, e.Close())
+
+	fs := newFailStopFS(e)
+	if _, err := fs.Create("db/000099.sst", "pebble-compaction"); err == nil || len(fs.unlisted) > 0 {
+		t.Errorf("a refused table gave %v, and left %v", err, fs.unlisted)
+	}
 }

@@ -64,17 +64,19 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				// On a full disk Pebble retries dozens of times a second.
+				// On a full disk Pebble retries up to thousands of times a second.
 				if n := failures.Add(1); n&(n-1) == 0 {
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
 			FlushEnd:       e.flushEnded,
-			CompactionEnd: func(pebble.CompactionInfo) {
+			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.reshaped.Store(true)
 				e.shortcut.tablesChanged()
-				e.janitor.compactionEnded()
+				if info.Err == nil { // or each retry on a full disk would keep an iterator
+					e.janitor.compactionEnded()
+				}
 			},
 		},
 	}

@@ -249,7 +249,6 @@ func (r *Range) discount(slots []slot) {
 	r.log.live.Add(-cost)
 }
 
-// stateCost is what the range costs without its entries.
 func (r *Range) uncache(entries []*raftpb.Entry) {
 	var size int
 	for _, e := range entries {
@@ -258,4 +257,5 @@ func (r *Range) uncache(entries []*raftpb.Entry) {
 	r.log.unreleased.Add(-int64(size))
 }
 
+// stateCost is what the range costs without its entries.
 func (r *Range) stateCost() int64 { return rangeOverhead + int64(len(r.meta.Start)) }
