@@ -48,3 +48,21 @@ func TestHundredsOfOverlappingOperationsAreDecided(t *testing.T) {
 		t.Fatal(report(v))
 	}
 }
+
+// The model's histories are nearly legal. These are arbitrary, and full of ties in time.
+func TestFindsOrderAcceptsNothingThatTheGeneralSearchRefuses(t *testing.T) {
+	rng, values := rand.New(rand.NewPCG(1, 2)), []string{"", "a", "b"}
+	for trial := range 50_000 {
+		ops := make([]porcupine.Operation, 1+rng.IntN(7))
+		for i := range ops {
+			s, call := &step{certain: rng.IntN(8) > 0, writes: rng.IntN(2) == 0, value: values[rng.IntN(3)], ts: rng.Int64N(6)}, rng.Int64N(8)
+			if !s.writes || rng.IntN(3) == 0 {
+				s.seen = &Row{Value: values[rng.IntN(3)]}
+			}
+			ops[i] = porcupine.Operation{Input: s, Call: call, Return: call + rng.Int64N(4)}
+		}
+		if findsOrder(ops) && !porcupine.CheckOperations(registerModel, ops) {
+			t.Fatalf("it ordered history %d, which is illegal", trial)
+		}
+	}
+}
