@@ -171,7 +171,7 @@ that moves for load have upset, where merges need two or three.
 
 A profile of the run that seemed to hang had 77% of its time in the simulator's model of gossip, where every node weighs every other four times a
 second, inside a rehearsal, which boots a copy of the whole cluster. That cost is the model's, and is quadratic. With 300 nodes the run has 21
-rehearsals and takes 226 s, so 1,000 should take some 45 minutes. I gave it over 50, and it had not ended. A second profile, late in that time, was also in a rehearsal, but in the
+rehearsals and takes 226 s, so 1,000 should take some 45 minutes. I gave it 55, and it had not ended. A second profile, late in that time, was also in a rehearsal, but in the
 stores' own loops. Every wait there has a limit in simulated time, and none was exceeded, so I take it for slowness; **that is not proven**.
 
 ## Every node reads every range
