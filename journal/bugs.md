@@ -300,7 +300,19 @@ Four remedies were tried, each on top of those before, three runs at once. None 
 | spares leave 64 MiB alone | 1 of 3 |
 | room counts only after 3 s, and is looked at every 50 ms | 1 of 3 |
 
-Not tried: a ballast file that is given up to reopen, and counting entries that are logged but not yet applied as space already spent.
+Watching the files' sizes five times a second showed what they missed: tables grew by 50 MB *after* the store had stopped taking entries.
+A replica that catches up logs faster than it applies, so the space was already spent. **The fix** is all four, and to count that debt:
+the memtables, and twice the entries that are not yet applied. Guessing the debt from the log's recent growth passed 5 of 6 runs in each of two
+forms (and 0 of 6 with a slip of mine, by which it never fell). Counting it passed 8 of 8, with at least 8 MiB always free. A store also stays
+"full" while it is catching up, as it had flapped.
+
+### Compactions that a full disk refused kept memory (`TestCompactionsLeaveTheLastOfTheDiskToFlushes`)
+
+Found by reading that fix. Pebble retries a failed compaction at once, and one that is refused before it writes fails quickly: 3,300 times a second, on
+a disk in memory. Each try left the janitor an iterator of 39 KB until the next `Tidy` but one, and left its table's name in a map until the next write to the manifest.
+With no `Tidy`, the heap grew by 775 MB in 6 s. Now neither is kept, and it does not grow.
+
+**Still open.** The retries take a core for as long as a compaction is due and the disk has under 384 MiB free (3/64 of a small one). Pebble has no pause between them.
 
 ### A moving range's parts all followed it (`TestPartsOfAMovingRangeDoNotCrowdItsGoal`)
 
@@ -317,8 +329,3 @@ An overloaded node answered in time, and the answers waited for a window that ne
 ### `malloc` kept large blocks, and a node passed `node.memory` by 44% (drill `overload-large`)
 
 It showed only with many cores, as glibc has an arena for each thread.
-Watching the files' sizes five times a second showed what they missed: tables grew by 50 MB *after* the store had stopped taking entries.
-A replica that catches up logs faster than it applies, so the space was already spent. **The fix** is all four, and to count that debt:
-the memtables, and twice the entries that are not yet applied. Guessing the debt from the log's recent growth passed 5 of 6 runs in each of two
-forms (and 0 of 6 with a slip of mine, by which it never fell). Counting it passed 8 of 8, with at least 8 MiB always free. A store also stays
-"full" while it is catching up, as it had flapped.

@@ -87,7 +87,7 @@ Once workers gathered their work, a small install took too few pieces, and no re
 test failed for what it had not covered. It keeps all its schedules, and runs each again with a pause of 40 ms. It also was the
 occasion to let the simulator's storms stall one more kind of task, the engine's drain.
 
-## The etcd API's overload drills, and the client's fake nodes (not yet read by a second reader)
+## The etcd API's overload drills, and the client's fake nodes
 
 | test | change |
 | --- | --- |
@@ -138,7 +138,7 @@ Of some 35 settings of the gains, one met every old bound in the table on the te
 raised the peers at 12 stores from 3 to 7; and balanced 1,008 stores after 512 s. That is fitting a seed, so it was not kept.
 
 **All eight bounds have since been restored,** by [changes to the policy](placement.md#winning-back-the-extra-moves), with the model, its seed and the newer bounds
-untouched. That entry has the results on other seeds, a few of which still miss. The restoration awaits a second reader.
+untouched. That entry has the results on other seeds, a few of which still miss.
 
 ### Mutants that were caught by luck
 
@@ -146,23 +146,45 @@ Two survived at e91da6c with no change to their tests. `R7 one-holder` was hidde
 the install ends; `install_holds_the_keys` now looks while it is under way. `R13 sweep` needs an unsynced file to outlive a crash, which in the
 simulator is chance, so it is now held by the staging area's own test.
 
-## `disk-one-full` did not always fill its disk (awaits a second reader)
+## `disk-one-full` did not always fill its disk
 
 It failed at c285886 with "the full node still leads", and 298 MiB free. Its 500 MB of values were a label repeated, which the engine
 stores in about 30 MiB. So the disk had only ever filled with logs, when writes outran their truncation, and on a starved machine they did not.
 The values are now noise, and the drill also requires that the node says it is full. No count, size or limit changed. It then passed once
-and **failed** once, on [a real bug](bugs.md#open-a-small-disk-that-fills-fast-can-stop-its-store-for-good), which is open.
+and **failed** once, on [a real bug](bugs.md#a-small-disk-that-filled-fast-stopped-its-store-for-good-disk-one-full), since fixed.
 
-## The judge looks for an order before it searches (awaits a second reader)
+## The judge looks for an order before it searches
 
 On the record of 1,008 nodes, where 5,040 callers overlap on a few hot keys, porcupine took 31 GiB and gave no verdict.
 `checker/order.go` now first tries to build the order from the timestamps. It uses the same model and the same bounds of time, and can only say yes.
 Whatever it cannot order goes to porcupine as before. No workload, limit or demand changed, and that record was judged as it was saved.
 `TestFindsOrderAgreesWithTheGeneralSearch` compares the two on 6,000 keys, legal and not.
 
-## The driver of the etcd API's overload drills (awaits a second reader)
+## The driver of the etcd API's overload drills
 
 | test | change |
 | --- | --- |
 | `overload-etcd`, `overload-etcd-crowd` | The driver has a ballast of 2 GiB, so that it collects less often, and reuses its newest idle goroutine and not its oldest. No limit, rate, time or bound on calls in flight changed. It makes the driver's lag easier to meet, and by itself left the share served at 6% ([overload.md](overload.md#the-etcd-api-the-queue-was-of-responses)). |
 | `TestSheddingNeedsProofAndEnds` | It follows the policy: the burst that must not be refused has waited a quarter of its time, where it was half. It gains the responses that wait for a window. |
+
+## A second reader on everything from 5911ed1 to 45576ac
+
+That covers the last three sections, and the restored bounds. By reading the tests' diffs, unless a run is named.
+
+| test | verdict |
+| --- | --- |
+| `disk-one-full` | Stricter: the same writes now fill the disk, and it gains a demand. Only values of 32 KiB or more became noise, and each is still checked whole against its label. |
+| the judge's first try at an order | As strict. It says yes only with a whole order, each step of which passes the same model, and it opens an operation only once all that returned before its call are placed. On 2,000,000 arbitrary histories of up to seven operations, 1,546,309 of them illegal, it agreed with porcupine every time. A short run of that is now a test. |
+| the etcd drills' driver | As strict: the same 65,536 calls in flight, and the same demands. The ballast also serves the closed loops that find the peak. |
+| `TestSheddingNeedsProofAndEnds` | **Weaker in one number, because the policy is:** a burst that has waited between a quarter and a half of its time can now be refused. The test still stands exactly at the threshold, and gains a case. A refusal is never a wrong answer. |
+| the placement model | All eight bounds are those of 406d14b again. The restoring commit changes neither the model nor its seed, and the tests pass (one run). The gains were chosen with that seed in view, so [the other seeds](placement.md#winning-back-the-extra-moves) say more. |
+| `TestRangeLeavesACrowdedStoreBeforeItSplits` (unlisted) | As strict, with the new test beside it. It now clears the store's count once the move has begun, since a move to a crowded goal is meant to end; the new test requires that. |
+| `TestReadIsNotConfirmedByARoundThatBeganBeforeIt` (fcd1fdb, unlisted) | **Was weaker:** it took any error for `UNAVAILABLE`. The exact form passed 200 runs of 200, and is back. |
+| storms stall six kinds of task, not seven (2a2088b, unlisted) | As strict: the seventh went from the store. |
+| `recovery`'s count, and the engine's 164 steps (fcd1fdb) | Stricter, as the last reader says, who wrote them. |
+| the mutants `R7 one-holder` and `R13 sweep` | The same substitutions, each now named for a test that does not rest on chance. Two other entries follow edits of their lines. |
+| the client's window tests | Stricter: one more demand. |
+
+The same reader went through `internal/shred`, `rpc/hpack.go`, `rpc/admit.go`, `mvcc/room.go`, `node/disk.go` and `replica/roster.go`, which only their authors had read.
+None showed a way to a wrong answer or a crash. `room.go` showed [two leaks and a busy loop](bugs.md#compactions-that-a-full-disk-refused-kept-memory-testcompactionsleavethelastofthedisktoflushes).
+That reader mended the leaks (112afa8), so those few lines have had no second reading.
