@@ -329,3 +329,14 @@ An overloaded node answered in time, and the answers waited for a window that ne
 ### `malloc` kept large blocks, and a node passed `node.memory` by 44% (drill `overload-large`)
 
 It showed only with many cores, as glibc has an arena for each thread.
+Watching the files' sizes five times a second showed what they missed: tables grew by 50 MB *after* the store had stopped taking entries.
+A replica that catches up logs faster than it applies, so the space was already spent. **The fix** is all four, and to count that debt:
+the memtables, and twice the entries that are not yet applied. Guessing the debt from the log's recent growth passed 5 of 6 runs in each of two
+forms (and 0 of 6 with a slip of mine, by which it never fell). Counting it passed 8 of 8, with at least 8 MiB always free. A store also stays
+"full" while it is catching up, as it had flapped.
+
+## A `Txn`'s compares could see the past (`TestComparesAreCurrentThoughTheRangeIsSerializable`)
+
+A transaction that wrote nothing, and whose reads were all `serializable`, was answered by a follower, compares included. etcd does
+that too, but not if it holds a nested transaction, and Seam did. `TestAgainstModel` had passed for as long as it existed, and failed once in a
+full run of the tests, when a follower happened to be behind. A transaction with any compare is now current.

@@ -251,3 +251,20 @@ func TestWritesHappenAtMostOnce(t *testing.T) {
 	stop.Store(true)
 	wg.Wait()
 }
+
+// A follower hears of a commit late, so each of these would see the value before.
+func TestComparesAreCurrentThoughTheRangeIsSerializable(t *testing.T) {
+	cluster := startCluster(t)
+	for _, endpoint := range cluster.Endpoints() {
+		c := dial(t, endpoint)
+		for i := range 50 {
+			value := fmt.Sprint(endpoint, i)
+			_, err := c.Put(t.Context(), "k", value)
+			check(t, err)
+			resp, err := c.Txn(t.Context()).If(clientv3.Compare(clientv3.Value("k"), "=", value)).Then(clientv3.OpGet("k", clientv3.WithSerializable())).Commit()
+			if check(t, err); !resp.Succeeded {
+				t.Fatalf("through %s, a compare missed the put before it", endpoint)
+			}
+		}
+	}
+}

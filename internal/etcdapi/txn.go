@@ -35,6 +35,7 @@ type txn struct {
 	key        []byte
 	writes     bool
 	needsValue bool // the response depends on the previous value
+	compares   bool // so it is never answered from the past
 	ranges     int
 	stale      int // how many of the ranges are serializable
 	// past holds the answers to the ranges that name a revision. History does not
@@ -93,7 +94,7 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		}
 		st.op = client.OpMutate(t.key, plan.chain(), withPrevious(t.needsValue))
 	} else {
-		serializable := t.ranges > 0 && t.stale == t.ranges
+		serializable := !t.compares && t.ranges > 0 && t.stale == t.ranges
 		st.op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)
 	}
 	st.respond = func(ctx context.Context, result client.Result, err error) (*pb.TxnResponse, error) {
@@ -119,7 +120,7 @@ func (t *txn) survey(r *pb.TxnRequest, budget int) error {
 		if c.Target < pb.Compare_VERSION || c.Target > pb.Compare_LEASE || c.Result < pb.Compare_EQUAL || c.Result > pb.Compare_NOT_EQUAL {
 			return errBadCompare
 		}
-		t.needsValue = t.needsValue || c.Target == pb.Compare_VALUE
+		t.compares, t.needsValue = true, t.needsValue || c.Target == pb.Compare_VALUE
 	}
 	for _, branch := range [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
 		for _, op := range branch {
