@@ -48,6 +48,20 @@ Within a round, replicas that somebody waits for are applied and answered before
 thousand (a checkpoint's truncations, the news that a peer is gone) is done 96 pieces to a round; done all at once, it is the likely
 cause of rounds of up to 38 ms with 8,000 ranges.
 
+## The other end: many nodes with little to do
+
+12 nodes on five cores of a busy machine, 96 ranges and 4,000 ops/s, so that hardly anything batches. Alternating, three runs each:
+
+| | CPU µs an op | write p50 (ms) | write p99 | current read p50 |
+| --- | --- | --- | --- | --- |
+| a goroutine writes to each peer, and no worker gathers; also gRPC for the client (`6eeb9dd`) | 627, 659, 674 | 1.35, 1.76, 1.88 | 3.5, 6.2, 6.0 | 0.73, 1.01, 1.08 |
+| direct writes and frames, and every worker gathers (`937321b`) | 554, 601, 714 | 1.18, 1.35, 1.65 | 7.9, 3.9, 5.7 | 0.61, 0.72, 0.84 |
+| the same with [leases](current-reads.md#leases) (`b15a5ab`) | 568, 549, 502 | 1.34, 1.17, 1.16 | 6.6, 3.2, 5.5 | 0.54, 0.47, 0.47 |
+| no leases, and only a busy worker gathers (`51299d6`) | 550, 661, mistimed | 1.14, 1.40, 1.27 | 5.2, 3.5, 3.9 | 0.59, 0.75, 0.67 |
+
+Nothing chosen for busy nodes hurts here. That a quiet worker does better not to gather, as I had argued, does not show through the noise.
+An operation costs twelve times what it does on a busy node, the nodes' idle cost included.
+
 ## Idle ranges
 
 8,000 idle ranges cost 12% of a core on each node. Half was each leader looking its range over once a second, and a sixth was
