@@ -314,6 +314,9 @@ With no `Tidy`, the heap grew by 775 MB in 6 s. Now neither is kept, and it does
 
 **Still open.** The retries take a core for as long as a compaction is due and the disk has under 384 MiB free (3/64 of a small one). Pebble has no pause between them.
 
+**Still open.** A node that *starts* on a disk with no room for one table waits inside Pebble's `Open`, which retries its flush for ever. In one trial at 45576ac
+(64 KiB free, for a minute) it took 0.6 of a core and about 230 MiB, did not answer `/metrics`, and ignored SIGTERM. Within 3 s of having room it started, and then stopped cleanly.
+
 ### A moving range's parts all followed it (`TestPartsOfAMovingRangeDoNotCrowdItsGoal`)
 
 Over a thousand went to the same three stores, and loading 300 servers failed. [scale.md](scale.md) has this and the next.
