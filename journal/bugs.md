@@ -97,8 +97,7 @@ merged away, and such a replica never finishes recovering (R19).
 
 **Fix.** As for a removed voter: the descriptor names the merge's entry, and a replica that holds that entry commits it.
 
-**Still open.** The wait does hide one thing (seed 17 there). If all three stores lose power within a moment of a range's going
-from two voters to three, nobody remembers that the promotion committed, and the range needs both of the first two to return.
+The wait hid one more thing (seed 17 there), [a forgotten promotion](#a-promotion-that-nobody-remembered-was-committed-bug_promotion_forgotten). That is fixed, and the wait is gone.
 
 ### A late rejection kept a learner from being promoted (seed 32442)
 
@@ -168,8 +167,8 @@ itself, confirmed its own reads, and would have acknowledged writes.
 **Fix.** A range's only voter asks every store that it knows of for a newer descriptor, and gives a cluster three seconds to
 find it. If it hears of one later, its store stops and is rebuilt.
 
-**Still open.** A copy that knows of no other node, and is cut off for those seconds, serves as a cluster of one until it is
-found. From inside, it is one.
+**A limit.** A copy that knows of no other node, has none in its `--join`, and is cut off for those seconds, serves as a cluster
+of one until it is found. From inside, it is one.
 
 ### Old gossip excused a voter from R19 (`TestSavedRecordsAloneReplaceNobody`)
 

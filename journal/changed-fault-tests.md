@@ -11,7 +11,7 @@ someone who did not write it. These were checked that way.
 | Moves with unequal zones, raised from 470 to 495 | Too loose. Twelve seeds take 448 to 477, and the test's takes 472, so 470 was wrong. It is now 477. |
 | `TestFillLosesARaceWithAnyChange` (6aa8ea0) | Stricter. A write now fills the cache, so the test expects that version, and also that the stale one is absent. |
 | The engine's model test, cut from 24 seeds to 10 (07fe933) | Weaker. It has 24 again, and 10 under the race detector. |
-| The simulator waits a second after a cluster forms (eab0cef) | Weaker, and kept: it hides a short window that is still open. Taking it out also turned up an unrelated deadlock. Both are in [bugs.md](bugs.md). |
+| The simulator waits a second after a cluster forms (eab0cef) | Weaker: it hid a short window, which has since been closed, and the wait removed (393fb5f). Taking it out also turned up an unrelated deadlock. Both are in [bugs.md](bugs.md). |
 | A storm has one rehearsal at a random time, not two (7e887bc) | Fewer for each seed; the same commit added faults aimed at changes in flight. Kept. |
 | The simulator no longer reuses request IDs in a second storm | Right: one ID on two different writes is the client's error. Only the corrected form was committed. |
 | A rehearsal after a wipe keeps the node's new store (eab0cef) | Right: a second loss is outside the promises. It still cuts all power, and reads every key without the old store. |
