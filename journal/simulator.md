@@ -105,4 +105,5 @@ Each row is new seeds, on 6 cores of a busy shared machine. A seed takes about 0
 Each failure was a different bug, since fixed. At one new bug in about 3,500 seeds, the last row does not show that none is
 left. 600 seeds were run twice, and all replayed exactly.
 
-A later run of 100,000 new seeds found one more bug; its totals are in [testing.md](../docs/testing.md#random-storms).
+A later run of 100,000 new seeds (644 simulated hours, from 386c5dc to 1769a45) found one more bug: in seed 139367 a staged file outlived a disk error,
+which a4415f1 fixes. The latest run is in [testing.md](../docs/testing.md#random-storms).
