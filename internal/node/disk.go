@@ -59,17 +59,13 @@ func (n *Node) diskBytes() int64 {
 	return int64(usage.TotalBytes)
 }
 
-// reserve is the free space below which a disk counts as full. Deletes, and the
-// compactions that turn them into free space, need room to work in.
-func reserve(total uint64) uint64 { return min(total/8, 1<<30) }
-
 // spaceLeft judges a disk: it is full below the reserve, and exhausted below half
 // of that. Each state ends only with a quarter more than that to spare.
 func spaceLeft(usage vfs.DiskUsage, was replica.Space) replica.Space {
 	below := func(limit uint64, state replica.Space) bool {
 		return usage.AvailBytes < limit || was >= state && usage.AvailBytes < limit+limit/4
 	}
-	switch limit := reserve(usage.TotalBytes); {
+	switch limit := replica.Reserve(usage.TotalBytes); {
 	case below(limit/2, replica.Exhausted):
 		return replica.Exhausted
 	case below(limit, replica.Full):
@@ -92,7 +88,7 @@ func (in *instance) checkSpace() uint64 {
 	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
 	was := in.store.Space()
 	space := spaceLeft(usage, was)
-	if space < was && usage.AvailBytes < 4*reserve(usage.TotalBytes) {
+	if space < was && usage.AvailBytes < 4*replica.Reserve(usage.TotalBytes) {
 		// A little room counts only if it lasts, one state at a time: a compaction that
 		// gives up frees some for a moment, and replicas that are behind would take it all.
 		if space = was - 1; space == replica.Ample && in.store.Lagging() {

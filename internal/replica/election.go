@@ -70,9 +70,9 @@ func (r *Replica) shuns(store uint64) bool {
 func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) == peers.Healthy }
 
 func (r *Replica) watchLeader() {
-	g, quiet := r.raft, max(auditInterval, auditPatrols*r.patrolInterval())
-	if r.log.LastIndex() > r.meta.Commit || r.state == Uninitialized {
-		quiet = commitOverdue
+	g, quiet := r.raft, commitOverdue
+	if r.log.LastIndex() <= r.meta.Commit && r.state != Uninitialized {
+		quiet = max(auditInterval, auditPatrols*r.patrolInterval())
 	}
 	if g.probedAt != 0 || r.due(g.heardAt+quiet) {
 		r.reachableVoters() // keeps the heartbeats going that an election would need

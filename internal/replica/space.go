@@ -22,6 +22,10 @@ const (
 	Exhausted
 )
 
+// Reserve is the free space below which a disk counts as Full. Deletes, and the
+// compactions that turn them into free space, need room to work in.
+func Reserve(diskBytes uint64) uint64 { return min(diskBytes/8, 1<<30) }
+
 // SetSpace may be called from anywhere.
 func (e *Env) SetSpace(s Space) { e.space.Store(int32(s)) }
 

@@ -29,10 +29,6 @@ func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
-func (w *worker) postChores(chores []func()) {
-	w.deposit(func(in *inbox) { in.chores = append(in.chores, chores...) })
-}
-
 func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(store, m) }
 func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
 func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }

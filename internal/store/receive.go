@@ -93,14 +93,11 @@ func (s *Store) announce(c peers.Change) {
 
 // visitAll has each replica's worker call visit.
 func (s *Store) visitAll(visit func(*replica.Replica)) {
-	chores := make([][]func(), len(s.workers))
+	visits := s.newChores()
 	for _, r := range s.index.all() {
-		loop := s.workerOf(r.RangeID()).loop
-		chores[loop] = append(chores[loop], func() { visit(r) })
+		visits.add(s.workerOf(r.RangeID()), func() { visit(r) })
 	}
-	for loop, w := range s.workers {
-		w.postChores(chores[loop])
-	}
+	s.postChores(visits)
 }
 
 // deliver drops messages from a boot that has ended while they waited. Its

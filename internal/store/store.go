@@ -99,11 +99,11 @@ func (cfg *Config) memTableBytes() int64 {
 }
 
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
-	memory := cfg.Settings.NodeMemory
+	memory, reserve := cfg.Settings.NodeMemory, int64(replica.Reserve(uint64(cfg.DiskBytes)))
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
 		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
-		KeepFree: min(cfg.DiskBytes*3/64, 384<<20), // less than an exhausted disk has
+		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 	})
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	}
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
-		KeepFree: min(cfg.DiskBytes/8, 1<<30), // what a full disk has
+		KeepFree: reserve,
 	})
 	if err != nil {
 		return err

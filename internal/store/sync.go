@@ -90,17 +90,15 @@ func (s *Store) runSync() {
 		s.fail(err)
 		return
 	}
-	chores := make([][]func(), len(s.workers))
+	unhurried := s.newChores()
 	for _, waiter := range waiting {
-		if w := waiter.worker; waiter.urgent {
-			w.Post(waiter.fn)
+		if waiter.urgent {
+			waiter.worker.Post(waiter.fn)
 		} else {
-			chores[w.loop] = append(chores[w.loop], waiter.fn)
+			unhurried.add(waiter.worker, waiter.fn)
 		}
 	}
-	for loop, w := range s.workers {
-		w.postChores(chores[loop])
-	}
+	s.postChores(unhurried)
 
 	y.mu.Lock()
 	again := y.wanted

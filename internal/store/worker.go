@@ -78,6 +78,19 @@ type inbox struct {
 	since time.Duration
 }
 
+// chores are sorted by worker, so that each inbox is locked once for them all.
+type chores [][]func()
+
+func (s *Store) newChores() chores { return make(chores, len(s.workers)) }
+
+func (c chores) add(w *worker, chore func()) { c[w.loop] = append(c[w.loop], chore) }
+
+func (s *Store) postChores(c chores) {
+	for _, w := range s.workers {
+		w.deposit(func(in *inbox) { in.chores = append(in.chores, c[w.loop]...) })
+	}
+}
+
 type assignedCall struct {
 	replica.Call
 	replica *replica.Replica
