@@ -188,3 +188,8 @@ That covers the last three sections, and the restored bounds. By reading the tes
 The same reader went through `internal/shred`, `rpc/hpack.go`, `rpc/admit.go`, `mvcc/room.go`, `node/disk.go` and `replica/roster.go`, which only their authors had read.
 None showed a way to a wrong answer or a crash. `room.go` showed [two leaks and a busy loop](bugs.md#compactions-that-a-full-disk-refused-kept-memory-testcompactionsleavethelastofthedisktoflushes).
 That reader mended the leaks (112afa8), so those few lines have had no second reading.
+
+## A refusal that a success could pass for (not yet read by a second reader)
+
+`TestReadIsNotConfirmedByARoundThatBeganBeforeIt` was made to require `UNAVAILABLE` in place of any error. But that is the code's zero
+value, so no error at all passed too, and the mutant `R2 expired` survived a full run. It now requires an error, and that code.

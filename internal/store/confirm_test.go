@@ -48,7 +48,7 @@ func TestReadIsNotConfirmedByARoundThatBeganBeforeIt(t *testing.T) {
 		t.Fatalf("got %v and %v", *first, *second)
 	}
 	c.run(2 * time.Second)
-	if len(*first) != 1 || len(*second) != 1 || (*second)[0].Error.GetCode() != seampb.Error_UNAVAILABLE {
+	if len(*first) != 1 || len(*second) != 1 || (*second)[0].Error == nil || (*second)[0].Error.Code != seampb.Error_UNAVAILABLE {
 		t.Errorf("in the end, got %v and %v", *first, *second)
 	}
 }
