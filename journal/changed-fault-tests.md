@@ -189,7 +189,10 @@ The same reader went through `internal/shred`, `rpc/hpack.go`, `rpc/admit.go`, `
 None showed a way to a wrong answer or a crash. `room.go` showed [two leaks and a busy loop](bugs.md#compactions-that-a-full-disk-refused-kept-memory-testcompactionsleavethelastofthedisktoflushes).
 That reader mended the leaks (112afa8), so those few lines have had no second reading.
 
-## A refusal that a success could pass for (not yet read by a second reader)
+## A refusal that a success could pass for (a second reader: stricter)
 
 `TestReadIsNotConfirmedByARoundThatBeganBeforeIt` was made to require `UNAVAILABLE` in place of any error. But that is the code's zero
 value, so no error at all passed too, and the mutant `R2 expired` survived a full run. It now requires an error, and that code.
+
+The second reader found the new check (167b383) stricter than both earlier forms: it demands what each did, and the workload and timing
+are the same. It passed 20 runs of 20, and `R2 expired` is caught. So the "exact form" in the table above was not the stricter of the two.
