@@ -60,6 +60,7 @@ type Engine struct {
 	removed            removals
 	prefaulted         sync.Once
 	janitor            janitor
+	backoff            backoff
 	wal                *walFS
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
 	writtenAtReclaim atomic.Int64
@@ -77,7 +78,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	db, err := pebble.Open(dir, e.tuning)
 	if err == nil && e.err() != nil {
-		err = errors.Join(e.err(), db.Close())
+		err = errors.Join(e.err(), e.closePebble(db))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
@@ -88,7 +89,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 		err = e.spanChanged(keys.Span{})
 	}
 	if err := errors.Join(err, e.recount(recountAtOpen)); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, e.closePebble(db))
 	}
 	e.janitor.start(db)
 	return e, nil
@@ -99,9 +100,14 @@ func (e *Engine) Close() error {
 	_ = e.drain() // an error has failed the engine
 	e.shortcut.replace(listing{}, nil)
 	e.janitor.stop()
-	err := e.db.Close()
-	e.wal.settle()
+	err := e.closePebble(e.db)
 	return errors.Join(err, e.err())
+}
+
+func (e *Engine) closePebble(db *pebble.DB) error {
+	e.backoff.end(true)
+	defer e.wal.settle()
+	return db.Close()
 }
 
 // Sync makes durable everything that was committed before the call.

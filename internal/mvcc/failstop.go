@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,9 +13,14 @@ import (
 // of none. The Engine fails instead, and from then on nothing that recovery reads
 // is written, renamed or removed. No caller is misled, since a commit checks the
 // Engine after Pebble returns.
+//
+// A flush that fails is repeated for ever, while Open, or every commit, waits for it.
+// So that fails the Engine too, and the next try writes its tables to memory.
 type failStopFS struct {
 	vfs.FS
 	e *Engine
+	// limbo holds the tables that were flushed after the Engine failed.
+	limbo *vfs.MemFS
 
 	mu sync.Mutex
 	// unlisted holds the tables created since the last write to a manifest. They
@@ -25,16 +29,22 @@ type failStopFS struct {
 }
 
 func newFailStopFS(e *Engine) *failStopFS {
-	return &failStopFS{FS: tableFS{roomFS{e.fs, e.dir, e.opts.KeepFree}}, e: e, unlisted: map[string]bool{}}
+	disk := tableFS{roomFS{e.fs, e.dir, e.opts.KeepFree, &e.backoff}}
+	return &failStopFS{FS: disk, e: e, limbo: vfs.NewMem(), unlisted: map[string]bool{}}
 }
 
 // try runs op unless the Engine has failed, and fails it if op does.
 func (e *Engine) try(op func() error) {
 	if e.err() == nil {
-		if err := op(); err != nil {
-			e.fail(err)
-		}
+		_ = e.failIf(op())
 	}
+}
+
+func (e *Engine) failIf(err error) error {
+	if err != nil {
+		e.fail(err)
+	}
+	return err
 }
 
 // standIn returns a file that is on no disk.
@@ -45,15 +55,12 @@ func standIn() (vfs.File, error) {
 func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
-	if isTable(name) {
-		if f, err = fs.FS.Create(name, category); err == nil {
-			fs.mu.Lock()
-			fs.unlisted[name] = true
-			fs.mu.Unlock()
-		}
-		return f, err
-	}
-	if base := fs.PathBase(name); !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.") {
+	switch {
+	case isTable(name) && category == forFlush:
+		return fs.createFlushed(name)
+	case isTable(name):
+		return fs.createTable(name, category)
+	case isLog(name):
 		return fs.FS.Create(name, category)
 	}
 	fs.e.try(func() error {
@@ -64,6 +71,36 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 		return standIn()
 	}
 	return vitalFile{f, fs}, nil
+}
+
+func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil {
+		fs.mu.Lock()
+		fs.unlisted[name] = true
+		fs.mu.Unlock()
+	}
+	return f, err
+}
+
+func (fs *failStopFS) createFlushed(name string) (vfs.File, error) {
+	if fs.e.err() != nil {
+		return fs.limbo.Create(fs.PathBase(name), forFlush)
+	}
+	f, err := fs.createTable(name, forFlush)
+	if err != nil {
+		return nil, fs.e.failIf(err)
+	}
+	return flushOutput{f, fs.e}, nil
+}
+
+func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if fs.e.err() != nil {
+		if f, err := fs.limbo.Open(fs.PathBase(name)); err == nil {
+			return f, nil
+		}
+	}
+	return fs.FS.Open(name, opts...)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -92,7 +129,27 @@ func (fs *failStopFS) Remove(name string) error {
 	return fs.FS.Remove(name)
 }
 
-// vitalFile is a folder, a manifest, or a marker that names one.
+// flushOutput is a table whose errors fail the Engine, as well as the flush.
+type flushOutput struct {
+	vfs.File
+	e *Engine
+}
+
+func (f flushOutput) Sync() error     { return f.e.failIf(f.File.Sync()) }
+func (f flushOutput) SyncData() error { return f.e.failIf(f.File.SyncData()) }
+func (f flushOutput) Close() error    { return f.e.failIf(f.File.Close()) }
+
+func (f flushOutput) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.e.failIf(err)
+}
+
+func (f flushOutput) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	return full, f.e.failIf(err)
+}
+
+// vitalFile is a folder, a manifest, a marker that names one, or Pebble's options.
 type vitalFile struct {
 	vfs.File
 	fs *failStopFS

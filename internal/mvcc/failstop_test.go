@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -66,14 +68,22 @@ func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
 	}
 }
 
-type nearlyFullFS struct{ vfs.FS }
+type shrinkingFS struct {
+	vfs.FS
+	full atomic.Bool
+}
 
-func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30}, nil
+func (fs *shrinkingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.full.Load() {
+		return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30}, nil
 }
 
 func TestCompactionsLeaveTheLastOfTheDiskToFlushes(t *testing.T) {
-	e := must(Open(nearlyFullFS{vfs.NewMem()}, "db", Options{KeepFree: 2 << 20}))
+	disk := &shrinkingFS{FS: vfs.NewMem()}
+	disk.full.Store(true)
+	e := must(Open(disk, "db", Options{KeepFree: 2 << 20}))
 	for ts := range int64(2) {
 		fill(t, e, "k", 100, 1+ts)
 		check(t, flush(e))
@@ -91,7 +101,60 @@ func TestCompactionsLeaveTheLastOfTheDiskToFlushes(t *testing.T) {
 	check(t, e.Close())
 
 	fs := newFailStopFS(e)
-	if _, err := fs.Create("db/000099.sst", "pebble-compaction"); err == nil || len(fs.unlisted) > 0 {
+	if _, err := fs.Create("db/000099.sst", forCompaction); err == nil || len(fs.unlisted) > 0 {
 		t.Errorf("a refused table gave %v, and left %v", err, fs.unlisted)
+	}
+}
+
+func TestRefusedCompactionIsNotRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	disk := &shrinkingFS{FS: vfs.NewMem()}
+	e := must(Open(disk, "db", Options{KeepFree: 2 << 20}))
+	defer func() { check(t, e.Close()) }()
+	disk.full.Store(true)
+	for ts := range int64(20) {
+		fill(t, e, "k", 100, 1+ts)
+		check(t, flush(e))
+	}
+	_, concurrent := e.tuning.CompactionConcurrencyRange()
+	for tries := 1; tries <= 2; tries++ {
+		for e.db.Metrics().Compact.FailedCount < int64(tries) {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(50 * time.Millisecond) // time enough for a hundred more
+		if failed := e.db.Metrics().Compact.FailedCount; failed > int64(concurrent*tries) {
+			t.Fatalf("%d compactions failed, where %d tries were due", failed, tries)
+		}
+		disk.full.Store(tries == 1)
+		e.Tidy()
+	}
+	lower, upper := storedSpan(everything)
+	check(t, e.db.Compact(t.Context(), lower, upper, false))
+}
+
+// Whichever write is the first to find no room, nothing waits for room, and nothing is lost.
+func TestDiskMayFillAtAnyWrite(t *testing.T) {
+	t.Parallel()
+	for nth := int32(1); ; nth++ {
+		var writes atomic.Int32
+		disk := vfs.NewMem()
+		synced, err := writeTwice(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) && writes.Add(1) >= nth {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		if writes.Load() < nth {
+			check(t, err)
+			return
+		}
+		if err != nil && !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("write %d failed, and the engine said %v", nth, err)
+		}
+		e := must(Open(disk, "db", Options{}))
+		if found := strings.Count(metadata(t, e, "0"), "="); found < synced {
+			t.Fatalf("write %d failed: %d keys are left of %d", nth, found, synced)
+		}
+		check(t, e.Close())
 	}
 }

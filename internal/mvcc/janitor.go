@@ -53,10 +53,11 @@ func (j *janitor) tidy() {
 	}
 }
 
-// Tidy opens the new tables for lookups, and lets go of those that were replaced
-// before the last call. Call it about once a second, away from requests: it may
-// take a while.
+// Tidy opens the new tables for lookups, lets go of those that were replaced before
+// the last call, and lets a failed compaction try again. Call it about once a second,
+// away from requests: it may take a while.
 func (e *Engine) Tidy() {
+	e.backoff.end(false)
 	e.refreshShortcut()
 	e.janitor.tidy()
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,47 @@ import (
 // roomEvery is how many bytes a compaction writes between looks at the disk.
 const roomEvery = 1 << 20
 
+// These are what Pebble says that it creates a table for.
+const (
+	forFlush      vfs.DiskWriteCategory = "pebble-memtable-flush"
+	forCompaction vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+// backoff holds compactions back from one's failure until the next Tidy. Pebble
+// would try again at once, thousands of times a second.
+type backoff struct {
+	mu sync.Mutex
+	// over is nil unless compactions are held back, which they never are once stopped is set.
+	over    chan struct{}
+	stopped bool
+}
+
+func (b *backoff) begin() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.over == nil && !b.stopped {
+		b.over = make(chan struct{})
+	}
+}
+
+func (b *backoff) end(forGood bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.over != nil {
+		close(b.over)
+	}
+	b.over, b.stopped = nil, b.stopped || forGood
+}
+
+func (b *backoff) wait() {
+	b.mu.Lock()
+	over := b.over
+	b.mu.Unlock()
+	if over != nil {
+		<-over
+	}
+}
+
 // roomFS fails a compaction, which Pebble tries again, once the disk is nearly full.
 // One that went on to the last block would fail whichever log wrote next, and the
 // store would have no room to reopen.
@@ -16,11 +58,15 @@ type roomFS struct {
 	vfs.FS
 	dir      string
 	keepFree int64
+	backoff  *backoff
 }
 
 func (fs roomFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs roomFS) check() error {
+	if fs.keepFree == 0 {
+		return nil
+	}
 	if usage, err := fs.GetDiskUsage(fs.dir); err == nil && int64(usage.AvailBytes) < fs.keepFree {
 		return syscall.ENOSPC
 	}
@@ -28,9 +74,10 @@ func (fs roomFS) check() error {
 }
 
 func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category != "pebble-compaction" || fs.keepFree == 0 {
+	if category != forCompaction {
 		return fs.FS.Create(name, category)
 	}
+	fs.backoff.wait() // Pebble holds no lock here
 	if err := fs.check(); err != nil {
 		return nil, err
 	}

@@ -64,8 +64,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				// On a full disk Pebble retries up to thousands of times a second.
-				if n := failures.Add(1); n&(n-1) == 0 {
+				e.backoff.begin()
+				if n := failures.Add(1); n&(n-1) == 0 { // a disk may stay full for days
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},

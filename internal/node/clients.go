@@ -17,6 +17,8 @@ type local struct{ *server.Server }
 
 func (l local) Submit(reqs []*seampb.Request, to client.Responder) { l.Server.Submit(reqs, to) }
 
+func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
+
 // serveClients adds the etcd API to the node's services, and opens them.
 func (n *Node) serveClients() (err error) {
 	n.client, err = client.New(client.Config{Local: local{n.server}, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
@@ -26,14 +28,12 @@ func (n *Node) serveClients() (err error) {
 	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, Budget: max(n.cfg.Settings.NodeMemory/16, 16<<20),
 		IDs: func() (cluster, store uint64) {
-			in := n.instance.Load()
-			return xxhash.Sum64String(in.members().ClusterID()), in.id
+			if in := n.instance.Load(); in != nil {
+				return xxhash.Sum64String(in.members().ClusterID()), in.id
+			}
+			return 0, 0
 		},
-		DiskBytes: func() (bytes int64) {
-			in := n.instance.Load()
-			in.whileRunning(func() { bytes = in.store.Engine().Metrics().DiskBytes })
-			return bytes
-		},
+		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
 	n.wg.Go(func() { n.server.Serve(n.port) })
 	return nil
@@ -41,7 +41,11 @@ func (n *Node) serveClients() (err error) {
 
 // addresses lists the stores that a client might use.
 func (n *Node) addresses() (list []*seampb.Address) {
-	for _, m := range n.instance.Load().members().View().Members {
+	in := n.instance.Load()
+	if in == nil {
+		return nil
+	}
+	for _, m := range in.members().View().Members {
 		if live := m.Status == placement.Live; m.Facts != nil && m.Status != placement.Gone && (live || !m.Leaving) {
 			list = append(list, m.Address())
 		}

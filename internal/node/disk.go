@@ -46,32 +46,51 @@ func (n *Node) takeFolder() error {
 // fitToDisk lowers the settings that could fill a small disk with logs alone. The
 // engine sets aside room for several write buffers, each a 32nd of node.memory.
 func (n *Node) fitToDisk() {
-	usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
-	if s, total := &n.cfg.Settings, int64(usage.TotalBytes); err == nil && total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes) {
+	if s, total := &n.cfg.Settings, int64(n.diskUsage().TotalBytes); total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes) {
 		s.NodeMemory, s.LogMaxBytes = min(s.NodeMemory, total), min(s.LogMaxBytes, total/4)
 		n.cfg.Logger.Info("lowered settings to suit a small disk", "node.memory", s.NodeMemory, "log.max-bytes", s.LogMaxBytes)
 	}
 }
 
-// diskBytes returns 0 if the disk's size is not known.
-func (n *Node) diskBytes() int64 {
+// diskUsage returns zeros if the disk's size is not known.
+func (n *Node) diskUsage() vfs.DiskUsage {
 	usage, _ := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
-	return int64(usage.TotalBytes)
+	return usage
+}
+
+// spaceVerdict is what a store believes of its disk.
+type spaceVerdict struct {
+	replica.Space
+	// at is when the disk last had no more room than that.
+	at time.Time
 }
 
 // spaceLeft judges a disk: it is full below the reserve, and exhausted below half
 // of that. Each state ends only with a quarter more than that to spare.
-func spaceLeft(usage vfs.DiskUsage, was replica.Space) replica.Space {
+//
+// A little room counts only if it lasts, one state at a time, and is not ample for a
+// store that lags: a compaction that gives up frees some for a moment, and replicas
+// that are behind would take it all.
+func spaceLeft(usage vfs.DiskUsage, was spaceVerdict, lagging bool, now time.Time) spaceVerdict {
+	reserve, space := replica.Reserve(usage.TotalBytes), replica.Ample
 	below := func(limit uint64, state replica.Space) bool {
-		return usage.AvailBytes < limit || was >= state && usage.AvailBytes < limit+limit/4
+		return usage.AvailBytes < limit || was.Space >= state && usage.AvailBytes < limit+limit/4
 	}
-	switch limit := replica.Reserve(usage.TotalBytes); {
-	case below(limit/2, replica.Exhausted):
-		return replica.Exhausted
-	case below(limit, replica.Full):
-		return replica.Full
+	switch {
+	case below(reserve/2, replica.Exhausted):
+		space = replica.Exhausted
+	case below(reserve, replica.Full):
+		space = replica.Full
 	}
-	return replica.Ample
+	switch {
+	case space >= was.Space, usage.AvailBytes >= 4*reserve:
+		return spaceVerdict{space, now}
+	case was.Space == replica.Full && lagging:
+		return spaceVerdict{was.Space, now}
+	case now.Sub(was.at) < roomLasts:
+		return was
+	}
+	return spaceVerdict{was.Space - 1, now}
 }
 
 func (in *instance) watchSpace() {
@@ -84,25 +103,16 @@ func (in *instance) watchSpace() {
 
 // checkSpace tells the store how much room it has, and returns that in bytes.
 func (in *instance) checkSpace() uint64 {
-	usage, err := in.n.cfg.FS.GetDiskUsage(in.n.cfg.Dir)
-	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
-	was := in.store.Space()
-	space := spaceLeft(usage, was)
-	if space < was && usage.AvailBytes < 4*replica.Reserve(usage.TotalBytes) {
-		// A little room counts only if it lasts, one state at a time: a compaction that
-		// gives up frees some for a moment, and replicas that are behind would take it all.
-		if space = was - 1; space == replica.Ample && in.store.Lagging() {
-			space = was
-		}
-		if space < was && time.Since(in.crampedAt) < roomLasts {
-			return usage.AvailBytes
-		}
+	usage, was := in.n.diskUsage(), in.space.Space
+	if usage.TotalBytes == 0 {
+		return 0
 	}
-	if in.crampedAt = time.Now(); err != nil || space == was {
+	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
+	if in.space = spaceLeft(usage, in.space, in.store.Lagging(), time.Now()); in.space.Space == was {
 		return usage.AvailBytes
 	}
-	in.store.SetSpace(space)
-	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); space {
+	in.store.SetSpace(in.space.Space)
+	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); in.space.Space {
 	case replica.Exhausted:
 		log.Error("the disk is full: its replicas take no more data, and fall behind")
 	case replica.Full:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,16 +10,38 @@ import (
 )
 
 func TestSpaceLeftDoesNotFlap(t *testing.T) {
-	space := replica.Ample
-	for _, step := range []struct {
-		free uint64
-		want replica.Space
-	}{
-		{110, replica.Ample}, {99, replica.Full}, {110, replica.Full}, {55, replica.Full},
-		{49, replica.Exhausted}, {55, replica.Exhausted}, {70, replica.Full}, {130, replica.Ample},
+	const ample, full, exhausted = replica.Ample, replica.Full, replica.Exhausted
+	const soon, later = roomLasts / 2, roomLasts
+	type step struct {
+		after   time.Duration
+		free    uint64 // the reserve is 100
+		lagging bool
+		want    replica.Space
+	}
+	for name, steps := range map[string][]step{
+		"a state ends only with a quarter to spare": {
+			{later, 110, false, ample}, {later, 99, false, full}, {later, 110, false, full}, {later, 55, false, full},
+			{later, 49, false, exhausted}, {later, 55, false, exhausted}, {later, 70, false, full}, {later, 130, false, ample},
+		},
+		"room is lost at once": {{0, 99, false, full}, {0, 49, false, exhausted}},
+		"room that does not last does not count": {
+			{0, 49, false, exhausted}, {soon, 70, false, exhausted}, {0, 49, false, exhausted}, {soon, 70, false, exhausted}, {soon, 70, false, full},
+		},
+		"a little room ends one state at a time": {
+			{0, 49, false, exhausted}, {later, 399, false, full}, {soon, 399, false, full}, {soon, 399, false, ample},
+		},
+		"a store that lags stays full": {
+			{0, 49, false, exhausted}, {later, 399, true, full}, {later, 399, true, full}, {soon, 399, false, full}, {soon, 399, false, ample},
+		},
+		"plenty of room counts at once": {{0, 49, false, exhausted}, {0, 400, true, ample}},
 	} {
-		if space = spaceLeft(vfs.DiskUsage{AvailBytes: step.free, TotalBytes: 800}, space); space != step.want {
-			t.Fatalf("with %d free: got %v, want %v", step.free, space, step.want)
+		var verdict spaceVerdict
+		var now time.Time
+		for i, s := range steps {
+			now = now.Add(s.after)
+			if verdict = spaceLeft(vfs.DiskUsage{AvailBytes: s.free, TotalBytes: 800}, verdict, s.lagging, now); verdict.Space != s.want {
+				t.Errorf("%s: step %d gave %v, want %v", name, i, verdict.Space, s.want)
+			}
 		}
 	}
 }

@@ -29,13 +29,11 @@ const (
 
 // instance is one opening of a store, with all that depends on its ID.
 type instance struct {
-	// crampedAt is when the disk last had no more room than the store believes.
-	crampedAt time.Time
-
 	n       *Node
 	id      uint64
 	store   *store.Running
 	witness *witness.File
+	space   spaceVerdict
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -68,7 +66,7 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
-		DiskBytes: n.diskBytes(), Accompanied: len(cfg.Join) > 1,
+		DiskBytes: int64(n.diskUsage().TotalBytes), Accompanied: len(cfg.Join) > 1,
 	})
 	if err != nil {
 		return nil, err

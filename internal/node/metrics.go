@@ -19,18 +19,18 @@ import (
 
 func (n *Node) metricsHandler() http.Handler {
 	c := &collector{n: n}
-	c.engine.take = func() (m mvcc.Metrics) {
-		in := n.instance.Load()
-		in.whileRunning(func() { m = in.store.Engine().Metrics() })
-		return m
-	}
-	c.disk.take = func() vfs.DiskUsage {
-		usage, _ := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
-		return usage
-	}
+	c.engine.take = n.engineMetrics
+	c.disk.take = n.diskUsage
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func (n *Node) engineMetrics() (m mvcc.Metrics) {
+	if in := n.instance.Load(); in != nil {
+		in.whileRunning(func() { m = in.store.Engine().Metrics() })
+	}
+	return m
 }
 
 // collector reads the node's own counters at each scrape, so that no request
@@ -50,28 +50,32 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 		running bool
 	)
 	// This lock is wanted for writing only by a shutdown, which the engine's reading can hold up.
-	if in.inUse.TryRLock() {
+	if in != nil && in.inUse.TryRLock() {
 		if running = in.ctx.Err() == nil; running {
 			stats = in.store.Stats()
 		}
 		in.inUse.RUnlock()
 	}
-	s := scrape(out)
+	s, usage := scrape(out), c.disk.get()
+	full := usage.AvailBytes < replica.Reserve(usage.TotalBytes)
+	if running {
+		full = in.store.Space() != replica.Ample
+	}
 	s.gauge("build_info", "The version of Seam.", 1, "version", c.n.cfg.Version)
 	s.flag("store_up", "Whether the store is running.", running)
 	s.flag("ready", "Whether /readyz succeeds.", c.n.server.Ready() == nil)
 	s.flag("draining", "Whether the node is shedding its leaders.", c.n.server.Draining())
-	s.flag("disk_full", "Whether the disk is nearly full.", in.store.Space() != replica.Ample)
+	s.flag("disk_full", "Whether the disk is nearly full.", full)
 	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
-	if usage := c.disk.get(); usage.TotalBytes > 0 {
+	if usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 	}
 	s.store(stats)
 	s.engine(c.engine.get())
 	s.server(c.n.server)
-	s.network(in.links.Load().network)
+	s.network(in.traffic())
 	status, _ := c.n.server.Status(c.n.ctx, nil)
 	s.cluster(status)
 }
@@ -150,9 +154,18 @@ func (s scrape) cluster(status *seampb.StatusResponse) {
 	}
 }
 
-func (s scrape) network(n *transport.Network) {
-	s.counter("peer_bad_frames_total", "Frames from other stores that were damaged or malformed.", uint64(n.Store.Stats().BadFrames+n.Bulk.Stats().BadFrames))
-	for lane, st := range map[string]transport.Stats{"store": n.Store.Stats(), "bulk": n.Bulk.Stats()} {
+// traffic may be asked of no instance.
+func (in *instance) traffic() (store, bulk transport.Stats) {
+	if in == nil {
+		return store, bulk
+	}
+	network := in.links.Load().network
+	return network.Store.Stats(), network.Bulk.Stats()
+}
+
+func (s scrape) network(store, bulk transport.Stats) {
+	s.counter("peer_bad_frames_total", "Frames from other stores that were damaged or malformed.", uint64(store.BadFrames+bulk.BadFrames))
+	for lane, st := range map[string]transport.Stats{"store": store, "bulk": bulk} {
 		s.counter("peer_sent_bytes_total", "Bytes sent to other stores.", uint64(st.SentBytes), "lane", lane)
 		s.counter("peer_dropped_bytes_total", "Bytes dropped because a store was slow or out of reach.", uint64(st.DroppedBytes), "lane", lane)
 		s.counter("peer_dials_total", "Attempts to connect to other stores.", uint64(st.Dials), "lane", lane)

@@ -42,12 +42,13 @@ type Node struct {
 	port      *transport.Port
 	directory *directory.Table
 	server    *server.Server
-	client    *client.Client // behind the etcd API
+	client    *client.Client // behind the etcd API, and relayed reads
 	surveyor  *admin.Client  // behind the console
 	web       net.Listener
 	http      *http.Server
 
-	// instance is the latest, even while it is stopped.
+	// instance is the latest, even while it is stopped. It is nil if the node
+	// started on a full disk, until there is room.
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
 
@@ -58,7 +59,8 @@ type Node struct {
 	close  func() error
 }
 
-// Start opens the data folder and serves. It does not wait for a cluster.
+// Start opens the data folder and serves. It waits neither for a cluster, nor for
+// a full disk to have room.
 func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
@@ -66,7 +68,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, directory: directory.New(), failed: make(chan error, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	for _, step := range []func() error{n.takeFolder, n.listen, n.openFirst, n.serveClients, n.serveHTTP} {
+	for _, step := range []func() error{n.takeFolder, n.listen, n.openUnlessFull, n.serveClients, n.serveHTTP} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -74,9 +76,6 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.wg.Go(n.supervise)
 	cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
-	if n.instance.Load().members().ClusterID() == "" {
-		cfg.Logger.Info(`waiting for a cluster: run "seam init" once, unless a --join node is in one`)
-	}
 	return n, nil
 }
 
@@ -103,9 +102,19 @@ func (n *Node) listen() (err error) {
 	}
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
-		Insecure: n.cfg.Insecure,
+		Insecure: n.cfg.Insecure, Relay: n.relay,
 	})
 	return nil
+}
+
+// openUnlessFull leaves the store of a full disk for supervise to open.
+func (n *Node) openUnlessFull() error {
+	err := n.openFirst()
+	if noRoom(err) {
+		n.cfg.Logger.Error("the disk has no room for the store to open, which it will once there is", "err", err)
+		return nil
+	}
+	return err
 }
 
 func (n *Node) openFirst() error {
@@ -114,7 +123,12 @@ func (n *Node) openFirst() error {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, seedCheckTime)
 	defer cancel()
-	return n.instance.Load().members().CheckSeeds(ctx)
+	members := n.instance.Load().members()
+	err := members.CheckSeeds(ctx)
+	if err == nil && members.ClusterID() == "" {
+		n.cfg.Logger.Info(`waiting for a cluster: run "seam init" once, unless a --join node is in one`)
+	}
+	return err
 }
 
 // clientTLS is how the node's own clients reach other nodes.
@@ -134,8 +148,14 @@ func (n *Node) ListenAddr() string { return n.port.Addr().String() }
 // HTTPAddr returns the address of the HTTP server, or "" if there is none.
 func (n *Node) HTTPAddr() string { return n.httpAddr }
 
-// StoreID returns the ID of the node's store, which changes if it is rebuilt.
-func (n *Node) StoreID() uint64 { return n.instance.Load().id }
+// StoreID returns the ID of the node's store, which changes if it is rebuilt, or 0
+// if it has yet to open.
+func (n *Node) StoreID() uint64 {
+	if in := n.instance.Load(); in != nil {
+		return in.id
+	}
+	return 0
+}
 
 // Failed delivers the error that made the node give up. It must still be closed.
 func (n *Node) Failed() <-chan error { return n.failed }
@@ -150,7 +170,7 @@ func (n *Node) Stop(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, finishTime)
 	defer cancel()
 	n.server.Stop(ctx)
-	if inst := n.instance.Load(); inst.ctx.Err() == nil {
+	if inst := n.instance.Load(); inst != nil && inst.ctx.Err() == nil {
 		inst.members().Leave()
 	}
 	return n.Close()

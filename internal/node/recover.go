@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/witness"
 )
@@ -37,6 +39,8 @@ func untrustworthy(err error) bool {
 	return errors.Is(err, store.ErrCorrupt) || pebble.IsCorruptionError(err) ||
 		errors.Is(err, errNoIdentity) || errors.Is(err, errBanished)
 }
+
+func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // open starts an instance, on a new store if the old one cannot be trusted.
 func (n *Node) open() error {
@@ -102,7 +106,11 @@ func (n *Node) unusedAsidePath() (string, error) {
 
 // supervise replaces each instance that fails, until the node closes or gives up.
 func (n *Node) supervise() {
-	for {
+	if err := n.awaitFirst(); err != nil {
+		n.failed <- err
+		return
+	}
+	for n.ctx.Err() == nil {
 		in := n.instance.Load()
 		var cause error
 		select {
@@ -120,6 +128,30 @@ func (n *Node) supervise() {
 	}
 }
 
+// awaitFirst opens the store that the disk had no room for at the start.
+func (n *Node) awaitFirst() error {
+	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = min(2*pause, maxReopenPause) {
+		if err := n.openFirst(); err == nil {
+			n.cfg.Logger.Info("the store is running", "store", n.StoreID())
+		} else if !noRoom(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rest is the pause between tries to open a store. It ends early if the disk has
+// gained room, and reports false if the node is closing.
+func (n *Node) rest(pause time.Duration) bool {
+	before := n.diskUsage()
+	for ; pause > 0 && sleep(n.ctx, firstReopenPause); pause -= firstReopenPause {
+		if n.diskUsage().AvailBytes > before.AvailBytes+replica.Reserve(before.TotalBytes)/2 {
+			break
+		}
+	}
+	return n.ctx.Err() == nil
+}
+
 func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
@@ -127,7 +159,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, store.ErrSenseless) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
-	for pause := firstReopenPause; sleep(n.ctx, pause); pause = min(2*pause, maxReopenPause) {
+	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
 		var err error
 		if untrustworthy(cause) {
 			err = n.setAside(cause)

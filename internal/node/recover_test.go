@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,7 +140,7 @@ func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 // faultyDisk is the real one, with switches.
 type faultyDisk struct {
 	vfs.FS
-	full, syncsFail atomic.Bool
+	full, noRoom, syncsFail atomic.Bool
 }
 
 func newFaultyDisk() *faultyDisk {
@@ -147,6 +148,9 @@ func newFaultyDisk() *faultyDisk {
 	d.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && d.syncsFail.Load() {
 			return errorfs.ErrInjected
+		}
+		if op.Kind == errorfs.OpFileWrite && d.noRoom.Load() {
+			return syscall.ENOSPC
 		}
 		return nil
 	}))
@@ -191,6 +195,30 @@ func TestDiskThatFillsOrFailsAndRecovers(t *testing.T) {
 	})
 	disk.syncsFail.Store(false)
 	must(t, put(30*time.Second))
+	check()
+	if c.Node(0).StoreID() != id {
+		t.Error("the store was replaced")
+	}
+}
+
+func TestNodeThatStartsOnAFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	disk := newFaultyDisk()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	check, id := write(t, c), c.Node(0).StoreID()
+	c.Kill(0)
+	disk.full.Store(true)
+	disk.noRoom.Store(true)
+	c.Restart(0)
+	c.Stop(0)
+	c.Restart(0)
+	_, metrics := fetch(t, c.Node(0), nil, "/metrics")
+	if code, _ := fetch(t, c.Node(0), nil, "/readyz"); code == 200 || !strings.Contains(metrics, "\nseam_store_up 0\n") || !strings.Contains(metrics, "\nseam_disk_full 1\n") {
+		t.Errorf("/readyz gave %d, and /metrics:\n%s", code, metrics)
+	}
+	disk.noRoom.Store(false)
+	disk.full.Store(false)
+	c.WaitHealthy()
 	check()
 	if c.Node(0).StoreID() != id {
 		t.Error("the store was replaced")
