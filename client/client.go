@@ -105,6 +105,7 @@ type Client struct {
 	nodes  addressBook
 	search search
 	stalls stalls
+	relays relays
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_           [64]byte

@@ -10,6 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/testcluster"
 )
@@ -107,6 +111,33 @@ func TestRangesOnACluster(t *testing.T) {
 	}
 	if count, _, err := stale.Count(ctx, nth(10), nth(35)); err != nil || count != 5 {
 		t.Errorf("%d keys are left: %v", count, err)
+	}
+}
+
+func TestNodesRelayOnRequest(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
+	c := clientOf(t, cluster.Endpoints()...)
+	var last client.Result
+	for _, key := range []string{"a", "b", "c", "d"} {
+		check(t, c.Split(ctx, []byte(key)))
+		var err error
+		last, err = c.Put(ctx, []byte(key), nil)
+		check(t, err)
+	}
+	first, err := c.Describe(ctx, nil)
+	check(t, err)
+	conn, err := grpc.NewClient(first.Leader.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check(t, err)
+	defer conn.Close()
+	stream, err := seampb.NewKVClient(conn).Stream(ctx)
+	check(t, err)
+	read := &seampb.Read{Shape: seampb.Read_COUNT, Mode: seampb.Read_AT, Timestamp: last.Timestamp, Confirmed: true, Relay: true}
+	check(t, stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Read: read}}}))
+	batch, err := stream.Recv()
+	check(t, err)
+	if resp := batch.Responses[0]; resp.Count != 4 || len(resp.Resume) > 0 {
+		t.Errorf("got %v", resp)
 	}
 }
 

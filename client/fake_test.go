@@ -35,6 +35,8 @@ type fake struct {
 	// script may answer a request in place of the node, or drop it by returning
 	// noAnswer. It runs under mu.
 	script func(n *fakeNode, req *seampb.Request) *seampb.Response
+	// relay, if set, is the client inside every node.
+	relay atomic.Pointer[Client]
 }
 
 var noAnswer = &seampb.Response{}
@@ -320,15 +322,21 @@ func (n *fakeNode) answerBatch(data []byte) frame.Message {
 		panic(err)
 	}
 	out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
+	var answered []*seampb.Request
 	n.f.locked(func() {
 		for _, req := range batch.Requests {
 			if resp := n.answer(req); resp != noAnswer {
 				resp.Tag = req.Tag
-				out.Responses = append(out.Responses, resp)
+				out.Responses, answered = append(out.Responses, resp), append(answered, req)
 			}
 		}
 		out.Now = n.f.clock
 	})
+	for i, req := range answered {
+		if relay := n.f.relay.Load(); relay != nil && req.Read.GetRelay() {
+			relay.Relay(req.Read, out.Responses[i])
+		}
+	}
 	if len(out.Responses) == 0 && len(batch.Requests) > 0 {
 		return nil
 	}

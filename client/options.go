@@ -18,6 +18,7 @@ type readOptions struct {
 	limit     int
 	keysOnly  bool
 	forPaging bool
+	relay     bool
 }
 
 // target says which replica a request should go to.

@@ -250,9 +250,9 @@ func (s *scan) restart(timestamp int64) {
 // confirm raises the timestamp to that of every range in part.
 func (s *scan) confirm(ctx context.Context, part keys.Span) error {
 	latest := s.timestamp
-	w := walk{c: s.c, width: maxWidth}
+	w := walk{c: s.c, width: maxWidth, relayed: s.options.target.addr == ""}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		return s.c.readSpan(ctx, piece, seampb.Read_BOUNDS, s.options, 0)
+		return s.c.readSpan(ctx, piece, seampb.Read_BOUNDS, w.optionsFor(piece, s.options), 0)
 	}
 	w.take = func(resp *seampb.Response) bool {
 		latest = max(latest, resp.Timestamp)
@@ -279,10 +279,10 @@ func (s *scan) read(ctx context.Context, end []byte) error {
 	if s.want > 0 {
 		w.width = 1
 	} else if s.shape == seampb.Read_COUNT {
-		w.width = maxWidth
+		w.width, w.relayed = maxWidth, at.target.addr == ""
 	}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		return s.ask(ctx, piece, at)
+		return s.ask(ctx, piece, w.optionsFor(piece, at))
 	}
 	err := w.run(ctx, part)
 	s.rest.Start, s.done = end, s.done || bytes.Equal(end, s.span.End)
@@ -309,5 +309,6 @@ func (c *Client) readSpan(ctx context.Context, span keys.Span, shape seampb.Read
 	k := c.newCall(ctx)
 	k.setRead(span.Start, shape, o)
 	k.read.End, k.read.Limit, k.read.MaxBytes = span.End, uint32(limit), chunkBytes
+	k.read.Relay = o.relay
 	return k.wait()
 }

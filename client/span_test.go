@@ -18,8 +18,9 @@ func nthKey(i int) string { return fmt.Sprintf("k%03d", i) }
 
 // filled returns a cluster of fakeKeys keys, perRange to a range. Later ranges
 // have later timestamps.
-func filled(t *testing.T, perRange int) *fake {
-	f := newFake(t, 3)
+func filled(t *testing.T, perRange int) *fake { return newFake(t, 3).fill(perRange) }
+
+func (f *fake) fill(perRange int) *fake {
 	for i := range fakeKeys {
 		if i > 0 && i%perRange == 0 {
 			f.split(nthKey(i))

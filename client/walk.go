@@ -32,6 +32,8 @@ type walk struct {
 	c *Client
 	// width is how many requests are in flight. It grows as responses are taken.
 	width int
+	// relayed lets a piece be a run of ranges, which ask must have relayed.
+	relayed bool
 	// ask runs on goroutines of its own, which may briefly outlive the walk.
 	ask func(context.Context, keys.Span) (*seampb.Response, error)
 	// take returns false to end the walk.
@@ -52,7 +54,7 @@ type reply struct {
 func (w *walk) run(ctx context.Context, span keys.Span) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cut := cutter{c: w.c, rest: span}
+	cut := cutter{c: w.c, rest: span, relayed: w.relayed}
 	var queue []*reply
 	for !w.ended {
 		for len(queue) < w.width && !cut.done {
@@ -125,10 +127,11 @@ func (c *Client) checkRoutes(ctx context.Context, span keys.Span) {
 
 // A cutter cuts a span at the cached boundaries of ranges.
 type cutter struct {
-	c     *Client
-	rest  keys.Span
-	count int
-	done  bool
+	c       *Client
+	rest    keys.Span
+	relayed bool
+	count   int
+	done    bool
 }
 
 func (ct *cutter) next(ctx context.Context) keys.Span {
@@ -138,6 +141,9 @@ func (ct *cutter) next(ctx context.Context) keys.Span {
 	piece := ct.rest
 	if route := ct.c.routes.Lookup(piece.Start); route != nil {
 		piece = piece.Intersect(route.Range.Span())
+	}
+	if ct.relayed && ct.count >= trustedRoutes && len(ct.c.nodes.stores()) > relayAbove {
+		piece.End = ct.c.endOfRun(piece.End, ct.rest.End)
 	}
 	ct.rest.Start, ct.done = piece.End, bytes.Equal(piece.End, ct.rest.End)
 	return piece

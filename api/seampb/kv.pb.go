@@ -909,7 +909,11 @@ type Read struct {
 	// The most items to return; 0 is no limit.
 	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// A scan stops once it holds this many bytes. The node has a cap of its own.
-	MaxBytes      uint32 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Lets a node that answers a BOUNDS, or a COUNT at a timestamp, go on past its
+	// range by asking the ranges beyond. It then gives their largest timestamp and
+	// the sum of their counts. It may stop at the end of any of them.
+	Relay         bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1002,13 @@ func (x *Read) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *Read) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
 }
 
 // RangeOp asks the leader of the key's range to change or describe it. Each is
@@ -2010,7 +2021,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +
 	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\xde\x02\n" +
+	"\aGREATER\x10\x03\"\xf4\x02\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2019,7 +2030,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\"'\n" +
+	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05relay\x18\t \x01(\bR\x05relay\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +

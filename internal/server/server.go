@@ -47,6 +47,8 @@ type Config struct {
 	Budget int64
 	// Insecure makes everyone an admin.
 	Insecure bool
+	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
+	Relay func(*seampb.Read, *seampb.Response)
 }
 
 // Server outlives the node's stores: while there is none, it refuses requests.

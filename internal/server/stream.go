@@ -122,7 +122,8 @@ func (st *stream) receive(conn batches) error {
 	}
 }
 
-// sort divides requests into reads and the rest, and refuses what is forbidden.
+// sort divides requests into writes and the rest. It deals itself with those that
+// are forbidden, or to be relayed.
 func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
 	for i, req := range reqs {
 		switch {
@@ -130,6 +131,10 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, "changing a range needs an admin certificate")
 		case req.Write != nil:
 			writes = append(writes, req)
+		case req.Read.GetRelay() && st.s.cfg.Relay != nil:
+			if t := st.admit(reqs[i:i+1], false); t != nil {
+				t.submitRelayed(req)
+			}
 		default:
 			reads = append(reads, req)
 		}

@@ -85,6 +85,27 @@ func (t *ticket) submitGroup(reqs []*seampb.Request) {
 	}
 }
 
+// submitRelayed keeps the ticket until the other ranges have answered too.
+func (t *ticket) submitRelayed(req *seampb.Request) {
+	reqs := []*seampb.Request{req}
+	to := relayed{t, req.Read.CloneVT()}
+	if !t.s.withStore(func(st Store) { st.Submit(reqs, to) }) {
+		t.submitGroup(reqs)
+	}
+}
+
+type relayed struct {
+	t    *ticket
+	read *seampb.Read
+}
+
+func (r relayed) Respond(resp *seampb.Response) {
+	go func() {
+		r.t.s.cfg.Relay(r.read, resp)
+		r.t.Respond(resp)
+	}()
+}
+
 func (s *Server) refuse(reqs []*seampb.Request, to Responder, code seampb.Error_Code, why string) {
 	for _, req := range reqs {
 		refusal := &seampb.Error{Code: code, Message: why}

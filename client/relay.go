@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// A current scan must hear from every range of its span, and a count too. If each
+// client did so itself, the connections would be the clients times the nodes, and
+// every node is a client. So in a large cluster the span is cut into runs of ranges,
+// and the node that answers for a run's first range asks the others.
+//
+// Where a run begins depends on the key alone. All clients therefore go through the
+// same relays, which keep their connections and ask once for many callers.
+const (
+	relayAbove = 24 // stores
+	meanRun    = 64 // ranges
+	// A relay that is kept waiting or is too busy answers for what it has, and
+	// the caller goes on from there. It may reach a node that the relay cannot.
+	relayWait = 2 * time.Second
+	maxRelays = 256
+)
+
+// endOfRun returns the first cached boundary from key on at which a run begins, or end.
+func (c *Client) endOfRun(key, end []byte) []byte {
+	for len(key) > 0 && keys.Before(key, end) {
+		route := c.routes.Lookup(key)
+		if route == nil || crc32.ChecksumIEEE(key)%meanRun == 0 {
+			return key
+		}
+		key = route.Range.End
+	}
+	return end
+}
+
+// optionsFor asks for a piece to be relayed, if it is a run.
+func (w *walk) optionsFor(piece keys.Span, o readOptions) readOptions {
+	if w.relayed {
+		route := w.c.routes.Lookup(piece.Start)
+		o.relay = route != nil && !route.Range.Span().Covers(piece)
+	}
+	return o
+}
+
+// Relay is for a client that runs inside a node. It extends the node's answer to
+// a read over the ranges beyond, as [seampb.Read.Relay] allows.
+func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
+	rest, more, _ := remainder(keys.Span{Start: read.Key, End: read.End}, resp)
+	sums := read.Shape == seampb.Read_BOUNDS || read.Shape == seampb.Read_COUNT
+	if !more || resp.Error != nil || !sums {
+		return
+	}
+	// A current count is of one range: each of the others would pick its own timestamp.
+	current := read.Mode == seampb.Read_CURRENT && read.Shape == seampb.Read_BOUNDS
+	if !current && read.Mode != seampb.Read_AT {
+		return
+	}
+	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed}
+	if r := c.relays.join(c, question); r != nil {
+		<-r.done
+		resp.Timestamp, resp.Count, resp.Resume = max(resp.Timestamp, r.timestamp), resp.Count+r.count, r.resume
+	}
+}
+
+type question struct {
+	start, end string
+	shape      seampb.Read_Shape
+	mode       seampb.Read_Mode
+	timestamp  int64
+	confirmed  bool
+}
+
+// A round is one walk, on behalf of all who asked the same before it began.
+type round struct {
+	done      chan struct{}
+	timestamp int64
+	count     uint64
+	resume    []byte
+}
+
+// relays has an entry for each question that is being walked: the round that is to
+// follow, or nil. To join one that has begun would be to miss the latest writes.
+type relays struct {
+	mu   sync.Mutex
+	next map[question]*round
+}
+
+// join returns a round that has not begun yet, or nil if there are too many.
+func (rs *relays) join(c *Client, q question) *round {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r, walking := rs.next[q]
+	if r != nil || !walking && len(rs.next) >= maxRelays {
+		return r
+	}
+	if rs.next == nil {
+		rs.next = make(map[question]*round)
+	}
+	r = &round{done: make(chan struct{})}
+	if rs.next[q] = r; !walking {
+		go func() {
+			for r := rs.begin(q); r != nil; r = rs.begin(q) {
+				r.walk(c, q)
+			}
+		}()
+	}
+	return r
+}
+
+// begin takes the round that is waiting, or forgets the question if none is.
+func (rs *relays) begin(q question) *round {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r := rs.next[q]
+	if rs.next[q] = nil; r == nil {
+		delete(rs.next, q)
+	}
+	return r
+}
+
+// walk goes as far as it can. The caller meets any error itself, at resume.
+func (r *round) walk(c *Client, q question) {
+	defer close(r.done)
+	ctx, cancel := context.WithTimeout(c.life, relayWait)
+	defer cancel()
+	o := readOptions{mode: q.mode, timestamp: q.timestamp, confirmed: q.confirmed, target: target{leader: q.mode == seampb.Read_CURRENT}}
+	w := walk{c: c, width: maxWidth}
+	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
+		resp, err := c.readSpan(ctx, piece, q.shape, o, 0)
+		if err == nil && len(resp.Resume) == 0 {
+			resp.Resume = piece.End
+		}
+		return resp, err
+	}
+	w.take = func(resp *seampb.Response) bool {
+		r.timestamp, r.count, r.resume = max(r.timestamp, resp.Timestamp), r.count+resp.Count, resp.Resume
+		return true
+	}
+	r.resume = []byte(q.start)
+	if w.run(ctx, keys.Span{Start: r.resume, End: []byte(q.end)}) == nil {
+		r.resume = nil
+	}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+// relaying returns a cluster that is large enough for relays, with a range for each key.
+func relaying(t *testing.T) *fake {
+	f := newFake(t, 4*relayAbove).fill(1)
+	f.relay.Store(f.client(Config{}))
+	return f
+}
+
+func TestWideCountMeetsFewNodes(t *testing.T) {
+	f := relaying(t)
+	c := f.client(Config{Endpoints: []string{f.nodes[0].addr}})
+	count, timestamp, err := c.Count(testContext(t), nil, nil)
+	if count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
+		t.Fatalf("counted %d keys at %d: %v", count, timestamp, err)
+	}
+	met := 0
+	for _, n := range c.nodes.inOrder(0) {
+		if n.conn.Load() != nil {
+			met++
+		}
+	}
+	if met > len(f.nodes)/2 {
+		t.Errorf("the client connected to %d of %d nodes", met, len(f.nodes))
+	}
+}
+
+func TestRelayedScansAreCurrentWhileRangesChange(t *testing.T) {
+	f := relaying(t)
+	f.churn(rand.New(rand.NewPCG(2, 2)), true)
+	var wg sync.WaitGroup
+	for seed := range uint64(4) {
+		c, ctx, rnd := f.client(Config{}), testContext(t), rand.New(rand.NewPCG(seed, 1))
+		wg.Go(func() {
+			for range 10 {
+				var began int64
+				f.locked(func() { began = f.put(nthKey(rnd.IntN(fakeKeys)), value) })
+				count, timestamp, err := c.Count(ctx, nil, nil)
+				f.locked(func() {
+					if want := len(f.keysIn(keys.Span{}, timestamp)); err != nil || timestamp < began || int(count) != want {
+						t.Errorf("counted %d keys of %d at %d, after a write at %d: %v", count, want, timestamp, began, err)
+					}
+				})
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestRelayAnswersForWhatItReached(t *testing.T) {
+	f := relaying(t)
+	refused := false
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		if req.Read.Shape != seampb.Read_COUNT || string(req.Key()) != nthKey(100) || refused {
+			return nil
+		}
+		refused = true
+		return failure(seampb.Error_FUTURE)
+	})
+	if count, _, err := f.client(Config{}).Count(testContext(t), nil, nil); count != fakeKeys || err != nil {
+		t.Errorf("counted %d keys: %v", count, err)
+	}
+}
+
+func TestRoundIsSharedOnlyBeforeItBegins(t *testing.T) {
+	rs, q := relays{next: map[question]*round{{}: nil}}, question{}
+	first := rs.join(nil, q)
+	if rs.join(nil, q) != first || rs.begin(q) != first {
+		t.Error("those who waited for a round did not share it")
+	}
+	if rs.join(nil, q) == first {
+		t.Error("a caller joined a round that had begun")
+	}
+}
