@@ -26,6 +26,7 @@ const (
 	maxRecoveryResend = 2 * time.Second
 	// gossipTime is how long a replica that must ask every store gives gossip to name them.
 	gossipTime = 3 * time.Second
+	fewStores  = 16
 )
 
 type recovery struct {
@@ -92,11 +93,19 @@ func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) 
 	if answer.Range != nil {
 		r.env.Directory.Learn(&seampb.Route{Range: answer.Range})
 	}
-	if rec == r.recovery {
+	switch {
+	case rec.awaitsMany():
+	case rec == r.recovery:
 		r.reviewRecovery()
-	} else {
+	default:
 		r.concludeFloorReview()
 	}
+}
+
+// awaitsMany leaves the next survey to the last answer, or to the timer. One for
+// each answer of all the stores would cost the square of the cluster.
+func (rec *recovery) awaitsMany() bool {
+	return len(rec.missing) > fewStores && slices.ContainsFunc(rec.missing, func(store uint64) bool { return rec.answers[store] == nil })
 }
 
 func (rec *recovery) hearOf(desc *seampb.Descriptor) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -15,6 +16,12 @@ const (
 	gossipInterval = 250 * time.Millisecond
 	gossipOdds     = 0.6
 	silentAfter    = 2 * time.Second
+
+	// Among more than a few nodes, two economies of package membership are modelled too.
+	// A node renews its view only after a pause for each store, and copies the directory
+	// from a few neighbors.
+	fewNodes  = 32
+	viewPause = 2 * time.Millisecond
 )
 
 // An identity is a store. A node has a new one each time that it is wiped.
@@ -22,7 +29,7 @@ type identity struct {
 	id    uint64
 	node  *Node
 	gone  bool
-	facts placement.Store // as last published
+	facts *placement.Store // as last published
 }
 
 // register notes which store a node has opened.
@@ -49,7 +56,7 @@ func (n *Node) publish() {
 	if !n.c.config.Still {
 		stats = s.Stats()
 	}
-	n.identity.facts = placement.Store{
+	n.identity.facts = &placement.Store{
 		ID: s.ID(), Life: s.Life(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
 		Full: n.Store().Space() != replica.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
 		Delay: s.Delay(),
@@ -59,18 +66,21 @@ func (n *Node) publish() {
 // A view is what one process has heard.
 type view struct {
 	cluster *placement.Cluster
-	rumors  map[*identity]*rumor
+	renewAt time.Duration
+	// rumors are in the order of Cluster.stores.
+	rumors []rumor
 	// copied is how far it has read each other process's directory.
 	copied map[*process]uint64
 }
 
 type rumor struct {
-	facts placement.Store
-	heard time.Duration
+	facts  *placement.Store // nil if it has not heard of the store
+	status placement.Status
+	heard  time.Duration
 }
 
 func newView() view {
-	return view{placement.NewCluster(nil), make(map[*identity]*rumor), make(map[*process]uint64)}
+	return view{cluster: placement.NewCluster(nil), copied: make(map[*process]uint64)}
 }
 
 func (c *Cluster) gossip() {
@@ -78,10 +88,10 @@ func (c *Cluster) gossip() {
 	for _, n := range nodes {
 		n.publish()
 	}
-	for _, n := range nodes {
+	for i, n := range nodes {
 		p := n.process
 		p.hearGossip(false)
-		if from := pick(c, nodes...); from != n && from.linkTo(n).cuts == 0 {
+		if from := c.neighbor(nodes, i); from != n && !from.cutFrom(n) {
 			routes, next := from.process.directory.Changes(p.view.copied[from.process], 0)
 			p.view.copied[from.process] = next
 			for _, route := range routes {
@@ -93,6 +103,14 @@ func (c *Cluster) gossip() {
 	}
 }
 
+// neighbor picks a node for the i-th to copy from.
+func (c *Cluster) neighbor(nodes []*Node, i int) *Node {
+	if len(nodes) <= fewNodes {
+		return pick(c, nodes...)
+	}
+	return nodes[(i+1<<c.rnd.IntN(bits.Len(uint(len(nodes)))))%len(nodes)]
+}
+
 // Hush keeps gossip about one range from the node. With 0 it hears of all again.
 func (n *Node) Hush(rangeID uint64) {
 	if n.hushed != 0 && n.process != nil {
@@ -101,32 +119,43 @@ func (n *Node) Hush(rangeID uint64) {
 	n.hushed = rangeID
 }
 
-// hearGossip updates the process's view. One that is joining knows only itself.
+// hearGossip updates the process's rumors. One that is joining knows only itself.
 func (p *process) hearGossip(joining bool) {
-	c := p.c
-	var stores []placement.Store
-	for _, s := range c.stores {
+	c, v := p.c, &p.view
+	v.rumors = append(v.rumors, make([]rumor, len(c.stores)-len(v.rumors))...)
+	for i, s := range c.stores {
 		own := s == p.node.identity
-		r, lucky := p.view.rumors[s], own || !joining && c.chance(gossipOdds)
-		if r == nil && !lucky {
+		r, lucky := &v.rumors[i], own || !joining && c.chance(gossipOdds)
+		if r.facts == nil && !lucky {
 			continue
 		}
-		if r == nil {
-			r = &rumor{s.facts, c.now}
-			p.view.rumors[s] = r
+		if r.facts == nil {
+			*r = rumor{facts: s.facts, heard: c.now}
 		}
 		switch quiet := c.now - r.heard; {
 		case lucky && s.gone:
-			r.facts.Status = placement.Gone
-		case r.facts.Status == placement.Gone:
-		case lucky && s.node.responsive() && s.node.linkTo(p.node).cuts == 0:
-			r.facts, r.heard = s.facts, c.now
+			r.status = placement.Gone
+		case r.status == placement.Gone:
+		case lucky && s.node.responsive() && !s.node.cutFrom(p.node):
+			*r = rumor{facts: s.facts, heard: c.now}
 		case quiet >= max(silentAfter, c.config.Settings.NodeDeadAfter):
-			r.facts.Status = placement.Dead
+			r.status = placement.Dead
 		case quiet >= silentAfter:
-			r.facts.Status = placement.Silent
+			r.status = placement.Silent
 		}
-		stores = append(stores, r.facts)
 	}
-	p.view.cluster = placement.NewCluster(stores)
+	if c.now >= v.renewAt {
+		v.renew(c.now)
+	}
+}
+
+func (v *view) renew(now time.Duration) {
+	stores := make([]placement.Store, 0, len(v.rumors))
+	for _, r := range v.rumors {
+		if r.facts != nil {
+			stores = append(stores, *r.facts)
+			stores[len(stores)-1].Status = r.status
+		}
+	}
+	v.cluster, v.renewAt = placement.NewCluster(stores), now+time.Duration(len(stores)/fewNodes*fewNodes)*viewPause
 }

@@ -25,11 +25,15 @@ func (n *Node) linkTo(to *Node) *link {
 	return l
 }
 
+// cutFrom reports whether what the node sends to another is lost to a partition.
+func (n *Node) cutFrom(to *Node) bool { return n.everCut && n.linkTo(to).cuts > 0 }
+
 // Cut loses all that the first nodes send to the second, gossip too, until the
 // returned function is called. Clients still reach everyone.
 func (c *Cluster) Cut(from, to []*Node) (mend func()) {
 	change := func(by int) {
 		for _, a := range from {
+			a.everCut = true
 			for _, b := range to {
 				if a != b {
 					a.linkTo(b).cuts += by

@@ -28,6 +28,7 @@ type Node struct {
 	identity *identity // of the store that it ran last
 	process  *process  // nil while it is down
 	links    map[*Node]*link
+	everCut  bool
 	// retired nodes are never started again.
 	retired bool
 
