@@ -29,6 +29,8 @@ const (
 	gatherFor = time.Millisecond
 	// A voter is not prompt once it has left a round unanswered for overdueAfter.
 	overdueAfter = 500 * time.Microsecond
+	// chaseEvery is how often the reads that have gathered are asked about, if no others come.
+	chaseEvery = 3 * time.Millisecond
 	// Responses of up to smallResponse bytes are bounded by the number of requests.
 	smallResponse = 512
 )
@@ -38,6 +40,8 @@ type confirmer struct {
 	lastRound uint64
 	rounds    map[uint64]round
 	voters    map[uint64]*voter
+	// chaseAt is 0 only while no voter has reads gathered.
+	chaseAt time.Duration
 
 	// held is the size of the larger responses that await confirmation.
 	held  atomic.Int64
@@ -49,6 +53,7 @@ type confirmer struct {
 type unconfirmed struct {
 	replica.Reading
 	needs, unanswered int
+	held              int64 // its share of the confirmer's
 }
 
 // voter is another store, and the reads that it is yet to be asked about.
@@ -72,22 +77,22 @@ type round struct {
 	reads []*unconfirmed
 }
 
-// hold counts a response until release, unless the limit has been reached.
-func (c *confirmer) hold(resp *seampb.Response) bool {
-	size := int64(resp.SizeVT())
-	if size > smallResponse && c.held.Add(size)-size >= c.limit {
+// hold counts a read's response until it is settled, unless the limit has been reached.
+func (c *confirmer) hold(reading replica.Reading) (unconfirmed, bool) {
+	size := int64(reading.Response.SizeVT())
+	switch {
+	case size <= smallResponse:
+		size = 0
+	case c.held.Add(size)-size >= c.limit:
 		c.held.Add(-size)
-		return false
+		return unconfirmed{}, false
 	}
-	return true
+	return unconfirmed{Reading: reading, held: size}, true
 }
 
-func (c *confirmer) release(resp *seampb.Response) {
-	if c.held.Load() == 0 {
-		return
-	}
-	if size := int64(resp.SizeVT()); size > smallResponse {
-		c.held.Add(-size)
+func (c *confirmer) release(read *unconfirmed) {
+	if read.held > 0 {
+		c.held.Add(-read.held)
 	}
 }
 
@@ -119,11 +124,16 @@ func (s *Store) confirm(reads []unconfirmed) {
 			out.confirmed = append(out.confirmed, read)
 		}
 	}
+	wake := false
 	for _, v := range asked {
-		c.ask(v, now, &out)
+		if c.ask(v, now, &out); len(v.gathered) > 0 && c.chaseAt == 0 {
+			c.chaseAt, wake = now+chaseEvery, true
+		}
 	}
 	c.mu.Unlock()
-	s.carryOut(&out)
+	if s.carryOut(&out); wake {
+		s.control.wake()
+	}
 }
 
 // enlist gives the read to all its other voters, and counts on as few as it needs:
@@ -248,19 +258,26 @@ func (out *outcome) count(read *unconfirmed, vouched bool) {
 	}
 }
 
+// giveUp takes one voter's silence on some reads.
+func (out *outcome) giveUp(reads []*unconfirmed) {
+	for _, read := range reads {
+		out.count(read, false)
+	}
+}
+
 // carryOut lets go of each response, since a round that nobody answers keeps its reads.
 func (s *Store) carryOut(out *outcome) {
 	for _, b := range out.questions {
 		s.send(b)
 	}
 	for _, read := range out.confirmed {
-		s.confirmer.release(read.Response)
+		s.confirmer.release(read)
 		read.Call.Respond(read.Response)
 		read.Reading = replica.Reading{}
 	}
 	for _, read := range out.refused {
 		r := read.Replica
-		s.confirmer.release(read.Response)
+		s.confirmer.release(read)
 		s.env.Counters.Refused.Add(1)
 		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
 		read.Reading = replica.Reading{}
@@ -277,9 +294,7 @@ func (s *Store) expireRounds(now time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
 		if rd := c.rounds[id]; now >= rd.at+timeout {
 			delete(c.rounds, id)
-			for _, read := range rd.reads {
-				out.count(read, false)
-			}
+			out.giveUp(rd.reads)
 		}
 	}
 	c.askAll(now, &out)
@@ -287,9 +302,42 @@ func (s *Store) expireRounds(now time.Duration) {
 	s.carryOut(&out)
 }
 
+// chaseReads asks about the reads that count on a voter that may have stalled, since
+// no later read may come to do so. It returns the earlier of next and its own next time.
+func (s *Store) chaseReads(now, next time.Duration) time.Duration {
+	c := &s.confirmer
+	var out outcome
+	c.mu.Lock()
+	if c.chaseAt != 0 && now >= c.chaseAt {
+		c.chaseAt = 0
+		for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+			v := c.voters[store]
+			if c.ask(v, now, &out); len(v.gathered) > 0 {
+				c.chaseAt = now + chaseEvery
+			}
+		}
+	}
+	if c.chaseAt != 0 {
+		next = min(next, c.chaseAt)
+	}
+	c.mu.Unlock()
+	s.carryOut(&out)
+	return next
+}
+
 // abandonRounds refuses every read that awaits confirmation.
 func (s *Store) abandonRounds() {
-	now := s.runtime.Mono()
-	s.expireRounds(now + time.Hour) // this begins rounds for those that had gathered
-	s.expireRounds(now + 2*time.Hour)
+	c := &s.confirmer
+	var out outcome
+	c.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
+		out.giveUp(c.rounds[id].reads)
+	}
+	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+		out.giveUp(c.voters[store].gathered)
+	}
+	clear(c.rounds)
+	clear(c.voters)
+	c.mu.Unlock()
+	s.carryOut(&out)
 }

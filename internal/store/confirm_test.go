@@ -52,3 +52,37 @@ func TestReadIsNotConfirmedByARoundThatBeganBeforeIt(t *testing.T) {
 		t.Errorf("in the end, got %v and %v", *first, *second)
 	}
 }
+
+// The second read finds the other voter asked too lately to be asked again, and no third comes.
+func TestReadThatCountsOnAStalledVoterTurnsToTheOther(t *testing.T) {
+	c, s := leaderWithKey(t)
+	currentRead(s)
+	c.runTasks()
+	var stalled uint64
+	c.tap = func(b *wire.Batch) {
+		if b.Confirm != nil && (stalled == 0 || stalled == b.To) {
+			stalled, b.Confirm = b.To, nil
+		}
+	}
+	second := currentRead(s)
+	c.runTasks()
+	if len(*second) != 0 {
+		t.Fatalf("both voters were asked at once: %v", *second)
+	}
+	c.run(2 * chaseEvery)
+	if len(*second) != 1 || (*second)[0].Error != nil {
+		t.Errorf("got %v", *second)
+	}
+}
+
+func TestClosingRefusesTheReadsThatAwaitConfirmation(t *testing.T) {
+	c, s := leaderWithKey(t)
+	c.tap = func(b *wire.Batch) { b.Confirm = nil }
+	asked, gathered := currentRead(s), currentRead(s)
+	s.abandonRounds()
+	for _, answers := range [][]*seampb.Response{*asked, *gathered} {
+		if len(answers) != 1 || answers[0].Error == nil {
+			t.Errorf("got %v", answers)
+		}
+	}
+}

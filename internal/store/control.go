@@ -57,8 +57,10 @@ func (c *control) Post(fn func()) {
 	c.mu.Lock()
 	c.posts = append(c.posts, fn)
 	c.mu.Unlock()
-	c.store.runtime.Wake(len(c.store.workers))
+	c.wake()
 }
+
+func (c *control) wake() { c.store.runtime.Wake(len(c.store.workers)) }
 
 func (c *control) run() (next time.Duration) {
 	c.now = c.store.runtime.Mono()
@@ -76,7 +78,7 @@ func (c *control) run() (next time.Duration) {
 		c.tickAt = c.now + peers.Interval
 		c.tick()
 	}
-	return c.sender.Tick(c.endRests(c.tickAt))
+	return c.sender.Tick(c.endRests(c.store.chaseReads(c.now, c.tickAt)))
 }
 
 func (c *control) tick() {

@@ -86,12 +86,11 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 
 // conclude answers a read, or adds it to those that must be confirmed first.
 func (s *Store) conclude(reading replica.Reading, current []unconfirmed) []unconfirmed {
-	switch {
-	case reading.Call.Request.Read.Mode != seampb.Read_CURRENT:
+	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT {
 		reading.Call.Respond(reading.Response)
-	case s.confirmer.hold(reading.Response):
-		return append(current, unconfirmed{Reading: reading})
-	default:
+	} else if read, ok := s.confirmer.hold(reading); ok {
+		return append(current, read)
+	} else {
 		s.env.Counters.Refused.Add(1)
 		reading.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 	}
