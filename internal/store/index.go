@@ -20,10 +20,7 @@ type index struct {
 	holders atomic.Pointer[keys.Map[*replica.Replica]]
 }
 
-type holding struct {
-	span    keys.Span
-	replica *replica.Replica
-}
+type holding = keys.Piece[*replica.Replica]
 
 func (x *index) init() {
 	x.replicas = map[uint64]*replica.Replica{}
@@ -75,7 +72,7 @@ func (x *index) holder(key []byte) *replica.Replica { return x.holders.Load().At
 func (x *index) overlapping(span keys.Span) (found []holding) {
 	for p := range x.holders.Load().Overlapping(span) {
 		if p.Value != nil {
-			found = append(found, holding{p.Span, p.Value})
+			found = append(found, p)
 		}
 	}
 	return found
@@ -91,7 +88,7 @@ func (x *index) assign(losers []*replica.Replica, holdings ...holding) {
 		holders = release(holders, r.View().Start, r)
 	}
 	for _, h := range holdings {
-		holders = release(holders, h.span.Start, h.replica).Assign(h.span, h.replica)
+		holders = release(holders, h.Start, h.Value).Assign(h.Span, h.Value)
 	}
 	x.holders.Store(holders)
 }

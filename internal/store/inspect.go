@@ -144,13 +144,13 @@ func (s *Store) orphaned(span keys.Span) (bool, error) {
 // gaps returns the parts of a span that have no holder.
 func (s *Store) gaps(rest keys.Span) (gaps []keys.Span) {
 	for _, h := range s.index.overlapping(rest) {
-		if bytes.Compare(rest.Start, h.span.Start) < 0 {
-			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.span.Start})
+		if bytes.Compare(rest.Start, h.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.Start})
 		}
-		if keys.CompareEnds(h.span.End, rest.End) >= 0 {
+		if keys.CompareEnds(h.End, rest.End) >= 0 {
 			return gaps
 		}
-		rest.Start = h.span.End
+		rest.Start = h.End
 	}
 	return append(gaps, rest)
 }

@@ -41,7 +41,7 @@ func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
 func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {
 	s.withPlan(h, done, func(plan installPlan) {
 		records := plan.target.BeginSnapshot(h, plan.tombstones, plan.subsumed)
-		s.index.assign(plan.subsumed, holding{plan.clear, plan.target})
+		s.index.assign(plan.subsumed, holding{Span: plan.clear, Value: plan.target})
 		s.runtime.Go(TaskSnapshot, func() {
 			if err := staged.Install(plan.clear, records); err != nil {
 				s.fail(err)
@@ -78,17 +78,17 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 		return plan, err
 	}
 	for _, held := range s.index.overlapping(desc.Span()) {
-		if keys.CompareEnds(held.span.End, plan.clear.End) > 0 {
-			plan.clear.End = held.span.End
+		if keys.CompareEnds(held.End, plan.clear.End) > 0 {
+			plan.clear.End = held.End
 		}
-		if held.replica == plan.target {
+		if held.Value == plan.target {
 			continue
 		}
-		if err := s.maySubsume(h, held.replica, plan); err != nil {
-			s.workerOf(held.replica.RangeID()).Post(held.replica.Wake)
-			return plan, fmt.Errorf("range %d is in the way: %w", held.replica.RangeID(), err)
+		if err := s.maySubsume(h, held.Value, plan); err != nil {
+			s.workerOf(held.Value.RangeID()).Post(held.Value.Wake)
+			return plan, fmt.Errorf("range %d is in the way: %w", held.Value.RangeID(), err)
 		}
-		plan.subsumed = append(plan.subsumed, held.replica)
+		plan.subsumed = append(plan.subsumed, held.Value)
 	}
 	plan.tombstones, err = mvcc.DecodeTombstones(h.Tombstones)
 	return plan, err
@@ -121,7 +121,7 @@ func (s installer) finish(h *wire.SnapshotHeader, plan installPlan) {
 		s.workerOf(r.RangeID()).Post(func() { s.clear(r) })
 	}
 	s.workerOf(desc.Id).Post(func() {
-		s.index.assign(nil, holding{desc.Span(), plan.target})
+		s.index.assign(nil, holding{Span: desc.Span(), Value: plan.target})
 		plan.target.FinishSnapshot(h)
 	})
 }

@@ -33,15 +33,15 @@ func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
 }
 
 func (s owners) Divide(left, right *replica.Replica) {
-	holdings := []holding{{left.View().Span(), left}}
+	holdings := []holding{{Span: left.View().Span(), Value: left}}
 	if right != nil {
-		holdings = append(holdings, holding{right.View().Span(), right})
+		holdings = append(holdings, holding{Span: right.View().Span(), Value: right})
 	}
 	s.index.assign(nil, holdings...)
 }
 
 func (s owners) Absorb(left, right *replica.Replica) {
-	s.index.assign([]*replica.Replica{right}, holding{left.View().Span(), left})
+	s.index.assign([]*replica.Replica{right}, holding{Span: left.View().Span(), Value: left})
 }
 
 func (s owners) Bury(r *replica.Replica) {

@@ -158,7 +158,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 			if len(s.index.overlapping(v.Span())) > 0 {
 				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
 			}
-			s.index.assign(nil, holding{v.Span(), r})
+			s.index.assign(nil, holding{Span: v.Span(), Value: r})
 		}
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Start)
@@ -199,7 +199,7 @@ func (s *Store) Bootstrap() error {
 	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{Life: s.env.Life})
 	r.Bootstrap(w.batch)
 	s.index.add(r)
-	s.index.assign(nil, holding{replica: r})
+	s.index.assign(nil, holding{Value: r})
 	if err := w.batch.Commit(); err != nil {
 		return err
 	}
