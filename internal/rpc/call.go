@@ -44,6 +44,8 @@ type Call struct {
 	credit int    // what the client may still send
 	owed   int    // credit that it is yet to get back
 	ended  bool   // it has sent all
+	sized  bool   // it has given a content-length,
+	unread int64  // of which this much is to come
 
 	answering bool // the response's headers are sent
 	window    int64

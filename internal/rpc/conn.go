@@ -57,6 +57,8 @@ type conn struct {
 	held    int64 // this connection's part of Server.held
 	taken   int   // credit that the client is owed
 
+	streaming int // the part of running that is not unary
+
 	out           bytes.Buffer
 	frames        *http2.Framer // writes to out
 	block         bytes.Buffer

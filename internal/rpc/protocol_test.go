@@ -45,9 +45,13 @@ func streamWindow(size uint32) http2.Setting {
 
 // block encodes a call's headers. Those in extra, by name and value, override them.
 func block(method string, extra ...string) []byte {
+	return encode(append([]string{":method", "POST", ":scheme", "http", ":path", "/t/" + method, "content-type", "application/grpc"}, extra...)...)
+}
+
+func encode(pairs ...string) []byte {
 	var buf bytes.Buffer
 	encoder := hpack.NewEncoder(&buf)
-	for pair := range slices.Chunk(append([]string{":method", "POST", ":path", "/t/" + method, "content-type", "application/grpc"}, extra...), 2) {
+	for pair := range slices.Chunk(pairs, 2) {
 		encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1], Sensitive: true})
 	}
 	return buf.Bytes()
@@ -58,7 +62,11 @@ func message(body string) []byte {
 }
 
 func (p *peer) open(id uint32, method string, extra ...string) {
-	p.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block(method, extra...), EndHeaders: true})
+	p.headers(id, block(method, extra...))
+}
+
+func (p *peer) headers(id uint32, block []byte) {
+	p.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true})
 }
 
 func (p *peer) call(id uint32, method, body string) {
@@ -130,9 +138,11 @@ var scripts = map[string]struct {
 	"half a message": {func(p *peer) { p.open(1, "Stream"); p.WriteData(1, true, message("ab")[:6]) }, "1 status 13"},
 	"no message":     {func(p *peer) { p.open(1, "Echo"); p.WriteData(1, true, nil) }, "1 status 13"},
 	"not gRPC":       {func(p *peer) { p.open(1, "Echo", "content-type", "application/grpc-web") }, "1 http 415, 1 NO_ERROR"},
-	"not a POST":     {func(p *peer) { p.open(1, "Echo", ":method", "GET") }, "1 http 405"},
-	"a bad timeout":  {func(p *peer) { p.open(1, "Echo", "grpc-timeout", "-1S") }, "1 status 13"},
-	"a deadline":     {func(p *peer) { p.open(1, "Stream", "grpc-timeout", "5m") }, "1 status 4, 1 NO_ERROR"},
+	"not a POST": {func(p *peer) {
+		p.headers(1, encode(":method", "GET", ":scheme", "http", ":path", "/", "content-type", "application/grpc"))
+	}, "1 http 405"},
+	"a bad timeout": {func(p *peer) { p.open(1, "Echo", "grpc-timeout", "-1S") }, "1 status 13"},
+	"a deadline":    {func(p *peer) { p.open(1, "Stream", "grpc-timeout", "5m") }, "1 status 4, 1 NO_ERROR"},
 	"frames for a closed stream": {func(p *peer) {
 		p.open(1, "Echo")
 		p.WriteRSTStream(1, http2.ErrCodeCancel)
@@ -142,6 +152,10 @@ var scripts = map[string]struct {
 	}, "3 data 5, 3 status 0"},
 	"data after the end":  {func(p *peer) { p.call(1, "Hold", ""); p.WriteData(1, true, message("")) }, "1 STREAM_CLOSED"},
 	"trailers":            {func(p *peer) { p.open(1, "Echo"); p.open(1, "Echo") }, "1 PROTOCOL_ERROR"},
+	"an old number":       {func(p *peer) { p.open(3, "Echo"); p.open(1, "Echo") }, "goaway 3 PROTOCOL_ERROR"},
+	"a true length":       {func(p *peer) { p.open(1, "Echo", "content-length", "5"); p.WriteData(1, true, message("")) }, "1 data 5"},
+	"too short a length":  {func(p *peer) { p.open(1, "Echo", "content-length", "4"); p.WriteData(1, false, message("")) }, "1 PROTOCOL_ERROR"},
+	"too long a length":   {func(p *peer) { p.open(1, "Echo", "content-length", "6"); p.WriteData(1, true, message("")) }, "1 PROTOCOL_ERROR"},
 	"a stream's overflow": {func(p *peer) { p.open(1, "Echo"); p.WriteWindowUpdate(1, math.MaxInt32) }, "1 FLOW_CONTROL_ERROR"},
 	"a window's overflow": {func(p *peer) { p.WriteWindowUpdate(0, math.MaxInt32) }, "goaway 0 FLOW_CONTROL_ERROR"},
 	"an even stream":      {func(p *peer) { p.open(2, "Echo") }, "goaway 0 PROTOCOL_ERROR"},
@@ -170,6 +184,41 @@ func TestScripts(t *testing.T) {
 			p.expect(script.want)
 		})
 	}
+}
+
+func TestMalformedHeadersEndOnlyTheirStream(t *testing.T) {
+	p, id := newFixture(t).peer(), uint32(1)
+	for _, malformed := range [][]byte{
+		block("Echo", "Upper", "case"),
+		block("Echo", "connection", "close"),
+		block("Echo", "te", "gzip"),
+		block("Echo", "content-length", "-1"),
+		block("Echo", ":authority", "late"),
+		append(encode(":path", "/t/Fail"), block("Echo")...),
+		append(encode(":status", "200"), block("Echo")...),
+		encode(":method", "POST", ":path", "/t/Echo"),
+		encode(":method", "POST", ":scheme", "http", ":path", ""),
+	} {
+		p.headers(id, malformed)
+		p.WriteData(id, true, message(""))
+		p.headers(id, encode("trailers", "on their way"))
+		p.expect(fmt.Sprint(id, " PROTOCOL_ERROR"))
+		id += 2
+	}
+	p.call(id, "Echo", "")
+	p.expect(fmt.Sprint(id, " data 5"))
+}
+
+func TestStreamingCallsAreBounded(t *testing.T) {
+	p := newFixture(t).peer()
+	for i := range uint32(maxStreaming + 1) {
+		p.open(2*i+1, "Stream")
+	}
+	p.expect(fmt.Sprint(2*maxStreaming+1, " status 8"))
+	p.WriteData(1, true, nil)
+	p.skipTo("1 status 0")
+	p.call(2*maxStreaming+3, "Stream", "")
+	p.expect(fmt.Sprint(2*maxStreaming+3, " data 5"))
 }
 
 func TestResponsesObeyWindows(t *testing.T) {

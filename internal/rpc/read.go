@@ -243,6 +243,8 @@ func (r *reader) takeHeaders(f http2.FrameHeader, fragment []byte, last bool) er
 	switch id := f.StreamID; {
 	case id%2 == 0:
 		return errProtocol
+	case id <= r.lastID && r.calls[id] == nil && r.request.seen&pseudoHeaders != 0: // a new call with an old number
+		return errProtocol
 	case id <= r.lastID: // gRPC's requests have no trailers
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	default:
@@ -259,6 +261,10 @@ func (r *reader) openCall(id uint32) {
 		return
 	}
 	req := &r.request
+	if !req.wellFormed() {
+		r.frames.WriteRSTStream(id, http2.ErrCodeProtocol)
+		return
+	}
 	m := r.s.methods[req.path]
 	if req.timeout > 0 && req.grpc && m != nil && m.unary != nil {
 		if now := time.Now(); r.s.shedder.refuses(now, now.Sub(r.intake.arrived), req.timeout, len(r.blocked)) {
@@ -268,6 +274,7 @@ func (r *reader) openCall(id uint32) {
 	}
 	call := &Call{c: r.conn, id: id, method: m, window: r.initialWindow, credit: window, ended: req.ended}
 	r.calls[id] = call
+	call.sized, call.unread = req.seen&lengthHeader != 0, req.length
 	if req.timeout > 0 {
 		call.timeout, call.deadline = req.timeout, r.intake.arrived.Add(req.timeout)
 	}
@@ -280,10 +287,11 @@ func (r *reader) openCall(id uint32) {
 		call.finish(errBadTimeout)
 	case call.method == nil:
 		call.finish(status.Newf(codes.Unimplemented, "unknown method %s", req.path))
-	case r.running >= 2*maxStreams:
+	case r.running >= 2*maxStreams, call.method.stream != nil && r.streaming >= maxStreaming:
 		call.finish(errTooManyCalls)
 	case call.method.stream != nil:
 		r.running++
+		r.streaming++
 		go call.runStream()
 	case req.ended:
 		call.finish(errNotOneMessage)
@@ -293,11 +301,7 @@ func (r *reader) openCall(id uint32) {
 // takeData returns a unary call and its body, if the frame completes it. The body
 // lasts until the next frame is read.
 func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err error) {
-	// What bounds memory is hold, so the connection's credit goes back at once.
-	if r.taken += int(f.Length); r.taken >= window/4 {
-		r.frames.WriteWindowUpdate(0, uint32(r.taken))
-		r.taken = 0
-	}
+	r.returnCredit(int(f.Length))
 	call, err := r.callOf(f.StreamID)
 	if call == nil {
 		return nil, nil, err
@@ -308,6 +312,9 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 		return nil, nil, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeFlowControl}
 	}
 	body, call.ended = f.Data(), f.StreamEnded()
+	if call.unread -= int64(len(body)); call.sized && (call.unread < 0 || call.ended && call.unread > 0) {
+		return nil, nil, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeProtocol}
+	}
 	if call.status != nil {
 		return nil, nil, nil
 	}
@@ -324,6 +331,14 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 	}
 	r.running++
 	return call, body, nil
+}
+
+// returnCredit gives the connection's credit back at once: what bounds memory is hold.
+func (r *reader) returnCredit(n int) {
+	if r.taken += n; r.taken >= window/4 {
+		r.frames.WriteWindowUpdate(0, uint32(r.taken))
+		r.taken = 0
+	}
 }
 
 func (r *reader) takeWindowUpdate(f *http2.WindowUpdateFrame) error {

@@ -24,6 +24,9 @@ const (
 	// maxStreams is how many calls a connection may have open. Those that it has
 	// canceled count, up to twice this, until their handlers end.
 	maxStreams = 16 << 10
+	// maxStreaming is how many of them may be streaming calls. Each has a goroutine, and
+	// may go on working for ever at no cost to the client.
+	maxStreaming = 256
 	// window is what a client may send ahead, on a connection and on each stream. It
 	// leaves room for a whole message beside credit that is yet to be returned.
 	window = 2 * MaxMessage

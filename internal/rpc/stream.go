@@ -37,6 +37,7 @@ func (call *Call) runStream() {
 	c.mu.Lock()
 	defer c.unlock()
 	c.running--
+	c.streaming--
 	call.finish(st)
 }
 
