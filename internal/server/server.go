@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -87,7 +86,7 @@ func New(cfg Config) *Server {
 	seampb.RegisterKVServer(s.rpc, s)
 	seampb.RegisterAdminServer(s.rpc, s)
 	grpc_health_v1.RegisterHealthServer(s.rpc, health{s: s})
-	reflection.Register(s.rpc)
+	registerReflection(s.rpc)
 	for range runtime.GOMAXPROCS(0) {
 		go s.read()
 	}
