@@ -4,21 +4,35 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
 )
 
 // racedKeys is one writer's keys, with the gate that a replica would keep.
 type racedKeys struct {
-	e    *Engine
-	gate sync.RWMutex
-	view atomic.Pointer[racedView]
+	e      *Engine
+	prefix string
+	gate   sync.RWMutex
+	view   atomic.Pointer[racedView]
 }
+
+func newRacedKeys(e *Engine, prefix string) *racedKeys {
+	r := &racedKeys{e: e, prefix: prefix}
+	r.view.Store(&racedView{horizon: 1, states: make([][12]string, 1)})
+	return r
+}
+
+func (r *racedKeys) span() keys.Span { return span(r.prefix, r.prefix+"~") }
 
 // racedView is what readers may ask for. states[i] is every key's value at horizon+i.
 type racedView struct {
@@ -36,11 +50,11 @@ func (r *racedKeys) write(t *testing.T, rnd *rand.Rand) {
 	for range 1 + rnd.IntN(6) {
 		state, ts := v.states[len(v.states)-1], v.last()+1
 		i := rnd.IntN(len(state))
-		key := numbered("k", i)
+		key := numbered(r.prefix, i)
 		equal(t, string(must(b.Get(key, ts, v.tombstones)).Value), state[i])
 		switch kind := rnd.IntN(10); kind {
 		case 0:
-			v.tombstones = v.tombstones.Add(span(string(key), "l"), ts)
+			v.tombstones = v.tombstones.Add(span(string(key), r.prefix+"~"), ts)
 			clear(state[i:])
 		case 1:
 			state[i] = ""
@@ -63,7 +77,7 @@ func (r *racedKeys) sweep(t *testing.T, rnd *rand.Rand) {
 	r.gate.Lock()
 	r.view.Store(&v)
 	r.gate.Unlock()
-	pinned := must(r.e.Pin(everything, v.tombstones))
+	pinned := must(r.e.Pin(r.span(), v.tombstones))
 	defer pinned.Close()
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() {
@@ -91,7 +105,7 @@ func (r *racedKeys) replace(t *testing.T, rnd *rand.Rand) {
 	defer r.gate.Unlock()
 	defer r.view.Store(&v)
 	if b := r.e.NewBatch(); rnd.IntN(3) == 0 {
-		check(t, b.Clear(everything))
+		check(t, b.Clear(r.span()))
 		check(t, b.Commit())
 		return
 	}
@@ -100,12 +114,12 @@ func (r *racedKeys) replace(t *testing.T, rnd *rand.Rand) {
 	b, size := from.NewBatch(), rnd.IntN(2)*5000 // large ones are ingested
 	for i := rnd.IntN(3); i < len(v.states[0]); i += 2 {
 		v.states[0][i] = fmt.Sprint(v.horizon, strings.Repeat("i", size*(i/10)*2))
-		b.Put(numbered("k", i), Version{Timestamp: v.horizon, Created: v.horizon, Count: 1, Value: []byte(v.states[0][i])})
+		b.Put(numbered(r.prefix, i), Version{Timestamp: v.horizon, Created: v.horizon, Count: 1, Value: []byte(v.states[0][i])})
 	}
 	check(t, b.Commit())
 	pinned := must(from.Pin(everything, Tombstones{}))
 	defer pinned.Close()
-	check(t, r.e.Install(receive(t, r.e, pinned, everything, 4096), everything, nil))
+	check(t, r.e.Install(receive(t, r.e, pinned, r.span(), 4096), r.span(), nil))
 }
 
 func (r *racedKeys) read(t *testing.T) {
@@ -113,16 +127,34 @@ func (r *racedKeys) read(t *testing.T) {
 	defer r.gate.RUnlock()
 	v := r.view.Load()
 	at, i := len(v.states)-1-rand.IntN(len(v.states))*rand.IntN(2), rand.IntN(len(v.states[0]))
-	if got := must(r.e.Get(numbered("k", i), v.horizon+int64(at), v.tombstones)).GetValue(); string(got) != v.states[at][i] {
+	if got := must(r.e.Get(numbered(r.prefix, i), v.horizon+int64(at), v.tombstones)).GetValue(); string(got) != v.states[at][i] {
 		t.Errorf("key %d at %d: got %.20q, want %.20q", i, v.horizon+int64(at), got, v.states[at][i])
+	}
+}
+
+// scan holds the gate only to pin, so whatever happens next races with it.
+func (r *racedKeys) scan(t *testing.T) {
+	r.gate.RLock()
+	v := r.view.Load()
+	pinned := must(r.e.Pin(r.span(), v.tombstones))
+	r.gate.RUnlock()
+	defer pinned.Close()
+	runtime.Gosched()
+	at := rand.IntN(len(v.states))
+	var got [12]string
+	err := pinned.Scan(v.horizon+int64(at), func(item *seampb.Item) bool {
+		got[must(strconv.Atoi(string(item.Key[len(r.prefix):])))] = string(item.Value)
+		return true
+	})
+	if err != nil || got != v.states[at] {
+		t.Errorf("%s at %d: got %.20q (%v), want %.20q", r.prefix, v.horizon+int64(at), got, err, v.states[at])
 	}
 }
 
 // The small cache evicts all the time, and the large one keeps what is stale.
 func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 	for _, cacheBytes := range []int64{3 << 10, 12 << 10, 1 << 20} {
-		r := &racedKeys{e: must(Open(vfs.NewMem(), "db", Options{CacheBytes: cacheBytes, MemTableBytes: 64 << 10, Go: inBackground}))}
-		r.view.Store(&racedView{horizon: 1, states: make([][12]string, 1)})
+		r := newRacedKeys(must(Open(vfs.NewMem(), "db", Options{CacheBytes: cacheBytes, MemTableBytes: 64 << 10, Go: inBackground})), "k")
 		var over atomic.Bool
 		var readers sync.WaitGroup
 		for range 3 {
@@ -150,6 +182,49 @@ func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 		readers.Wait()
 		check(t, r.e.Close())
 	}
+}
+
+// Neighbors share buffers, tables and a census, so one's install or clearing cuts
+// through what the others are reading, while the engine's upkeep goes on.
+func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
+	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 1 << (10 + rand.IntN(8)), MemTableBytes: 64 << 10, Go: inBackground}))
+	var over atomic.Bool
+	var writers, others sync.WaitGroup
+	repeat := func(step func()) {
+		others.Go(func() {
+			for ; !over.Load() && !t.Failed(); runtime.Gosched() {
+				step()
+			}
+		})
+	}
+	repeat(e.Tidy)
+	repeat(func() {
+		e.census.count.Store(1 << 30) // so a recount is always due
+		check(t, errors.Join(e.recount(5), e.Reclaim(t.Context()), flush(e)))
+	})
+	for _, prefix := range []string{"a", "b", "c"} {
+		r, rnd := newRacedKeys(e, prefix), rand.New(rand.NewPCG(rand.Uint64(), 1))
+		repeat(func() { r.read(t) })
+		repeat(func() { r.scan(t) })
+		writers.Go(func() {
+			for i := 0; i < 300 && !t.Failed(); i++ {
+				switch kind := rnd.IntN(30); {
+				case kind == 0:
+					r.replace(t, rnd)
+				case kind < 6:
+					r.sweep(t, rnd)
+				default:
+					r.write(t, rnd)
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	writers.Wait()
+	over.Store(true)
+	others.Wait()
+	t.Logf("%d lookups took the shortcut, and %d did not", e.shortcuts.Load(), e.lookups.Load())
+	check(t, e.Close())
 }
 
 func TestClearingASweptSpanForgetsItsHistory(t *testing.T) {

@@ -97,7 +97,7 @@ func exportAll(t testing.TB, v *View, maxBytes int) (chunks [][]byte) {
 }
 
 func receive(t testing.TB, e *Engine, from *View, s keys.Span, maxBytes int) *Import {
-	i := e.NewImport(s, "staged")
+	i := e.NewImport(s, "staged"+string(s.Start))
 	for _, chunk := range exportAll(t, from, maxBytes) {
 		check(t, i.Add(chunk))
 	}
