@@ -82,6 +82,7 @@ type peer struct {
 	doubtedEcho time.Duration
 	// wallOffset is its wall clock less our monotonic one.
 	wallOffset int64
+	steady     steadiness
 
 	sentAt, watchUntil, watchedUntil time.Duration
 }
@@ -89,8 +90,7 @@ type peer struct {
 // NewTable returns the table of one boot of one store.
 func NewTable(self, boot uint64, source Source) *Table {
 	t := &Table{self: self, boot: boot, peers: map[uint64]*peer{}, lastTick: source.Mono()}
-	t.clock.source = source
-	t.clock.offset.Store(t.clock.own())
+	t.clock.start(source)
 	return t
 }
 
@@ -195,7 +195,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	}
 	restarted := newBoot && p.boot != 0
 	if newBoot {
-		p.boot, p.adoptedAt, p.heard = b.FromBoot, now, 0
+		p.boot, p.adoptedAt, p.heard, p.steady = b.FromBoot, now, 0, steadiness{}
 	}
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
@@ -210,6 +210,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.heard = b.Sent
 		if !t.overdue(p, now) {
 			p.health, p.lagging, p.wallOffset = Healthy, b.Lagging, b.Wall-int64(now)
+			p.steady.note(b.Wall-b.Sent, now)
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)
@@ -235,7 +236,7 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 	}
 	t.lastTick, t.sick = now, sick
 	t.delay.fade()
-	var offsets []int64
+	var votes []vote
 	anySick := false
 	for _, p := range t.sorted() {
 		p.delay.fade()
@@ -245,14 +246,14 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 		}
 		anySick = anySick || p.health == Sick
 		if p.health != Silent {
-			offsets = append(offsets, p.wallOffset)
+			votes = append(votes, vote{p.wallOffset, now < p.steady.doubtedUntil})
 		}
 		if now < max(p.watchUntil, p.watchedUntil) && now-p.sentAt >= Interval/2 {
 			heartbeats = append(heartbeats, t.stamp(&wire.Batch{}, p, now))
 		}
 	}
 	t.anySick.Store(anySick)
-	t.clock.agree(offsets)
+	t.clock.agree(votes, now)
 	return heartbeats, changes
 }
 

@@ -274,3 +274,60 @@ func TestFastClockThatCannotBeOutvotedKnowsIt(t *testing.T) {
 	expectClock(t, w.stores[0], 0, false)
 	expectClock(t, w.stores[1], time.Hour, true)
 }
+
+// skew sets the clocks, and lets the stores see it.
+func (w *world) skew(skews ...time.Duration) {
+	for i, skew := range skews {
+		w.stores[i].skew = skew
+	}
+	w.run(time.Second)
+}
+
+func (w *world) expectClocks(t *testing.T, skew time.Duration) {
+	t.Helper()
+	for _, s := range w.stores {
+		if got := time.Duration(s.Now()) - noon - w.now; got != skew {
+			t.Errorf("store %d is off by %v; want %v", s.self, got, skew)
+		}
+	}
+}
+
+func TestJumpOfMostClocksIsFollowedOnlyIfItLasts(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		w := newWorld(0, 0, 0)
+		w.skew(skew, skew, 0)
+		w.expectClocks(t, 0)
+		w.run(doubtLasts)
+		w.expectClocks(t, skew)
+		w.skew(0, 0, 0) // all agree, so there is nothing to doubt
+		w.expectClocks(t, 0)
+	}
+}
+
+func TestBadClockDoesNotRuleThoseThatAreDoubted(t *testing.T) {
+	w := newWorld(time.Minute, time.Minute, time.Minute)
+	w.skew(0, 0, 0)
+	w.boot(3, 101, time.Hour)
+	w.run(time.Second)
+	w.expectClocks(t, 0)
+}
+
+func TestNothingAgesByAJump(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	s := w.stores[0]
+	before := s.Now()
+	w.skew(time.Hour, time.Hour, time.Hour)
+	w.expectClocks(t, time.Hour)
+	if ago := s.Ago(time.Second); ago != before {
+		t.Errorf("a second ago is off by %v", time.Duration(ago-before))
+	}
+	w.run(time.Minute)
+	if ago := s.Now() - s.Ago(time.Minute); ago != int64(time.Minute) {
+		t.Errorf("later, a minute ago is %v ago", time.Duration(ago))
+	}
+	given := s.Now()
+	w.skew(0, 0, 0)
+	if s.Now() >= given || s.Latest() < given {
+		t.Errorf("%d was given out, now is %d, and the latest is %d", given, s.Now(), s.Latest())
+	}
+}

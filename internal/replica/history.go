@@ -35,9 +35,9 @@ func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.countin
 
 // raiseHorizons reports whether it proposed to.
 func (r *Replica) raiseHorizons() bool {
-	d, now := &r.data, r.env.Peers.Now()
+	d, ago := &r.data, r.env.Peers.Ago
 	keep, keepRequests := int64(max(r.env.Settings.HistoryKeep, minHistory)), int64(r.env.Settings.RequestKeep)
-	h := &wire.Horizons{History: now - keep, Requests: now - keepRequests}
+	h := &wire.Horizons{History: ago(time.Duration(keep)), Requests: ago(time.Duration(keepRequests))}
 	history := d.WorthSweeping(h.History, keep)
 	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
 	if !history && !requests || h.History < d.Horizon+keep/2 {

@@ -70,14 +70,14 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 	if read.Mode != seampb.Read_AT || !v.State.HasData() || !v.Span().Contains(read.Key) {
 		return 0, ""
 	}
-	oldest, newest := now-int64(r.env.Settings.HistoryKeep), now+clockMargin
+	keep, margin := r.env.Settings.HistoryKeep, clockMargin
 	if read.Confirmed {
-		oldest, newest = 0, now+confirmedMargin
+		margin = confirmedMargin
 	}
 	switch at := read.Timestamp; {
-	case at < v.horizon, at < oldest && at < v.Last:
+	case at < v.horizon, !read.Confirmed && at < min(v.Last, now-int64(keep)) && at < r.env.Peers.Ago(keep):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
-	case at > max(v.Last, newest):
+	case at > max(v.Last, now+margin) && at > r.env.Peers.Latest()+clockMargin:
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
 	}
 	return 0, ""
