@@ -27,6 +27,7 @@ var Drills = []Scenario{
 	{"rolling", "a rolling restart by SIGTERM fails no request", drill(rollingDrill)},
 	{"sleepers", "4,000 sleeping ranges fail over with one election each, and a return disturbs none", drill(sleepersDrill)},
 	{"one-way", "a node that is cut off in one direction loses its leaders", drill(oneWayDrill)},
+	{"zone", "a zone is cut off and healed, and no range is called unavailable", drill(zoneDrill)},
 	{"returns", "nodes come back with an empty disk or an old one, and no request fails", drill(returnsDrill)},
 	{"forgetful", "a majority that has forgotten the ledger's writes refuses to serve", drill(forgetfulDrill(false, false))},
 	{"forgetful-reboot", "the same without the shared-memory shortcut", drill(forgetfulDrill(false, true))},
@@ -42,9 +43,11 @@ var Drills = []Scenario{
 	{"disk-hung", "a node whose file system is frozen loses its leaders (needs root)", drill(hungDiskDrill)},
 	{"disk-one-full", "one small disk fills up, and the others carry on (needs root)", drill(oneFullDiskDrill)},
 	{"disk-all-full", "full disks refuse writes, take deletes, and recover (needs root)", drill(allFullDisksDrill)},
+	{"disk-full-start", "a node that starts on a full disk answers, stays idle, and joins once there is room (needs root)", drill(fullStartDrill)},
 	{"fsync", "nothing is acknowledged on the strength of a failed fsync (needs strace)", drill(fsyncDrill)},
 	{"corrupt", "a damaged log, table, snapshot and replica are each found and replaced", drill(corruptDrill)},
-	{"clocks", "clocks jump by an hour, both ways (needs Go and the source)", drill(clockDrill)},
+	{"clocks", "clocks jump by an hour, both ways (needs Go and the source)", drill(func() Script { return clockDrill(someClocks) })},
+	{"clocks-all", "the same with every clock at once, so that the cluster's follows", drill(func() Script { return clockDrill(allClocks) })},
 }
 
 func drill(script func() Script) func(bool) Script { return func(bool) Script { return script() } }

@@ -151,6 +151,39 @@ func allFullDisksDrill() Script {
 	}}
 }
 
+// fullStartDrill starts a node whose disk has no room to flush what it recovers.
+func fullStartDrill() Script {
+	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
+		victim := r.cluster.Node(0)
+		if err := r.mountDisk(victim, 512); err != nil {
+			return err
+		}
+		return r.underLedger(r.ledgerOf(20), func(*traffic) error {
+			sleep(r.ctx, 5*time.Second)
+			r.kill(victim)
+			_ = command(r.ctx, "dd", "if=/dev/zero", "bs=64K", "conv=fsync", "of="+filepath.Join(victim.Dir, "ballast")) // until it fails
+			if err := r.start(victim); err != nil {
+				return err
+			}
+			const vigil = 20 * time.Second
+			sleep(r.ctx, vigil)
+			busy := r.metric(victim, "process_cpu_seconds_total")
+			err := errors.Join(expect(r.metric(victim, diskFull) == 1, "the node does not say that its disk is full"),
+				expect(r.metric(victim, "seam_store_up") == 0, "the store opened"), expect(busy < int(vigil.Seconds())/10, "the node is busy"))
+			r.measure("in %v without room it took under %d s of CPU, and has %d MiB", vigil, busy+1, r.metric(victim, "process_resident_memory_bytes")>>20)
+			patience, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+			defer cancel()
+			began := r.now()
+			err = errors.Join(err, victim.Stop(patience))
+			r.measure("it exited %v after SIGTERM", rounded(r.now()-began))
+			err = errors.Join(err, r.start(victim), sleep(r.ctx, 10*time.Second), r.dropBallast(victim))
+			up, opened := r.timed(r.reaches([]*local.Node{victim}, "seam_store_up", 1))
+			r.measure("its store opened %v after space returned", up)
+			return errors.Join(err, opened, r.awaitWhole(), expect(r.metric(victim, rebuilds) == 0, "the store was set aside"))
+		})
+	}}
+}
+
 // expectNoPuts keeps writing to n bulk keys, and fails if any write is acknowledged.
 func (r *run) expectNoPuts(n int, vigil time.Duration) error {
 	watching, stop := context.WithTimeout(r.ctx, vigil)

@@ -100,13 +100,68 @@ func oneWayDrill() Script {
 	}}
 }
 
-func clockDrill() Script {
+// zoneDrill cuts off one zone of three, which costs no range its majority.
+func zoneDrill() Script {
+	const zones = 3
+	return Script{nodes: 12, zones: zones, machines: 12, settings: []string{neverMerge}, play: func(r *run) error {
+		var away, rest []*local.Node
+		for _, n := range r.cluster.Nodes() {
+			if n.Index%zones == 0 {
+				away = append(away, n)
+			} else {
+				rest = append(rest, n)
+			}
+		}
+		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
+			err := errors.Join(r.awaitBalance(), await(r.ctx, drillLimit, r.everyRange(func(rg placed) error {
+				inside := slices.DeleteFunc(slices.Clone(away), func(n *local.Node) bool { return !slices.Contains(rg.Replicas, n.Addr) })
+				return expect(len(rg.Replicas) == zones && len(inside) == 1, "range %+v is not once in the zone", rg)
+			})))
+			for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 14 * time.Second} {
+				began := r.now()
+				r.setLinks(link{cut: true}, across(away))
+				during := r.mostUnavailable(rest, outage)
+				r.network.set(nil)
+				after := r.mostUnavailable(rest, 10*time.Second)
+				r.measure("a zone was away for %v: the others called at most %d ranges unavailable meanwhile, and %d as it healed; %s", outage, during, after, t.since(began))
+				err = errors.Join(err, expect(during+after == 0, "ranges with a majority were called unavailable"), r.awaitWhole())
+			}
+			return err
+		})
+	}}
+}
+
+// mostUnavailable asks each of some nodes for the status, again and again for a while.
+func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) int {
+	watching, stop := context.WithTimeout(r.ctx, vigil)
+	defer stop()
+	most := make([]int, len(nodes))
+	_ = inParallel(len(nodes), len(nodes), func(i int) error {
+		for sleep(watching, 50*time.Millisecond) == nil {
+			most[i] = max(most[i], r.metric(nodes[i], "seam_cluster_ranges_unavailable"))
+		}
+		return nil
+	})
+	return slices.Max(most)
+}
+
+const hour = time.Hour
+
+var (
+	// The cluster's clock stays where it is while one machine's does.
+	someClocks = [][3]time.Duration{{hour}, {}, {0, -hour}, {hour, -hour}, {}, {-hour, -hour}, {}, {hour, hour}, {}}
+	allClocks  = [][3]time.Duration{{-hour, -hour, -hour}, {}, {hour, hour, hour}, {}}
+)
+
+// clockDrill also requires that the jumps refuse hardly a follower read.
+func clockDrill(jumps [][3]time.Duration) Script {
 	settings := []string{"range.merge-after=2s", "range.min-bytes=8KiB"}
 	return Script{nodes: 3, direct: true, build: buildWithSkew, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
-		return r.underLedger(withArchival(r.ledgerOf(30), 2*time.Minute), func(t *traffic) error {
+		var played *traffic
+		err := r.underLedger(withArchival(r.ledgerOf(30), 2*time.Minute), func(t *traffic) error {
+			played = t
 			r.startWorkload()
-			const h = time.Hour
-			for _, skews := range [][3]time.Duration{{h}, {}, {0, -h}, {h, -h}, {}, {-h, -h}, {}, {h, h}, {}} {
+			for _, skews := range jumps {
 				began := r.now()
 				err := inParallel(len(skews), 1, func(i int) error { return setSkew(r.cluster.Node(i), skews[i]) })
 				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), r.seesSkews(skews)); err != nil {
@@ -116,6 +171,10 @@ func clockDrill() Script {
 			}
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		return expect(played.report.FollowerReadsAnswered >= 0.99, "more than 1%% of the follower reads were refused")
 	}}
 }
 
