@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/audit"
 	"github.com/seamkv/seam/internal/local"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/workload"
 )
 
@@ -183,7 +184,7 @@ In another terminal:
 			return nil
 		case err != nil: // the user is welcome to break the cluster
 			fmt.Fprintln(d.out, "The traffic stopped, and starts again:", oneLine(err))
-			_ = pause(ctx, time.Second)
+			sleep.For(ctx, time.Second)
 		case report.WrongAnswers > 0:
 			return printReport(d.out, report, false)
 		}

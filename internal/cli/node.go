@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 func newNode() *cobra.Command {
@@ -61,6 +63,9 @@ func (s *session) resolve(ctx context.Context, args []string) (string, error) {
 	}
 	store, err := strconv.ParseUint(args[0], 10, 64)
 	if err != nil {
+		if _, _, err := net.SplitHostPort(args[0]); err != nil {
+			return "", invalid(fmt.Errorf("node %q is neither HOST:PORT nor an ID", args[0]))
+		}
 		return args[0], nil
 	}
 	status, err := s.admin.Status(ctx)
@@ -142,7 +147,8 @@ func (s *session) countDown(ctx context.Context, doing, noun string, poll func()
 				fmt.Fprintf(s.out, "%s: %d left\n", doing, left)
 				told = time.Now()
 			}
-			err = pause(ctx, 250*time.Millisecond)
+			sleep.For(ctx, 250*time.Millisecond)
+			err = ctx.Err()
 		}
 		if err != nil && ctx.Err() != nil && last > 0 {
 			return fmt.Errorf("the node still has %s", plural(last, noun))

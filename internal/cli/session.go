@@ -111,13 +111,3 @@ func (s *session) explain(ctx context.Context, err error) error {
 	}
 	return fmt.Errorf("interrupted: %w", err)
 }
-
-// pause waits between two polls.
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}

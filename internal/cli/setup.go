@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 func newInit() *cobra.Command {
@@ -29,7 +30,7 @@ be a paused or cut-off member of a cluster, so then most of --join must answer
 that they are in none.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
-		for admin.Code(err) == codes.Unavailable && pause(ctx, 100*time.Millisecond) == nil {
+		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {
 			if again, newer := s.admin.Init(ctx, force); ctx.Err() == nil {
 				r, err = again, newer
 			}

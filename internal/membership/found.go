@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 // Founding a cluster takes three steps. The founder surveys every node that it
@@ -160,7 +162,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 		if !waiting && !alone && m.identity.Load() == nil {
 			return p, cmp.Or(ctx.Err(), doubt)
 		}
-		if !sleep(ctx, tick/4) {
+		if !sleep.For(ctx, tick/4) {
 			return nil, ctx.Err()
 		}
 	}
@@ -211,7 +213,7 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string) er
 			if m.identity.Load() != nil {
 				return ErrInCluster
 			}
-			if !sleep(ctx, tick/4) {
+			if !sleep.For(ctx, tick/4) {
 				return context.Cause(ctx)
 			}
 		}

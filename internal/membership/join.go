@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/transport"
 )
 
@@ -133,7 +134,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 func (m *Membership) awaitCluster(addr string) {
 	for complained := false; m.identity.Load() == nil; {
 		peer, _, err := m.greet(m.ctx, addr, &Greeting{Wait: true})
-		if peer.store == m.self.store || !sleep(m.ctx, tick/2) {
+		if peer.store == m.self.store || !sleep.For(m.ctx, tick/2) {
 			return
 		}
 		if err != nil && !complained && time.Since(m.started) > 5*time.Second {

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/transport"
 )
 
@@ -230,7 +231,7 @@ func (m *Membership) keepSaved() {
 			signal(m.unsaved)
 			pause = 5 * time.Second
 		}
-		sleep(m.ctx, pause)
+		sleep.For(m.ctx, pause)
 	}
 }
 
@@ -247,15 +248,5 @@ func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
-	}
-}
-
-// sleep reports whether it slept for the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

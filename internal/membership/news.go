@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/transport"
 )
 
@@ -80,7 +81,7 @@ func (m *Membership) keepNeighbors() {
 }
 
 func (m *Membership) stayInTouch(ctx context.Context, p place) {
-	for ok := true; ok; ok = sleep(ctx, tick/2) {
+	for ok := true; ok; ok = sleep.For(ctx, tick/2) {
 		if c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store); err == nil {
 			m.exchangeNews(ctx, c)
 		} else {
@@ -142,7 +143,7 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 			if len(news.Routes) == routesPerMessage {
 				continue
 			}
-			sleep(ctx, newsPause)
+			sleep.For(ctx, newsPause)
 		}
 		select {
 		case <-moreRoutes:

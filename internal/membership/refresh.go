@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 // Pauses that grow with the cluster, so that the work for each node does not.
@@ -34,7 +35,7 @@ func (m *Membership) maintain() {
 			return
 		}
 		m.Refresh()
-		sleep(m.ctx, time.Duration(len(m.View().Members))*viewPause)
+		sleep.For(m.ctx, time.Duration(len(m.View().Members))*viewPause)
 	}
 }
 

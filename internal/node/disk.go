@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 // The data folder holds these, and membership's two small files.
@@ -94,7 +95,7 @@ func spaceLeft(usage vfs.DiskUsage, was spaceVerdict, lagging bool, now time.Tim
 }
 
 func (in *instance) watchSpace() {
-	for pause := tightSpaceEvery; sleep(in.ctx, pause); {
+	for pause := tightSpaceEvery; sleep.For(in.ctx, pause); {
 		if pause = spaceEvery; in.checkSpace() < tightSpace {
 			pause = tightSpaceEvery
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/transport"
 	"github.com/seamkv/seam/internal/wire"
@@ -122,7 +123,7 @@ func (in *instance) whileRunning(fn func()) {
 
 func (in *instance) every(period time.Duration, fn func()) {
 	in.wg.Go(func() {
-		for sleep(in.ctx, period) {
+		for sleep.For(in.ctx, period) {
 			fn()
 		}
 	})
@@ -199,14 +200,4 @@ func (s served) Inspect(audit bool) (resp *seampb.InspectResponse, err error) {
 		resp.Problems, err = s.Audit()
 	}
 	return resp, err
-}
-
-// sleep reports whether it slept for the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

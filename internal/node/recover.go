@@ -12,6 +12,7 @@ import (
 
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/witness"
 )
@@ -144,7 +145,7 @@ func (n *Node) awaitFirst() error {
 // gained room, and reports false if the node is closing.
 func (n *Node) rest(pause time.Duration) bool {
 	before := n.diskUsage()
-	for ; pause > 0 && sleep(n.ctx, firstReopenPause); pause -= firstReopenPause {
+	for ; pause > 0 && sleep.For(n.ctx, firstReopenPause); pause -= firstReopenPause {
 		if n.diskUsage().AvailBytes > before.AvailBytes+replica.Reserve(before.TotalBytes)/2 {
 			break
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 // A link's receiver says how many bytes it has read, ackDelay after reading
@@ -175,7 +176,7 @@ func (l *link) run() {
 		if err != nil {
 			l.dropQueue()
 			hungUp = l.refusals == 1
-			sleep(l.e.ctx, redialPause)
+			sleep.For(l.e.ctx, redialPause)
 			continue
 		}
 		// A slow opening suggests a long round trip.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/socket"
 )
 
@@ -80,7 +81,7 @@ func (p *Port) accept() {
 			return
 		} else if err != nil { // out of descriptors, most likely
 			p.log.Warn("cannot accept a connection", "err", err)
-			sleep(p.ctx, 100*time.Millisecond)
+			sleep.For(p.ctx, 100*time.Millisecond)
 			continue
 		}
 		p.wg.Go(func() {
@@ -123,11 +124,4 @@ func (p *Port) dispatch(raw net.Conn) error {
 		return errors.New("the store is not running")
 	}
 	return e.accept(&Conn{Conn: conn, raw: raw})
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

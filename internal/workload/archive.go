@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/workload/oracle"
 )
 
@@ -84,7 +85,7 @@ func (a *archive) run(ctx, sending context.Context) {
 	slots := make(chan struct{}, archivers)
 	for i := range int64(len(a.spans)) {
 		slots <- struct{}{}
-		if !sleep(traffic, a.start+time.Duration(i)*a.interval-r.now()) {
+		if !sleep.For(traffic, a.start+time.Duration(i)*a.interval-r.now()) {
 			return
 		}
 		all.Go(func() {
@@ -99,7 +100,7 @@ func (a *archive) run(ctx, sending context.Context) {
 			// The first span's left neighbor is not archival's to merge. Like any other
 			// request, a merge that was due during the traffic is seen to its end.
 			inTime := time.Duration(i)*a.interval+r.MergeAfter < r.Duration
-			if r.ranges != nil && r.MergeAfter > 0 && (i > 0 || r.Shard > 0) && inTime && sleep(sending, r.MergeAfter) {
+			if r.ranges != nil && r.MergeAfter > 0 && (i > 0 || r.Shard > 0) && inTime && sleep.For(sending, r.MergeAfter) {
 				a.askMerge(sending, i)
 			}
 		})

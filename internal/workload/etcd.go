@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/sleep"
 )
 
 const (
@@ -92,7 +94,7 @@ func (e *etcdStore) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse
 		c.busy.Add(1)
 		resp, err := c.Do(ctx, op)
 		c.busy.Add(-1)
-		if err == nil || rpctypes.ErrorDesc(err) != "raft proposal dropped" || !sleep(ctx, 5*time.Millisecond) {
+		if err == nil || rpctypes.ErrorDesc(err) != "raft proposal dropped" || !sleep.For(ctx, 5*time.Millisecond) {
 			return resp, err
 		}
 	}
@@ -117,7 +119,7 @@ func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clie
 	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
 		resp, err := e.do(ctx, clientv3.OpGet(string(key), opts...))
-		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.ResourceExhausted || !sleep(ctx, pause) {
+		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.ResourceExhausted || !sleep.For(ctx, pause) {
 			return resp.Get(), err
 		}
 	}

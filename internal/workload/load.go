@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/workload/oracle"
 )
 
@@ -174,7 +175,7 @@ func (r *run) rendezvous(ctx context.Context) error {
 	r.monitor.begin(Waiting, int64(r.Shards), nil)
 	began := r.now()
 	r.timeline.sample(began)
-	sleep(ctx, max(r.MinAge, r.Settle))
+	sleep.For(ctx, max(r.MinAge, r.Settle))
 	ready := Request{Kind: Put, Key: r.layout.named("started/", r.layout.shard), Value: []byte("yes")}
 	err := r.persist(ctx, func(ctx context.Context) error {
 		_, err := r.call(ctx, ready)
@@ -191,7 +192,7 @@ func (r *run) rendezvous(ctx context.Context) error {
 		if r.monitor.done.Store(int64(len(items))); len(items) == r.Shards {
 			break
 		}
-		if !sleep(ctx, 100*time.Millisecond) {
+		if !sleep.For(ctx, 100*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/workload/oracle"
 )
 
@@ -124,7 +125,7 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	o, now := new(op), start
 	for next := float64(start); ; {
 		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
-			sleep(ctx, l.end-l.now())
+			sleep.For(ctx, l.end-l.now())
 			return
 		}
 		if !l.choose(o) {

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/workload/oracle"
 )
 
@@ -202,15 +203,6 @@ func (c *complaints) list() (int64, []string) {
 	return c.count, c.first
 }
 
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // every calls fn at intervals on another goroutine. After stop returns, fn is
 // not running and is not called again.
 func every(interval time.Duration, fn func()) (stop func()) {
@@ -244,7 +236,7 @@ func (r *run) persist(ctx context.Context, step func(context.Context) error) err
 		limited, cancel := context.WithTimeout(ctx, max(r.Timeout, leastStepTime))
 		err := step(limited)
 		cancel()
-		if err == nil || attempt == attempts || !sleep(ctx, r.Timeout/100) {
+		if err == nil || attempt == attempts || !sleep.For(ctx, r.Timeout/100) {
 			return err
 		}
 	}
