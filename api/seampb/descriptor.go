@@ -37,3 +37,18 @@ func (r *Request) Key() []byte {
 	}
 	return r.RangeOp.GetKey()
 }
+
+// HasUnknownFields reports whether any part of the write was decoded with fields
+// that this version does not know.
+func (w *Write) HasUnknownFields() bool {
+	unknown := len(w.unknownFields)
+	for m := w.Mutation; m != nil; m = m.Otherwise {
+		unknown += len(m.unknownFields)
+		for _, c := range m.Conditions {
+			if c != nil {
+				unknown += len(c.unknownFields)
+			}
+		}
+	}
+	return unknown > 0
+}

@@ -92,8 +92,12 @@ func fingerprintOf(w *seampb.Write) uint64 {
 
 func (a *attempt) answerFromRecord(id mvcc.RecordID, horizon int64, fingerprint uint64, out *seampb.Response) (bool, error) {
 	record, found, err := a.b.Record(a.w.Key, id, horizon)
-	if !found || err != nil || out == nil {
-		return found, err
+	if !found || err != nil {
+		return false, err
+	}
+	a.s.Handled += int64(len(record) &^ 1023) // rounded, so that an error's wording cannot count
+	if out == nil {
+		return true, nil
 	}
 	return true, decodeRecord(record, fingerprint, out)
 }
@@ -115,11 +119,11 @@ func decodeRecord(record []byte, fingerprint uint64, out *seampb.Response) error
 // answerFromVersion repeats the answer of a first attempt that changed the key.
 func (a *attempt) answerFromVersion(out *seampb.Response) (bool, error) {
 	ts, err := a.b.FindNonce(a.w.Key, a.w.Nonce, a.w.Born)
-	if ts == 0 || err != nil || out == nil {
-		return ts != 0, err
+	if ts == 0 || err != nil {
+		return false, err
 	}
 	previous, err := a.b.Get(a.w.Key, ts-1, a.s.Tombstones)
-	if err != nil {
+	if a.s.Handled += int64(len(previous.Value)); err != nil || out == nil {
 		return true, err
 	}
 	o := decide(a.w.Mutation, previous)

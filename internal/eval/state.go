@@ -26,6 +26,10 @@ type State struct {
 	// some away, or deleted the same keys one by one.
 	Tombstones mvcc.Tombstones
 
+	// Handled grows by the bytes of stored values that a write copies or examines. Those
+	// can be far more than its own, and are the same on every replica. It is not saved.
+	Handled int64
+
 	// The rest are local estimates of what mvcc.Tally counts.
 	LiveBytes, GarbageBytes, GarbageSince, RequestsSince int64
 	// SizeStale is set when only a sweep can tell how much is live.

@@ -67,6 +67,8 @@ func validateWrite(w *seampb.Write) *seampb.Error {
 	switch {
 	case m == nil:
 		return invalid("the write has no mutation")
+	case w.HasUnknownFields():
+		return invalid("the write has fields that this version of Seam does not know")
 	case len(w.RequestId) > maxRequestIDSize:
 		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born <= 0 || w.Born > maxBorn):

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
@@ -78,6 +79,18 @@ func TestValidate(t *testing.T) {
 	expectComplaint(r, "missing")
 	m.Value = append(largest, 0)
 	expectComplaint(r, "value has")
+}
+
+// In the log, such a field could mean something to one replica and nothing to another.
+func TestWriteWithUnknownFieldsIsRefused(t *testing.T) {
+	for part := range 4 {
+		r := parseRequest(t, writeText(`key: "k" mutation {otherwise {conditions {}}}`))
+		m := r.Write.Mutation
+		[]proto.Message{r.Write, m, m.Otherwise, m.Otherwise.Conditions[0]}[part].ProtoReflect().SetUnknown([]byte{0xf8, 1, 0})
+		if Validate(r) == nil {
+			t.Errorf("part %d may have unknown fields", part)
+		}
+	}
 }
 
 // Whatever passes validation can be evaluated, on every replica, without a crash.

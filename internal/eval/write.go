@@ -37,6 +37,12 @@ type attempt struct {
 
 func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }
 
+// replacesUnseen reports whether the write does away with a value that it has no use for.
+func (a *attempt) replacesUnseen() bool {
+	m := a.w.Mutation
+	return (m.Kind == seampb.Mutation_PUT || m.Kind == seampb.Mutation_DELETE) && len(m.Conditions) == 0 && !a.w.WantPrevious
+}
+
 // evaluate applies a write that is known not to have been applied.
 func (a *attempt) evaluate(out *seampb.Response) error {
 	if a.deletesSpan() {
@@ -48,6 +54,9 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 		return err
 	}
 	o := decide(a.w.Mutation, present)
+	if !a.replacesUnseen() {
+		a.s.Handled += int64(len(present.Value))
+	}
 	if out != nil {
 		o.report(a.w, present, ts, out)
 	}

@@ -43,6 +43,9 @@ func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 // Empty reports whether Commit would do nothing.
 func (b *Batch) Empty() bool { return len(b.list) == 0 }
 
+// Large reports whether the batch had better be committed before it takes more.
+func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
+
 // Commit makes the changes visible, though not yet durable, and empties b. It is
 // cheap, unless b clears a span or the engine has fallen behind.
 func (b *Batch) Commit() (err error) {

@@ -12,6 +12,11 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
+// maxHandled is how many bytes of stored values an entry may copy or examine before it
+// takes no more writes, and a round before it takes no more entries. Without it, a few
+// kilobytes of log could ask every replica for gigabytes, at each start. Replicas must agree on it.
+const maxHandled = 4 << 20
+
 // applyOutcome is what Apply leaves for Publish, which runs once the batch is committed.
 type applyOutcome struct {
 	answered  []Call
@@ -31,9 +36,13 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	if r.raft == nil || len(r.raft.queue) == 0 {
 		return nil
 	}
-	layout, n := r.layout, 0
+	layout, tombstones, handled, n := r.layout, r.data.Tombstones.Len(), r.data.Handled, 0
 	for _, e := range r.raft.queue {
 		if r.removed() {
+			break
+		}
+		if r.data.Handled-handled > maxHandled {
+			r.host.Schedule(r)
 			break
 		}
 		if r.reshapes(e) {
@@ -50,6 +59,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	}
 	if r.layout != layout {
 		r.saveLayout(b)
+	}
+	if r.data.Tombstones.Len() != tombstones {
+		r.saveTombstones(b)
 	}
 	r.finishEntries(n)
 	r.saveProgress(b)
@@ -119,7 +131,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		r.data.Last = max(r.data.Last, entry.Proposed)
 		return nil
 	}
-	span, out, tombstones := r.desc().Span(), &r.outcome, r.data.Tombstones.Len()
+	span, out, handled := r.desc().Span(), &r.outcome, r.data.Handled
 	var responses []seampb.Response
 	if calls != nil {
 		responses = make([]seampb.Response, len(calls))
@@ -131,6 +143,12 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 				out.retries = append(out.retries, calls[i])
 			}
 			continue
+		}
+		if r.data.Handled-handled > maxHandled {
+			if calls != nil {
+				r.putOff(calls[i:])
+			}
+			break
 		}
 		var response *seampb.Response
 		if calls != nil {
@@ -145,10 +163,18 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 			return err
 		}
 	}
-	if r.data.Tombstones.Len() != tombstones {
-		r.saveTombstones(b)
-	}
 	return nil
+}
+
+// putOff takes writes that their entry had no time for, on any replica.
+func (r *Replica) putOff(calls []Call) {
+	for _, c := range calls {
+		if r.host.Now() < c.since+patience {
+			r.outcome.retries = append(r.outcome.retries, c)
+		} else {
+			r.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
+		}
+	}
 }
 
 // applyChange applies any change but a split or a Commit. One whose conditions
