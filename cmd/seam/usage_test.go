@@ -24,6 +24,7 @@ func TestUsageErrors(t *testing.T) {
 		"add k -1 --min":                   "needs an argument",
 		"get k --at yesterday":             "a time ago such as -2s",
 		"range split":                      "missing KEY",
+		"node drain db --insecure":         "neither HOST:PORT nor an ID",
 		"certs":                            "missing HOST",
 		"local --nodes 0":                  "--nodes",
 		"local --set x=1":                  "unknown setting",
@@ -31,11 +32,12 @@ func TestUsageErrors(t *testing.T) {
 
 		start + "--insecure --set range.size=1":    `unknown setting "range.size"`,
 		start + "--insecure --set history.keep=10": "not a time",
-		start + "--insecure --log-level loud":      "--log-level",
+		start:                                 "choose --certs DIR",
+		start + "--insecure --join db":        `--join "db" is not HOST:PORT`,
+		start + "--insecure --log-level loud": "--log-level",
 	} {
 		s.fails(2, why, strings.Fields(line)...)
 	}
-	s.fails(1, "choose --certs DIR", strings.Fields(start)...)
 }
 
 func TestNoCluster(t *testing.T) {
@@ -64,7 +66,7 @@ func TestHelp(t *testing.T) {
 	s.mentions("seam ", "version")
 	decode[any](s, "version go platform", "version")
 	s.mentions("complete", "completion", "bash")
-	for want, words := range map[string][]string{"history.keep=": {"start", "--set", ""}, "merge": {"range", ""}} {
+	for want, words := range map[string][]string{"history.keep=": {"start", "--set", ""}, "merge": {"range", ""}, "warn": {"start", "--log-level", ""}} {
 		if out, _, _ := s.run(append([]string{"__complete"}, words...)...); !strings.Contains(out, want) {
 			t.Errorf("%q completes to:\n%s", words, out)
 		}

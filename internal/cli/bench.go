@@ -77,6 +77,7 @@ func newLedger() *cobra.Command {
 	})
 	addLedgerFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
+	suggest(cmd, "api", "native", "etcd")
 	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
 	return cmd
 }

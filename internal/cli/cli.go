@@ -125,6 +125,11 @@ func group(name, short string, commands []*cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// suggest has shells complete a flag with one of its values.
+func suggest(cmd *cobra.Command, flag string, values ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
 // usageArgs checks arguments against the command's usage line, in which an
 // optional one is [LIKE THIS] and a repeated one is LIKE...
 func usageArgs(cmd *cobra.Command, args []string) error {

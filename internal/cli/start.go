@@ -37,6 +37,9 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 			if cfg.Logger, err = newLogger(cmd.ErrOrStderr(), logFormat, logLevel); err != nil {
 				return invalid(err)
 			}
+			if err := cfg.Validate(); err != nil {
+				return invalid(err)
+			}
 			cfg.Version = version()
 			return serve(cmd.Context(), cfg)
 		},
@@ -57,7 +60,9 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("listen"),
-		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("certs")))
+		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("certs"), cmd.MarkFlagDirname("witness-dir")))
+	suggest(cmd, "log-format", "text", "json")
+	suggest(cmd, "log-level", "debug", "info", "warn", "error")
 	return cmd
 }
 

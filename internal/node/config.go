@@ -55,8 +55,8 @@ type Config struct {
 // maxLabel bounds the names that every node gossips about itself.
 const maxLabel = 255
 
-// complete checks c and fills in its defaults.
-func (c *Config) complete() error {
+// Validate says what is wrong with c in itself, whatever the machine.
+func (c *Config) Validate() error {
 	switch {
 	case c.Dir == "":
 		return errors.New("a data folder is required: use --data DIR")
@@ -77,6 +77,14 @@ func (c *Config) complete() error {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join %q is not HOST:PORT", addr)
 		}
+	}
+	return nil
+}
+
+// complete checks c and fills in its defaults.
+func (c *Config) complete() error {
+	if err := c.Validate(); err != nil {
+		return err
 	}
 	if c.Machine == "" {
 		c.Machine = hostname()
