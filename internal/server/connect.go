@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -47,11 +48,22 @@ func (s *Server) Serve(port *transport.Port) {
 			c.Close()
 		case c.Opening == frame.ClientMagic:
 			s.conns.Go(func() { s.serveFrames(ctx, c) })
+		case c.Opening == "GET ", c.Opening == "HEAD", c.Opening == "POST":
+			s.conns.Go(func() { refuseHTTP1(c) })
 		default:
 			s.conns.Go(func() { s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening) })
 		}
 		s.accepting.Unlock()
 	}
+}
+
+// refuseHTTP1 answers HTTP/1, which only somebody at the wrong port speaks.
+func refuseHTTP1(c *transport.Client) {
+	const text = "This is a Seam node's --listen port, for gRPC. The console, /metrics and /healthz are on its --http port.\n"
+	defer c.Close()
+	c.SetDeadline(time.Now().Add(lingerTime))
+	fmt.Fprintf(c, "HTTP/1.1 421 Misdirected Request\r\nContent-Type: text/plain\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", len(text), text)
+	io.Copy(io.Discard, c)
 }
 
 // framed is the KV service on a connection of its own.

@@ -3,7 +3,9 @@ package server
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -102,3 +104,14 @@ func TestLocalRequestsAreSubmittedTogether(t *testing.T) {
 type responses chan *seampb.Response
 
 func (r responses) Respond(resp *seampb.Response) { r <- resp }
+
+func TestBrowserIsToldOfTheOtherPort(t *testing.T) {
+	resp, err := http.Get("http://" + newFixture(t, 0).addr + "/health")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if text, err := io.ReadAll(resp.Body); err != nil || resp.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(string(text), "--http") {
+		t.Errorf("%s: %q, %v", resp.Status, text, err)
+	}
+}
