@@ -63,7 +63,6 @@ type Member struct {
 // Range is what a leader knows about its range.
 type Range struct {
 	ID     uint64
-	Start  []byte
 	Leader uint64
 	// Members are in the order in which they were added.
 	Members []Member

@@ -29,8 +29,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 type header struct {
-	segment, position, sequence, length uint64
-	version, checksum                   uint32
+	position, sequence, length uint64
+	version, checksum          uint32
 }
 
 // seal fills in the header at the front of a frame's bytes.
@@ -53,7 +53,6 @@ func parseHeader(b []byte, segment uint64) (header, bool) {
 		return header{}, false
 	}
 	return header{
-		segment:  segment,
 		position: le.Uint64(b[8:]),
 		sequence: le.Uint64(b[16:]),
 		length:   le.Uint64(b[24:]),

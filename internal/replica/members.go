@@ -27,7 +27,7 @@ const (
 func (r *Replica) nextPlacement() placement.Step {
 	l, desc, now := r.raft.leader, r.desc(), r.host.Now()
 	facts := placement.Range{
-		ID: r.rangeID, Start: desc.Start, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
+		ID: r.rangeID, Leader: r.env.Store, Load: r.meter.load(), Failed: l.failed,
 		Left:    boundFor(r.env.Directory.Before(desc.Start).GetRange()),
 		Newborn: now < r.meter.splitAt+3*tendInterval/2,
 		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt,

@@ -59,8 +59,6 @@ type Rule struct {
 	match func(Packet) bool
 	drop  bool
 	held  []Packet
-	// Matched counts the packets taken.
-	Matched int
 }
 
 // Hold keeps back the packets that match, until Release.
@@ -130,7 +128,6 @@ func (c *Cluster) applyRules(whole Packet) Packet {
 			continue
 		}
 		r := c.rules[i]
-		r.Matched++
 		if r.drop {
 			c.logPacket("dropped", part)
 		} else {

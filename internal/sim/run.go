@@ -21,8 +21,6 @@ type Result struct {
 	// Hash is the same whenever the seed is run on the same code.
 	Hash   uint64
 	Counts Counts
-	// Ended is the virtual time at which it ended.
-	Ended time.Duration
 }
 
 // Run makes a cluster from a seed, and puts it through a few storms.
@@ -40,7 +38,7 @@ func Run(seed uint64, log Log) Result {
 		c.runStorm(newStorm(c, backups), c.between(5*time.Second, 16*time.Second))
 	}
 	counts := c.Close()
-	return Result{seed, c.err, c.Hash(), counts, c.now}
+	return Result{seed, c.err, c.Hash(), counts}
 }
 
 func (c *Cluster) runStorm(s *storm, length time.Duration) {

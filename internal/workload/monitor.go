@@ -26,10 +26,10 @@ type Progress struct {
 	Fraction float64
 	// PerSecond is the keys or requests done since the last glimpse, and the
 	// latencies are of those requests.
-	PerSecond                float64
-	WriteP99, ReadP99        time.Duration
-	Errors, Wrong            int64
-	Ranges, Merges, Archived int
+	PerSecond         float64
+	WriteP99, ReadP99 time.Duration
+	Errors, Wrong     int64
+	Ranges            int
 }
 
 // class is a kind of delay that is measured.
@@ -134,8 +134,7 @@ func (m *monitor) show() {
 	p := Progress{
 		Phase: m.phase, Elapsed: now - m.began,
 		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead),
-		Errors:   m.total.errors() + r.archive.failed.Load(),
-		Archived: int(r.archive.archived.Load()),
+		Errors: m.total.errors() + r.archive.failed.Load(),
 	}
 	count := done - m.shown
 	if m.phase == Running {
@@ -144,7 +143,7 @@ func (m *monitor) show() {
 	p.Fraction = min(1, float64(done)/float64(m.work))
 	p.PerSecond = float64(count) / max(now-m.last, 1).Seconds()
 	p.Wrong, _ = r.wrongs.list()
-	p.Ranges, p.Merges = r.census.result()
+	p.Ranges, _ = r.census.result()
 	m.shown, m.last = done, now
 	r.Progress(p)
 }
