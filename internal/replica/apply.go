@@ -19,12 +19,17 @@ const maxHandled = 4 << 20
 
 // applyOutcome is what Apply leaves for Publish, which runs once the batch is committed.
 type applyOutcome struct {
-	answered  []Call
-	responses []*seampb.Response
+	answers []answers
 	// retries are calls that the log has shown to have changed nothing.
 	retries []Call
 	// changed is set if a Change was applied.
 	changed bool
+}
+
+// answers are the responses to one entry's calls.
+type answers struct {
+	calls     []Call
+	responses []seampb.Response
 }
 
 // Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
@@ -132,11 +137,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		return nil
 	}
 	span, out, handled := r.desc().Span(), &r.outcome, r.data.Handled
-	var responses []seampb.Response
-	if calls != nil {
-		responses = make([]seampb.Response, len(calls))
-		r.env.Counters.Writes.Add(uint64(len(calls)))
-	}
+	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first
 			if calls != nil {
@@ -152,16 +153,19 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		}
 		var response *seampb.Response
 		if calls != nil {
-			response = &responses[i]
-			out.answered, out.responses = append(out.answered, calls[i]), append(out.responses, response)
+			response, answered = &responses[len(answered)], append(answered, calls[i])
 		}
 		r.meter.count(w.Key)
 		if err := eval.Write(b, &r.data, span, entry.Proposed, w, response); err != nil {
 			if calls != nil {
-				r.giveUp(proposal{calls: calls[i+1:]}) // Abandon answers the others
+				r.giveUp(append(answered, calls[i+1:]...))
 			}
 			return err
 		}
+	}
+	if calls != nil {
+		out.answers = append(out.answers, answers{answered, responses})
+		r.env.Counters.Writes.Add(uint64(len(calls)))
 	}
 	return nil
 }
@@ -234,13 +238,14 @@ func (r *Replica) Publish() {
 
 func (r *Replica) answerWrites() {
 	out := &r.outcome
-	for i, c := range out.answered {
-		c.Respond(out.responses[i])
+	for _, a := range out.answers {
+		for i, c := range a.calls {
+			c.Respond(&a.responses[i])
+		}
 	}
-	clear(out.answered)
-	clear(out.responses)
+	clear(out.answers)
 	r.parked = append(r.parked, out.retries...)
-	out.answered, out.responses, out.retries = out.answered[:0], out.responses[:0], nil
+	out.answers, out.retries = out.answers[:0], nil
 }
 
 // afterApply starts whatever the new state calls for.

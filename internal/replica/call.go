@@ -150,7 +150,7 @@ func (r *Replica) expireCalls() {
 	r.proposed = slices.DeleteFunc(r.proposed, func(p proposal) bool {
 		expired := r.due(p.at + timeout)
 		if expired {
-			r.giveUp(p)
+			r.giveUp(p.calls)
 		}
 		return expired
 	})
@@ -158,8 +158,11 @@ func (r *Replica) expireCalls() {
 
 // Abandon answers every call that the replica holds, because its store is closing.
 func (r *Replica) Abandon() {
-	for _, p := range append(r.proposed, proposal{calls: r.outcome.answered}) {
-		r.giveUp(p)
+	for _, p := range r.proposed {
+		r.giveUp(p.calls)
+	}
+	for _, a := range r.outcome.answers {
+		r.giveUp(a.calls)
 	}
 	for _, c := range slices.Concat(r.parked, r.writes, r.outcome.retries) {
 		r.refuse(c, seampb.Error_UNAVAILABLE, "the store is closing")
@@ -170,7 +173,7 @@ func (r *Replica) Abandon() {
 // replaced or dropped.
 func (r *Replica) releaseCalls() {
 	for _, p := range r.proposed {
-		r.giveUp(p)
+		r.giveUp(p.calls)
 	}
 	r.parked = slices.Concat(r.parked, r.writes, r.outcome.retries)
 	r.proposed, r.writes, r.outcome.retries = nil, nil, nil

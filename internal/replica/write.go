@@ -54,7 +54,7 @@ func (r *Replica) proposeWaitingWrites() {
 		}
 		return early
 	})
-	defer func() { r.giveUp(proposal{calls: calls}) }() // none, but for a LogFailure
+	defer func() { r.giveUp(calls) }() // none, but for a LogFailure
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
@@ -117,9 +117,9 @@ func (r *Replica) takeProposal(at position) (found proposal) {
 	return found
 }
 
-// giveUp answers a proposal whose fate this replica will not learn (R3).
-func (r *Replica) giveUp(p proposal) {
-	for _, c := range p.calls {
+// giveUp answers writes whose fate this replica will not learn (R3).
+func (r *Replica) giveUp(calls []Call) {
+	for _, c := range calls {
 		r.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
 }
