@@ -63,7 +63,7 @@ func (l *Log) chooseCut() (cut uint64, due bool) {
 	l.retire = len(l.spares) > 0 && l.segments[last].size > maxSpareFactor*reserve
 	excess := totalSize(l.segments[:last]) - 2*l.live.Load() - reserve
 	// Leave time to top up the spares.
-	excess = min(excess, reserve+4*l.opts.SegmentBytes)
+	excess = min(excess, 2*l.demand.peak+4*l.opts.SegmentBytes)
 	n := 0
 	for ; n < last && excess > 0; n++ {
 		excess -= l.segments[n].size

@@ -119,6 +119,21 @@ func TestSpaceFollowsTheLoad(t *testing.T) {
 	}
 }
 
+// A late Maintain sees much demand. If it filled spares for it all, the next would be later still.
+func TestLateMaintainDoesBoundedWork(t *testing.T) {
+	const segmentBytes = 1 << 20
+	l := open(t, vfs.NewMem(), "log", segmentBytes)
+	defer l.Close()
+	for range 100 {
+		add(t, l, 1, 256<<10)
+	}
+	before := l.Bytes()
+	must(t, l.Maintain())
+	if filled := l.Bytes() - before; filled > maxFilled*segmentBytes {
+		t.Errorf("one Maintain filled %d bytes of spares", filled)
+	}
+}
+
 func TestRangeThatIsAlwaysInABatchPinsNothing(t *testing.T) {
 	l := open(t, vfs.NewMem(), "log", 8<<10)
 	defer l.Close()

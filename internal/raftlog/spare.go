@@ -15,6 +15,10 @@ const (
 	// fillBytes is how much of a new file is written for each sync. More would
 	// queue up in the device, ahead of the writers' syncs.
 	fillBytes = 256 << 10
+	// The reserve is at most maxReserved segments, and one Maintain fills at most
+	// maxFilled. Demand is measured from one Maintain to the next, so without these a
+	// slow one would ask for more spares, and filling them would make it slower still.
+	maxReserved, maxFilled = 16, 2
 )
 
 // demand tracks how much is written from one Maintain to the next.
@@ -31,7 +35,7 @@ func (d *demand) observe(end uint64) {
 
 // reserve is how many bytes of spares should be ready.
 func (l *Log) reserve() int64 {
-	return max(2*l.demand.peak, l.smallestSegment())
+	return max(min(2*l.demand.peak, maxReserved*l.opts.SegmentBytes), l.smallestSegment())
 }
 
 func (l *Log) smallestSegment() int64 {
@@ -80,7 +84,7 @@ func (l *Log) provide(freed []*segment) error {
 	for _, s := range surplus {
 		err = errors.Join(err, l.remove(s))
 	}
-	for ; err == nil && have < reserve; have += size {
+	for enough := min(reserve, have+maxFilled*l.opts.SegmentBytes); err == nil && have < enough; have += size {
 		err = l.addSpare(size)
 	}
 	if errors.Is(err, syscall.ENOSPC) {

@@ -34,6 +34,7 @@ type control struct {
 	ticks       int
 	calm        bool
 	maintaining atomic.Bool
+	tidying     atomic.Bool
 	hung        atomic.Bool
 	stalled     atomic.Bool
 	pressure    pressure
@@ -101,13 +102,23 @@ func (c *control) tick() {
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncEngine()
 	}
-	if c.ticks%maintainTicks == 0 && !c.maintaining.Swap(true) {
-		s.runtime.Go(TaskSweep, func() {
-			defer c.maintaining.Store(false)
+	if c.ticks%maintainTicks == 0 {
+		c.unlessRunning(&c.maintaining, func() {
 			if err := s.env.Log.Maintain(); err != nil {
 				s.fail(err)
 			}
-			s.env.Engine.Tidy()
+		})
+		// Until it is tidied the engine keeps every table and memtable that it has
+		// replaced, so this must not wait for the log.
+		c.unlessRunning(&c.tidying, s.env.Engine.Tidy)
+	}
+}
+
+func (c *control) unlessRunning(running *atomic.Bool, work func()) {
+	if !running.Swap(true) {
+		c.store.runtime.Go(TaskSweep, func() {
+			defer running.Store(false)
+			work()
 		})
 	}
 }
