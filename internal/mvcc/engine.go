@@ -91,6 +91,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err := errors.Join(err, e.recount(recountAtOpen)); err != nil {
 		return nil, errors.Join(err, e.closePebble(db))
 	}
+	e.refreshShortcut() // a store that returns is busiest in its first second
 	e.janitor.start(db)
 	return e, nil
 }

@@ -172,6 +172,9 @@ func (r *Range) load(entries []*raftpb.Entry, index uint64, slots []slot) error 
 	return nil
 }
 
+// Cached reports whether the entries from index on are in memory.
+func (r *Range) Cached(index uint64) bool { return index >= r.firstCached() }
+
 func (r *Range) firstCached() uint64 { return r.LastIndex() + 1 - uint64(r.cache.len()) }
 
 // Release lets go of the entries up to index in memory. Later reads of them

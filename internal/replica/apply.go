@@ -99,8 +99,9 @@ func (r *Replica) enter(e *raftpb.Entry) (*wire.Change, proposal) {
 
 // finishEntries tells Raft that the first n entries of the queue are applied.
 func (r *Replica) finishEntries(n int) {
-	g := r.raft
-	_ = g.node.Step(&raftpb.Message{Type: applyResponse, From: applyThread, Entries: g.queue[:n]})
+	g, m := r.raft, &r.host.Scratch().message
+	*m = raftpb.Message{Type: applyResponse, From: applyThread, Entries: g.queue[:n]}
+	_ = g.node.Step(m)
 	rest := copy(g.queue, g.queue[n:])
 	clear(g.queue[rest:])
 	g.queue = g.queue[:rest]
@@ -121,7 +122,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
 	case p.writes != nil:
 		return r.applyWrites(b, p.writes, p.calls)
 	case len(e.Data) > 0:
-		writes, err := r.host.Decoder().Decode(e.Data[1:])
+		writes, err := r.host.Scratch().decoder.Decode(e.Data[1:])
 		if err != nil {
 			return fmt.Errorf("%w: range %d, entry %d: %w", ErrSenseless, r.rangeID, e.GetIndex(), err)
 		}

@@ -190,5 +190,5 @@ func (r *Replica) stepVoteRequest(m *wire.Message) {
 			r.wakeIn(0)
 		}
 	}
-	r.stepRaft(m.ToRaft())
+	r.stepWire(m)
 }

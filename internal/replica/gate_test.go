@@ -36,6 +36,7 @@ func (h *idleHost) Rand() *rand.Rand                 { return rand.New(rand.NewP
 func (h *idleHost) LogBatch() *raftlog.Batch         { return h.batch }
 func (h *idleHost) Post(func())                      { h.onPost() }
 func (h *idleHost) AfterLog(fn func())               { fn() }
+func (*idleHost) Scratch() *Scratch                  { return new(Scratch) }
 func (*idleHost) SendAfterLog(uint64, *wire.Message) {}
 func (*idleHost) AfterSync(func())                   {}
 func (*idleHost) AfterCheckpoint(func())             {}

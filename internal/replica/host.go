@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/internal/directory"
@@ -62,16 +63,22 @@ type Host interface {
 	// Post may be called from anywhere.
 	Post(func())
 
+	// Send takes the message over, as SendAfterLog does.
 	Send(store uint64, m *wire.Message)
 	// SendAfterLog and AfterLog wait until LogBatch, and all before it, is durable.
 	SendAfterLog(store uint64, m *wire.Message)
 	AfterLog(func())
 	LogBatch() *raftlog.Batch
-	Decoder() *wire.WritesDecoder
+	Scratch() *Scratch
 	// AfterSync waits until all that is committed to the engine is durable.
 	// AfterCheckpoint is the same, but in no hurry.
 	AfterSync(func())
 	AfterCheckpoint(func())
+
+	// ReplayAllowance is how many more entries the round may read for followers that
+	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
+	ReplayAllowance() *int
+	AwaitReplay(*Replica)
 
 	// Local returns the store's replica of a range, or nil. It may belong to
 	// another worker.
@@ -100,6 +107,13 @@ type Host interface {
 
 	// Fail stops the store, whose disk cannot be trusted.
 	Fail(error)
+}
+
+// Scratch is memory that a worker's replicas use in turn.
+type Scratch struct {
+	decoder wire.WritesDecoder
+	message raftpb.Message
+	record  []byte
 }
 
 // Job is blocking work, done off the worker one bounded step at a time.

@@ -38,6 +38,8 @@ type leader struct {
 	doubtedAt time.Duration
 	// Followers are told at once of commits up to hurry.
 	hurry uint64
+	// awaitsReplay is set from AwaitReplay until ResumeReplay.
+	awaitsReplay bool
 
 	chores
 }
@@ -187,7 +189,9 @@ func (r *Replica) notify(f *follower) {
 
 func (r *Replica) commitNotice(f *follower) *wire.Message {
 	f.told, f.toldKept = min(f.match, r.meta.Commit), r.raft.kept
-	return &wire.Message{Kind: wire.Message_NOTICE, To: f.replica, Term: r.meta.Term, Commit: f.told, Kept: f.toldKept}
+	m := wire.NewMessage()
+	m.Kind, m.To, m.Term, m.Commit, m.Kept = wire.Message_NOTICE, f.replica, r.meta.Term, f.told, f.toldKept
+	return m
 }
 
 // hurryNotices has followers told without delay, until they know that index is committed.
@@ -234,7 +238,7 @@ func (r *Replica) annotateAppend(m *wire.Message) {
 func (r *Replica) stepFromFollower(m *wire.Message) {
 	l := r.raft.leader
 	if l == nil || m.Term != l.term {
-		r.stepRaft(m.ToRaft())
+		r.stepWire(m)
 		return
 	}
 	f := l.follower(m.From)
@@ -244,7 +248,7 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 	f.unanswered = 0
 	r.noteStuck(f, m.Stuck)
 	m.Context = nil
-	r.stepRaft(m.ToRaft())
+	r.stepWire(m)
 	switch {
 	case m.RaftType() == raftpb.MsgHeartbeatResp:
 		f.asked = f.match < l.lastIndex || !f.flowing

@@ -243,7 +243,7 @@ func (r *Replica) checkHandOver() {
 func (r *Replica) takeOver() {
 	if g := r.raft; g != nil && g.summons != nil && r.applied.index >= r.meta.Commit {
 		if !r.behindFloor() {
-			r.stepRaft(g.summons.ToRaft())
+			r.stepWire(g.summons)
 		}
 		g.summons = nil
 	}

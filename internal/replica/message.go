@@ -81,7 +81,7 @@ func (r *Replica) stepPeer(m *wire.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.stepVoteRequest(m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		r.stepRaft(m.ToRaft())
+		r.stepWire(m)
 		r.Advance() // a winner must know it before its followers answer
 	case raftpb.MsgTimeoutNow:
 		r.Advance() // takes in the commit index that came before it
@@ -95,7 +95,7 @@ func (r *Replica) stepPeer(m *wire.Message) {
 
 func (r *Replica) stepFromLeader(m *wire.Message) {
 	if m.Term < r.meta.Term {
-		r.stepRaft(m.ToRaft()) // the answer deposes the sender
+		r.stepWire(m) // the answer deposes the sender
 		return
 	}
 	if r.shuns(r.storeOf(m.From)) || !r.makeRoom(m) {
@@ -109,7 +109,7 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 		r.noteLag()
 	}
 	stuck := r.admit(m)
-	r.stepRaft(m.ToRaft())
+	r.stepWire(m)
 	g := r.raft
 	if m.Term > r.meta.Term || g.lead != m.From {
 		r.Advance()

@@ -169,6 +169,8 @@ func (r *Replica) stepRaft(m *raftpb.Message) {
 	r.host.Schedule(r)
 }
 
+func (r *Replica) stepWire(m *wire.Message) { r.stepRaft(m.ToRaft(&r.host.Scratch().message)) }
+
 // roleChanged follows a change of term or leader. It publishes before any
 // message is sent, so a deposed leader serves no read once it has voted.
 func (r *Replica) roleChanged() {
@@ -208,7 +210,7 @@ func (r *Replica) learnCommitted(at *wire.Position) {
 	const nobody = raft.LocalApplyThread - 1
 	from := cmp.Or(g.lead, nobody)
 	m := &wire.Message{Type: uint32(raftpb.MsgApp), From: from, To: r.id, Term: r.meta.Term, Index: at.Index, LogTerm: at.Term, Commit: at.Index}
-	r.stepRaft(m.ToRaft())
+	r.stepWire(m)
 	if from == nobody {
 		_ = g.node.ForgetLeader()
 	}
@@ -235,8 +237,15 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 func (s storage) FirstIndex() (uint64, error) { return s.Range.FirstIndex(), nil }
 func (s storage) LastIndex() (uint64, error)  { return s.Range.LastIndex(), nil }
 
-// Entries abandons the round if the disk fails, since Raft would panic.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if s.r.leads() && lo <= s.r.applied.index && !s.Cached(lo) {
+		return s.replay(lo, hi, maxSize)
+	}
+	return s.read(lo, hi, maxSize)
+}
+
+// read abandons the round if the disk fails, since Raft would panic.
+func (s storage) read(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Range.Entries(lo, hi, maxSize)
 	if err != nil && err != raft.ErrCompacted && err != raft.ErrUnavailable {
 		panic(LogFailure{err})

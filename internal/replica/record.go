@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/internal/eval"
 	"github.com/seamkv/seam/internal/mvcc"
@@ -17,11 +18,18 @@ const (
 	graveRecord      = 'g'
 )
 
+const recordKeySize = 9
+
 func recordKey(kind byte, rangeID uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), kind), rangeID)
+	return appendRecordKey(make([]byte, 0, recordKeySize), kind, rangeID)
 }
 
-// metaWriter is a batch, or the list of writes that goes with a snapshot.
+func appendRecordKey(b []byte, kind byte, rangeID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(b, kind), rangeID)
+}
+
+// metaWriter is a batch, or the list of writes that goes with a snapshot. It copies
+// what it is given.
 type metaWriter interface {
 	SetMeta(key, value []byte)
 	DeleteMeta(key []byte)
@@ -30,7 +38,7 @@ type metaWriter interface {
 type metaList []mvcc.MetaWrite
 
 func (l *metaList) SetMeta(key, value []byte) {
-	*l = append(*l, mvcc.MetaWrite{Key: key, Value: value})
+	*l = append(*l, mvcc.MetaWrite{Key: slices.Clone(key), Value: slices.Clone(value)})
 }
 func (l *metaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 
@@ -45,7 +53,12 @@ func (r *Replica) saveLayout(w metaWriter) {
 }
 
 func (r *Replica) saveProgress(w metaWriter) {
-	w.SetMeta(recordKey(progressRecord, r.rangeID), encode(0, r.progress()))
+	scratch, progress := r.host.Scratch(), r.progress()
+	size := progress.SizeVT()
+	scratch.record = slices.Grow(appendRecordKey(scratch.record[:0], progressRecord, r.rangeID), size)
+	key, value := scratch.record, scratch.record[recordKeySize:][:size]
+	_, _ = progress.MarshalToSizedBufferVT(value) // generated code has no way to fail
+	w.SetMeta(key, value)
 }
 
 func (r *Replica) saveTombstones(w metaWriter) {

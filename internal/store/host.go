@@ -1,7 +1,6 @@
 package store
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 
@@ -23,7 +22,7 @@ func (w *worker) Schedule(r *replica.Replica) {
 	}
 }
 
-func (w *worker) SetTimer(r *replica.Replica, at time.Duration) { heap.Push(&w.timers, timer{at, r}) }
+func (w *worker) SetTimer(r *replica.Replica, at time.Duration) { w.timers.add(timer{at, r}) }
 
 func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
@@ -32,8 +31,11 @@ func (w *worker) Post(fn func()) {
 func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(store, m) }
 func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
 func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
-func (w *worker) Decoder() *wire.WritesDecoder               { return &w.decoder }
+func (w *worker) Scratch() *replica.Scratch                  { return &w.scratch }
 func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
+
+func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
+func (w *worker) AwaitReplay(r *replica.Replica) { w.replays = append(w.replays, r) }
 
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
 func (w *worker) Held() int                             { return w.store.index.len() }

@@ -36,7 +36,11 @@ func weight(m *wire.Message) int {
 
 func (o *outbox) send(s *Store) {
 	for _, b := range *o {
-		s.send(b.Batch)
+		if s.send(b.Batch); b.To != s.env.Store { // the network has encoded it
+			for _, m := range b.Messages {
+				m.Recycle()
+			}
+		}
 	}
 	clear(*o)
 	*o = (*o)[:0]

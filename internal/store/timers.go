@@ -18,18 +18,26 @@ type timerHeap []timer
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
 func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(t any)        { *h = append(*h, t.(timer)) }
+
+// Push and Pop only change the length: a timer passed as any would be allocated.
+func (h *timerHeap) Push(any) { *h = append(*h, timer{}) }
 
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
 	(*h)[last], *h = timer{}, (*h)[:last]
-	return t
+	return nil
 }
 
-func (h *timerHeap) expired(now time.Duration) (due []timer) {
-	for len(*h) > 0 && (*h)[0].at <= now && len(due) < maxTimers {
-		due = append(due, heap.Pop(h).(timer))
+func (h *timerHeap) add(t timer) {
+	*h = append(*h, t)
+	heap.Fix(h, len(*h)-1)
+}
+
+// expired appends the timers that are due to list, up to maxTimers.
+func (h *timerHeap) expired(now time.Duration, list []timer) []timer {
+	for len(*h) > 0 && (*h)[0].at <= now && len(list) < maxTimers {
+		list = append(list, (*h)[0])
+		heap.Pop(h)
 	}
-	return due
+	return list
 }

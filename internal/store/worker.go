@@ -11,7 +11,6 @@ import (
 	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/raftlog"
 	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/wire"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	// A round takes only so many timers and chores, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
 	maxTimers, maxChores = 48, 96
+	// Likewise it reads only so many old entries for followers that are behind.
+	maxReplayed = 96
 )
 
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
@@ -52,10 +53,12 @@ type worker struct {
 	chores               []func()
 	scheduled            []*replica.Replica
 	active               []*replica.Replica
+	replays              []*replica.Replica
+	replayAllowance      int
 	// taken is the round's calls that no replica has yet. A disk error may leave some.
 	taken []assignedCall
 
-	decoder  wire.WritesDecoder
+	scratch  replica.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
 	outbox   outbox
@@ -211,6 +214,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.mu.Unlock()
 
 	w.taken = in.calls
+	w.resumeReplays()
 	for _, post := range in.posts {
 		post()
 	}
@@ -224,7 +228,8 @@ func (w *worker) takeInputs() time.Duration {
 	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
 		w.taken[0].replica.Handle(w.taken[0].Call)
 	}
-	for _, t := range w.timers.expired(w.now) {
+	var due [maxTimers]timer
+	for _, t := range w.timers.expired(w.now, due[:0]) {
 		t.replica.Ring(t.at)
 	}
 
@@ -233,6 +238,17 @@ func (w *worker) takeInputs() time.Duration {
 	clear(in.calls)
 	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0]}
 	return in.since
+}
+
+// resumeReplays gives the round's allowance to those who have waited for it first.
+func (w *worker) resumeReplays() {
+	w.replayAllowance = maxReplayed
+	for len(w.replays) > 0 && w.replayAllowance > 0 {
+		r := w.replays[0]
+		w.replays[0], w.replays = nil, w.replays[1:]
+		r.ResumeReplay()
+		w.replayAllowance--
+	}
 }
 
 // flush hands on what the replicas have produced.
@@ -273,7 +289,7 @@ func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !
 
 func (w *worker) nextRound() time.Duration {
 	next := w.now + time.Hour
-	if len(w.chores)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
+	if len(w.chores)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
 		return w.now
 	}
 	if w.gatherUntil != 0 {

@@ -16,7 +16,7 @@ const maxNumber = 1 << 62
 // WellFormed reports whether a store could have sent the message.
 func (m *Message) WellFormed() bool {
 	answer := m.Control.GetRecoveryAnswer()
-	return m.Range != 0 && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
+	return m.Range != 0 && int(m.Type) < len(raftTypes) && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
 		max(m.From, m.To, m.Term, m.Index, answer.GetTerm()) < maxNumber &&
 		(m.Index > 0 || len(m.Entries) == 0) && // a range's first entry is in no log
 		!slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.Term == 0 || e.Term > m.Term })
