@@ -126,6 +126,57 @@ func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
 	m.expect("well again", 0.1, 60, 0)
 }
 
+// largeCluster returns stores that hold their shares already.
+func largeCluster(t *testing.T, stores int) *model {
+	if testing.Short() {
+		t.Skip("it models minutes of a large cluster")
+	}
+	t.Parallel()
+	m := newModel(t, 1)
+	m.addStores(stores, 3)
+	m.spreadRanges(3*stores, 9)
+	return m
+}
+
+// Some keys are too hot for any store, loads are misread, one server after another is
+// restarted, and others are slow now and then. None of it is worth moving data for.
+func TestSteadyLoadMovesLittle(t *testing.T) {
+	m := largeCluster(t, 60)
+	m.noise = 0.15
+	for _, r := range m.ranges {
+		r.Load = 18
+	}
+	for rank := range 2000 {
+		m.ranges[m.rnd.IntN(len(m.ranges))].Load += 4000 / float64(rank+1)
+	}
+	for i := range m.stores {
+		m.stores[i].Delay = 10 * time.Millisecond
+	}
+	for second := range 480 {
+		restarting := &m.stores[second/40]
+		restarting.Draining, restarting.Status = second%40 < 38, Live
+		if at := second % 40; at >= 3 && at < 33 {
+			restarting.Status = Silent
+		}
+		if s := &m.stores[20+13*m.rnd.IntN(3)]; m.rnd.IntN(10) == 0 {
+			s.Delay = 70*time.Millisecond - s.Delay
+		}
+		if m.tick(); second == 240 {
+			m.moves = 0
+		}
+	}
+	t.Logf("%d moves in the last four minutes; %s", m.moves, m)
+	if m.moves > 120 {
+		t.Error("replicas keep moving")
+	}
+}
+
+func TestOneNewStoreAmongManyGetsItsShare(t *testing.T) {
+	m := largeCluster(t, 150)
+	m.addStores(1, 3)
+	m.expectGoal("one more", func() bool { return m.even(replicas, 0.12) }, 180, 200)
+}
+
 func TestLargeClusterKeepsPeersFew(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it models 300 stores and 8,000 ranges")

@@ -46,7 +46,9 @@ type Cluster struct {
 	slowAbove time.Duration
 	// pace scales the chance of every move that evens out replicas.
 	pace float64
-	calm bool
+	// surplus is the greatest excess of any open store.
+	surplus float64
+	calm    bool
 }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
@@ -78,6 +80,9 @@ func NewCluster(facts []Store) *Cluster {
 	assignShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
+	for _, s := range c.open {
+		c.surplus = max(c.surplus, s.excess())
+	}
 	c.pace = pace(stores)
 	c.calm = !slices.ContainsFunc(stores, c.wantsChange)
 	return c
@@ -90,6 +95,12 @@ func (c *Cluster) Calm() bool { return c.calm }
 func (c *Cluster) wantsChange(s store) bool {
 	return s.Status != Gone && (!s.open() || c.slow(&s) ||
 		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance())
+}
+
+// starved stores lack more than any other has to spare, as a new one among many
+// does. They can be filled only by stores that then fall short themselves.
+func (c *Cluster) starved(s *store) bool {
+	return -s.excess() > max(replicaTolerance(s), c.surplus)
 }
 
 func (c *Cluster) takeMeans() {

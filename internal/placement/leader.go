@@ -142,13 +142,8 @@ func (p *plan) relieves(load float64) (gap float64, ok bool) {
 // shedLoad takes a busy range to a quiet team, when all of its own stores are too
 // busy to take its leader. This is what breaks up a hot run.
 func (p *plan) shedLoad() Step {
-	if p.leader.Load <= p.c.meanLoad+p.c.loadTolerance()/2 {
+	if !p.teamOverloaded() {
 		return Step{}
-	}
-	for _, s := range p.voters {
-		if _, ok := p.relieves(s.Load); ok && p.fit(s) {
-			return Step{}
-		}
 	}
 	// Near the end quiet teams are few, and one look would seldom find any.
 	for range 4 {
@@ -163,4 +158,21 @@ func (p *plan) shedLoad() Step {
 		break
 	}
 	return Step{}
+}
+
+// teamOverloaded reports whether only moving data would help. One busy store proves
+// little: its load may be a moment's, or one hot key's, or what it has taken over from a
+// teammate that is slow or draining. So the team must be busy as a whole, and so must
+// each of its stores that can lead.
+func (p *plan) teamOverloaded() bool {
+	var total float64
+	busy := p.c.meanLoad + p.c.loadTolerance()*3/4
+	for _, s := range p.voters {
+		_, relieves := p.relieves(s.Load)
+		if s.Draining || (relieves || s.Load <= busy) && (s == p.leader || p.fit(s)) {
+			return false
+		}
+		total += s.Load
+	}
+	return total/Replication > busy
 }

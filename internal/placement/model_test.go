@@ -27,6 +27,8 @@ type model struct {
 	// snapshots is how many a store can send in a second, and inFlight how many
 	// learners it may have before it stops calling its ranges Settled.
 	snapshots, inFlight int
+	// noise is the standard deviation of the load that a store reports, as a fraction of it.
+	noise float64
 
 	moves, transfers int
 	lastStep         int
@@ -65,6 +67,21 @@ func (m *model) addRanges(n int) {
 	}
 }
 
+// spreadRanges adds ranges that lie evenly on the teams, in runs.
+func (m *model) spreadRanges(runs, length int) {
+	track := NewCluster(m.stores).track
+	for _, place := range m.rnd.Perm(runs) {
+		to := track.teamAt((float64(place) + 0.5) / float64(runs))
+		m.addRanges(length)
+		for i, r := range m.ranges[len(m.ranges)-length:] {
+			for j, s := range to {
+				r.Members[j].Store = s.ID
+			}
+			r.Leader = to[i%Replication].ID
+		}
+	}
+}
+
 func (m *model) store(id uint64) *Store { return &m.stores[m.index[id]] }
 
 // count brings the true facts up to date.
@@ -85,6 +102,11 @@ func (m *model) count() {
 func (m *model) views() []*Cluster {
 	m.count()
 	m.history = append([][]Store{slices.Clone(m.stores)}, m.history[:min(len(m.history), m.staleness)]...)
+	for i := range m.history[0] {
+		if s := &m.history[0][i]; m.noise > 0 {
+			s.Load *= max(1+m.noise*m.rnd.NormFloat64(), 0)
+		}
+	}
 	views := make([]*Cluster, 3)
 	for v := range views {
 		var facts []Store
