@@ -133,6 +133,7 @@ func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error 
 		defer e.syncing.Add(-1)
 	}
 	e.unflushed.Add(int64(b.Len()))
+	e.janitor.committed(int64(b.Len()), e.opts.MemTableBytes)
 	if err := b.Commit(durability); err != nil {
 		e.fail(err)
 	} else if durability.Sync {

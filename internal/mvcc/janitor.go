@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,11 +13,15 @@ import (
 // from Pebble's cache, a few at a time, yielding the processor in between. On a
 // busy node that is usually a lookup, which then holds up its whole worker. So
 // the janitor opens an iterator of its own, and closes it after theirs.
+//
+// An iterator also keeps the memtables of its time. So the more is written, the
+// sooner they are closed, and they keep no more than two or three.
 type janitor struct {
 	mu sync.Mutex
 	db *pebble.DB // nil unless at work
 	// The iterators opened since the last Tidy, and in the time before it.
 	recent, older []*pebble.Iterator
+	written       atomic.Int64 // bytes since the last tidy
 }
 
 func (j *janitor) start(db *pebble.DB) {
@@ -43,7 +48,15 @@ func (j *janitor) compactionEnded() {
 	}
 }
 
+// committed counts bytes that have gone into memtables of a size.
+func (j *janitor) committed(bytes, memTable int64) {
+	if j.written.Add(bytes) >= memTable/2 {
+		j.tidy()
+	}
+}
+
 func (j *janitor) tidy() {
+	j.written.Store(0)
 	j.mu.Lock()
 	done := j.older
 	j.recent, j.older = nil, j.recent
