@@ -158,6 +158,14 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	done(result, err)
 }
 
+// deadline returns when the call runs out of time.
+func (k *call) deadline() time.Duration {
+	if deadline, ok := k.ctx.Deadline(); ok {
+		return deadline.Sub(k.c.epoch)
+	}
+	return k.began + k.c.config.Timeout
+}
+
 // expired returns why the call must not go on, or nil.
 func (k *call) expired(now time.Duration) error {
 	if k.c.life.Err() != nil {

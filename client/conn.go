@@ -99,6 +99,7 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	cn.batch = b
 	cn.queued += size
 	cn.pending[k.req.Tag] = k
+	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
 	cn.watch.expect()
 	return nil

@@ -152,8 +152,8 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 //
 // done may run on any goroutine, even before Go returns. It holds up other
 // results, so it must not block, but it may call Go. The operation's slices
-// must not change until it is called. The end of ctx may take some tens of
-// milliseconds to be noticed.
+// must not change until it is called. A deadline may take some tens of milliseconds
+// to be noticed, and among hundreds of calls a cancellation half a second.
 func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
 	if k := c.newAsyncCall(ctx, &op, done); k != nil {
 		k.start()

@@ -18,6 +18,10 @@ const (
 	// A node answers every request within a few seconds, if only with an error.
 	attemptTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
+	// Calls are looked over for canceled contexts after sweepEach for each of them, up
+	// to maxSweepGap. At every check, that took a twentieth of an overloaded node.
+	sweepEach   = time.Millisecond
+	maxSweepGap = 500 * time.Millisecond
 )
 
 var (
@@ -37,6 +41,8 @@ type watch struct {
 	owed    bool // something was sent since the node was last heard
 	quiet   time.Duration
 	checked time.Duration // when the last check ran
+	// swept is when the calls were last looked over. None runs out of time before due.
+	swept, due time.Duration
 	// slack is for a node that has lately been slow to answer pings, and yet did.
 	// To ask others as well would only add to an overload.
 	slack     time.Duration
@@ -146,15 +152,27 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		w.ping, w.owed = true, true
 		cn.wakeWriter()
 	}
-	for tag, k := range cn.pending {
-		if now-k.sent > attemptTimeout || k.expired(now) != nil || late && k.isMovable() {
-			delete(cn.pending, tag)
-			calls = append(calls, k)
-		}
-	}
-	if len(calls) > 0 {
+	if calls = cn.sweep(now, late); len(calls) > 0 {
 		failure = cn.failure(errUnanswered)
 		failure.Code = seampb.Error_UNKNOWN_OUTCOME
 	}
 	return calls, failure, nil
+}
+
+// sweep runs under mu, and removes the calls that should wait here no longer.
+func (cn *conn) sweep(now time.Duration, late bool) (calls []*call) {
+	w := &cn.watch
+	if !late && now < w.due && now-w.swept < min(time.Duration(len(cn.pending))*sweepEach, maxSweepGap) {
+		return nil
+	}
+	w.swept, w.due = now, now+attemptTimeout
+	for tag, k := range cn.pending {
+		if now-k.sent > attemptTimeout || k.expired(now) != nil || late && k.isMovable() {
+			delete(cn.pending, tag)
+			calls = append(calls, k)
+		} else {
+			w.due = min(w.due, k.deadline())
+		}
+	}
+	return calls
 }

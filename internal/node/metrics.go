@@ -22,8 +22,9 @@ func (n *Node) metricsHandler() http.Handler {
 	c.engine.take = n.engineMetrics
 	c.disk.take = n.diskUsage
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	registry.MustRegister(c, collectors.NewGoCollector(), newProcessCollector())
+	// A scrape is some tens of kilobytes, and comes when the node is overloaded too.
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
 func (n *Node) engineMetrics() (m mvcc.Metrics) {
