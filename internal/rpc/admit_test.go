@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/seamkv/seam/internal/socket"
 )
 
@@ -15,14 +17,14 @@ func TestSheddingNeedsProofAndEnds(t *testing.T) {
 	var s shedder
 	now := time.Now()
 	admit := func(now time.Time, waited, timeout time.Duration) bool {
-		if s.refuses(now, waited, timeout, 0) {
+		if s.refuses(now, timeout, queue{waited: waited, behind: timeout / 2}) {
 			return false
 		}
 		s.begin()
 		return true
 	}
 	for range 10_000 {
-		if !admit(now, time.Second/4, time.Second) {
+		if !admit(now, time.Second/2, time.Second) {
 			t.Fatal("a burst was refused")
 		}
 	}
@@ -39,11 +41,37 @@ func TestSheddingNeedsProofAndEnds(t *testing.T) {
 	if admit(now, 0, time.Second) || !admit(now, 0, time.Minute) || admit(now, 25*time.Second, time.Minute) {
 		t.Error("the wrong calls were refused")
 	}
-	if !s.refuses(now, 0, time.Minute, 1<<20) {
+	if !s.refuses(now, time.Minute, queue{unsent: 1 << 20}) {
 		t.Error("responses that wait for a window did not count")
 	}
 	if !admit(now.Add(sheddingLasts), 0, time.Second) {
 		t.Error("the shedding went on")
+	}
+}
+
+func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{time.Second / paceShare: false, time.Second / 3: true} {
+		var s shedder
+		now, refused := time.Now(), false
+		for range lateCalls {
+			refused = s.refuses(now, time.Second, queue{waited: waited, behind: time.Second})
+		}
+		if refused != want || s.shedding.Load() != want {
+			t.Errorf("after a wait of %v, refused is %v", waited, refused)
+		}
+	}
+	began := time.Now()
+	in := intake{fellBehind: began, taken: 100, size: 300}
+	if got := in.remaining(began.Add(time.Second)); got != 3*time.Second {
+		t.Errorf("three times as much would take %v", got)
+	}
+}
+
+func TestRateOutlastsAPause(t *testing.T) {
+	now := time.Now()
+	s := shedder{since: now, rate: 10_000, open: 1000, until: now.Add(sheddingLasts)}
+	if s.refuses(now.Add(rateMemory), time.Second, queue{}) {
+		t.Error("half a second without endings closed the door")
 	}
 }
 
@@ -59,6 +87,21 @@ func TestLateCallsGetOthersRefused(t *testing.T) {
 	p.open(131, "Inline", "grpc-timeout", "1H")
 	p.WriteData(131, true, message("with time to spare"))
 	p.skipTo("131 status 0")
+}
+
+func TestRefusedRequestIsSkippedOrReset(t *testing.T) {
+	f := newFixture(t)
+	f.shedder.until, f.shedder.open = time.Now().Add(time.Hour), minOpen
+	p := f.peer()
+	var whole bytes.Buffer
+	together := &peer{Framer: http2.NewFramer(&whole, nil)}
+	together.open(1, "Inline", "grpc-timeout", "1H")
+	together.WriteData(1, true, message("unwanted"))
+	p.nc.Write(whole.Bytes())
+	p.open(3, "Inline", "grpc-timeout", "1H")
+	p.expect("1 status 8, 3 status 8, 3 NO_ERROR")
+	p.call(5, "Inline", "")
+	p.expect("5 data 5, 5 status 0")
 }
 
 func TestBandwidthIsGaugedOverSomeTime(t *testing.T) {

@@ -191,7 +191,7 @@ func (call *Call) Reply(response any, err error) {
 	c.running--
 	switch {
 	case err != nil || call.closed.Load():
-	case len(*buf) > smallMessage && c.full():
+	case call.tooLarge(len(*buf)):
 		st = errNotReading
 	default:
 		call.sendBuffer(buf)
@@ -221,7 +221,7 @@ func (call *Call) buffer(data []byte, padding int) bool {
 	case refusal != nil:
 	case call.method.unary != nil && missing < 0:
 		refusal = errNotOneMessage
-	case max(size, len(call.in)) > max(reserved, smallMessage) && call.c.full():
+	case max(size, len(call.in)) > reserved && call.tooLarge(max(size, len(call.in))):
 		refusal = errTooManyBytes
 	default:
 		// A message is refused at its start or not at all, so no transfer is wasted.

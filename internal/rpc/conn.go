@@ -54,7 +54,7 @@ type conn struct {
 	calls   map[uint32]*Call // the open streams
 	lastID  uint32
 	running int   // calls whose handlers have not ended
-	held    int64 // this connection's part of Server.held
+	held    int64 // see Server.held
 	taken   int   // credit that the client is owed
 
 	streaming int // the part of running that is not unary
@@ -120,13 +120,24 @@ func (c *conn) finished() bool { return c.lastTaken != math.MaxUint32 && len(c.c
 // hold counts bytes that wait in the connection. It runs under mu.
 func (c *conn) hold(n int) {
 	if n != 0 {
+		before := min(c.held, c.s.budget)
 		c.held += int64(n)
-		c.s.held.Add(int64(n))
+		c.s.held.Add(min(c.held, c.s.budget) - before)
 	}
 }
 
-// full reports whether the connection may hold no more. It runs under mu.
-func (c *conn) full() bool { return c.held > ownBytes && c.s.held.Load() > c.s.budget }
+// tooLarge reports whether the connection has no room for a message of the call's. It runs under mu.
+func (call *Call) tooLarge(size int) bool {
+	if size <= smallMessage {
+		return false
+	}
+	c, own := call.c, int64(ownBytes)
+	if call.method.stream != nil {
+		own = ownStreamBytes
+	}
+	all := c.s.held.Load()
+	return all >= c.s.budget && c.held > own || all >= overdraft*c.s.budget && size > frameSize
+}
 
 // close drops the connection and cancels its calls.
 func (c *conn) close() {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"strings"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -35,6 +36,7 @@ type decoder struct {
 	rest     []byte // of the block
 	broken   bool
 	unpacked bytes.Buffer
+	short    [12]byte
 }
 
 // decode takes a whole block. After a failure the table is of no more use.
@@ -93,11 +95,45 @@ func (d *decoder) text() []byte {
 	if d.rest = d.rest[size:]; !packed {
 		return text
 	}
+	if short, ok := unpackShort(d.short[:0], text); ok {
+		return short
+	}
 	d.unpacked.Reset()
 	if _, err := hpack.HuffmanDecode(&d.unpacked, text); err != nil {
 		d.broken = true
 	}
 	return d.unpacked.Bytes()
+}
+
+// shortCodes has, for each eight bits, the symbol whose Huffman code they begin with, if any.
+var shortCodes = func() (codes [256]struct{ symbol, bits byte }) {
+	for symbol := range byte(128) {
+		text := string(rune(symbol))
+		if bits := hpack.HuffmanEncodeLength(strings.Repeat(text, 8)); bits <= 8 {
+			last := int(hpack.AppendHuffmanString(nil, text)[0]) // padded with ones
+			for i := last - 1<<(8-bits) + 1; i <= last; i++ {
+				codes[i].symbol, codes[i].bits = symbol, byte(bits)
+			}
+		}
+	}
+	return codes
+}()
+
+// unpackShort decodes a few bytes of short codes, such as a timeout, or declines.
+func unpackShort(out, packed []byte) (_ []byte, ok bool) {
+	if len(packed) > 7 {
+		return nil, false
+	}
+	padded := [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+	left := 8 * copy(padded[:], packed)
+	for word := binary.BigEndian.Uint64(padded[:]); left >= 8 || word>>56 != 0xff; {
+		code := shortCodes[word>>56]
+		if left -= int(code.bits); code.bits == 0 || left < 0 {
+			return nil, false
+		}
+		out, word = append(out, code.symbol), word<<code.bits
+	}
+	return out, true
 }
 
 func (d *decoder) literal(bits int) field {

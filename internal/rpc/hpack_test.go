@@ -108,3 +108,18 @@ func BenchmarkDecode(b *testing.B) {
 		}
 	})
 }
+
+func FuzzUnpackShort(f *testing.F) {
+	for _, text := range []string{"", "1n", "999812u", "00000000S", "a Z&", "\x00"} {
+		f.Add(hpack.AppendHuffmanString(nil, text))
+	}
+	f.Add([]byte{0xff})
+	f.Add([]byte{0x00})
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		want, err := hpack.HuffmanDecodeToString(packed)
+		got, ok := unpackShort(nil, packed)
+		if _, timeout := parseTimeout([]byte(want)); ok && (err != nil || string(got) != want) || !ok && timeout {
+			t.Errorf("got %q, %v; want %q, %v", got, ok, want, err)
+		}
+	})
+}

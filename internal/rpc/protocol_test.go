@@ -253,13 +253,21 @@ func TestClientThatGrantsNothingIsShed(t *testing.T) {
 }
 
 func TestUnfinishedRequestsAreBounded(t *testing.T) {
-	p := newFixture(t).peer()
-	head := binary.BigEndian.AppendUint32([]byte{0}, MaxMessage)
-	for id := uint32(1); id <= 9; id += 2 {
-		p.open(id, "Echo")
-		p.WriteData(id, false, head)
+	f, head := newFixture(t), binary.BigEndian.AppendUint32([]byte{0}, MaxMessage)
+	for range overdraft { // each connection gets one
+		p := f.peer()
+		for id := uint32(1); id <= 3; id += 2 {
+			p.open(id, "Echo")
+			p.WriteData(id, false, head)
+		}
+		p.expect("3 status 8")
 	}
-	p.expect("9 status 8")
+	p := f.peer()
+	p.open(1, "Echo")
+	p.WriteData(1, false, head)
+	p.expect("1 status 8")
+	p.call(3, "Inline", strings.Repeat("x", 2*smallMessage))
+	p.skipTo("3 status 0")
 }
 
 func TestStreamsAreBoundedThoughTheyAreReset(t *testing.T) {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -40,7 +41,9 @@ type reader struct {
 	decoder decoder
 	request request // the block of headers that is being read
 	earlier []byte  // its fragments before the last
-	relief  *time.Timer
+	// continued is set while the block's last fragment is yet to come.
+	continued bool
+	relief    *time.Timer
 }
 
 func (c *conn) read(opening string) {
@@ -122,7 +125,7 @@ func (r *reader) run() {
 	defer b.flush()
 	defer b.startDeferred()
 	for {
-		if !r.hasFrame() {
+		if _, whole := r.peek(); !whole {
 			if b.startDeferred(); b.started {
 				r.relief.Reset(relieveAfter)
 				b.flush()
@@ -133,24 +136,47 @@ func (r *reader) run() {
 			r.heard.Store(true)
 			r.handOver()
 		}
-		f, err := r.parser.ReadFrame()
-		if err == nil {
-			err = r.takeFrame(f, b)
-		}
-		if err != nil && !r.survives(err) {
+		if err := r.takeNext(b); err != nil && !r.survives(err) {
 			r.end(err)
 			return
 		}
 	}
 }
 
-// hasFrame reports whether a whole frame can be read without waiting.
-func (r *reader) hasFrame() bool {
+// peek returns the next frame's header, if the whole frame can be read without waiting.
+func (r *reader) peek() (_ http2.FrameHeader, whole bool) {
 	if r.in.Buffered() < frameHeaderSize {
-		return false
+		return http2.FrameHeader{}, false
 	}
-	size, _ := r.in.Peek(3)
-	return r.in.Buffered() >= frameHeaderSize+(int(size[0])<<16|int(size[1])<<8|int(size[2]))
+	b, _ := r.in.Peek(frameHeaderSize)
+	h := http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(b) >> 8, Type: http2.FrameType(b[3]), Flags: http2.Flags(b[4]),
+		StreamID: binary.BigEndian.Uint32(b[5:]) & math.MaxInt32,
+	}
+	return h, h.Length <= frameSize && r.in.Buffered() >= frameHeaderSize+int(h.Length)
+}
+
+// payload takes a whole frame past the parser. It lasts until the socket is read again.
+func (r *reader) payload(h http2.FrameHeader) []byte {
+	b, _ := r.in.Peek(frameHeaderSize + int(h.Length))
+	r.in.Discard(len(b))
+	return b[frameHeaderSize:]
+}
+
+// takeNext takes a frame. The headers of a usual call, which are all that a refusal
+// needs, are not worth the parser's copy and allocation.
+func (r *reader) takeNext(b *batch) error {
+	if h, whole := r.peek(); whole && h.Type == http2.FrameHeaders && h.Flags == http2.FlagHeadersEndHeaders && !r.continued {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.request = request{}
+		return r.takeHeaders(h, r.payload(h), true)
+	}
+	f, err := r.parser.ReadFrame()
+	if err != nil {
+		return err
+	}
+	return r.takeFrame(f, b)
 }
 
 // survives resets the stream that an error is confined to, if it is.
@@ -231,7 +257,7 @@ func (r *reader) takeHeaders(f http2.FrameHeader, fragment []byte, last bool) er
 	if r.request.size += frameHeaderSize + int(f.Length); r.request.size > maxHeaderBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	if !last || r.earlier != nil {
+	if r.continued = !last; !last || r.earlier != nil {
 		if r.earlier = append(r.earlier, fragment...); !last {
 			return nil
 		}
@@ -266,11 +292,9 @@ func (r *reader) openCall(id uint32) {
 		return
 	}
 	m := r.s.methods[req.path]
-	if req.timeout > 0 && req.grpc && m != nil && m.unary != nil {
-		if now := time.Now(); r.s.shedder.refuses(now, now.Sub(r.intake.arrived), req.timeout, len(r.blocked)) {
-			r.refuse(id)
-			return
-		}
+	if req.timeout > 0 && req.grpc && m != nil && m.unary != nil && r.overloaded(req.timeout) {
+		r.refuse(id)
+		return
 	}
 	call := &Call{c: r.conn, id: id, method: m, window: r.initialWindow, credit: window, ended: req.ended}
 	r.calls[id] = call

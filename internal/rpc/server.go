@@ -30,8 +30,12 @@ const (
 	// window is what a client may send ahead, on a connection and on each stream. It
 	// leaves room for a whole message beside credit that is yet to be returned.
 	window = 2 * MaxMessage
-	// ownBytes is what a connection may hold when the server's budget is used up.
-	ownBytes = 2 * window
+	// When the server's budget is used up, a unary call's message is taken only if its
+	// connection holds no more than ownBytes. A stream, which cannot be refused without
+	// being ended, has room for what its window allows.
+	ownBytes, ownStreamBytes = 1 << 20, 2 * window
+	// At overdraft times the budget, no message of more than a frame is taken at all.
+	overdraft = 3
 )
 
 // A Codec encodes messages. Decode does not keep data.
@@ -54,6 +58,7 @@ type Inline interface {
 type Server struct {
 	codec Codec
 	// budget bounds held: requests not yet taken, and responses that wait for a window.
+	// One connection counts for the budget at most, so that alone it cannot shut out others.
 	budget  int64
 	held    atomic.Int64
 	shedder shedder

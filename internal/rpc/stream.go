@@ -67,7 +67,7 @@ func (s stream) SendMsg(message any) error {
 	if err := call.await(func() bool { return len(call.backlog) == 0 }); err != nil {
 		return err
 	}
-	if len(*buf) > smallMessage && c.full() {
+	if call.tooLarge(len(*buf)) {
 		call.finish(errNotReading)
 		return errNotReading.Err()
 	}

@@ -164,17 +164,6 @@ func onlyTrailers(st *status.Status) []hpack.HeaderField {
 	return appendStatus([]hpack.HeaderField{httpOK, grpcContent, noCompression}, st)
 }
 
-// refuse ends a stream for overload, at its headers. It never becomes a Call.
-func (c *conn) refuse(id uint32) {
-	if c.usual.refusal != nil {
-		c.writeBlock(id, true, c.usual.refusal)
-	} else {
-		block := c.writeFields(id, true, onlyTrailers(errOverloaded)...)
-		c.usual.refusal = block
-	}
-	c.frames.WriteRSTStream(id, http2.ErrCodeNo) // the request is not wanted
-}
-
 // refuseHTTP ends a request that is not gRPC.
 func (call *Call) refuseHTTP(code, why string) {
 	fields := []hpack.HeaderField{{Name: ":status", Value: code}, grpcContent}
