@@ -27,7 +27,7 @@ var Drills = []Scenario{
 	{"rolling", "a rolling restart by SIGTERM fails no request", drill(rollingDrill)},
 	{"sleepers", "4,000 sleeping ranges fail over with one election each, and a return disturbs none", drill(sleepersDrill)},
 	{"one-way", "a node that is cut off in one direction loses its leaders", drill(oneWayDrill)},
-	{"zone", "a zone is cut off and healed, and no range is called unavailable", drill(zoneDrill)},
+	{"zone", "a zone is cut off and healed, and no range with a majority is called unavailable", drill(zoneDrill)},
 	{"returns", "nodes come back with an empty disk or an old one, and no request fails", drill(returnsDrill)},
 	{"forgetful", "a majority that has forgotten the ledger's writes refuses to serve", drill(forgetfulDrill(false, false))},
 	{"forgetful-reboot", "the same without the shared-memory shortcut", drill(forgetfulDrill(false, true))},

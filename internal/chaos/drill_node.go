@@ -100,7 +100,8 @@ func oneWayDrill() Script {
 	}}
 }
 
-// zoneDrill cuts off one zone of three, which costs no range its majority.
+// zoneDrill cuts off one zone of three. That costs a range its majority only if it is
+// caught in a move, with two of four voters there.
 func zoneDrill() Script {
 	const zones = 3
 	return Script{nodes: 12, zones: zones, machines: 12, settings: []string{neverMerge}, play: func(r *run) error {
@@ -112,19 +113,28 @@ func zoneDrill() Script {
 				rest = append(rest, n)
 			}
 		}
+		inside := func(rg placed) int {
+			return len(slices.DeleteFunc(slices.Clone(away), func(n *local.Node) bool { return !slices.Contains(rg.Replicas, n.Addr) }))
+		}
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
 			err := errors.Join(r.awaitBalance(), await(r.ctx, drillLimit, r.everyRange(func(rg placed) error {
-				inside := slices.DeleteFunc(slices.Clone(away), func(n *local.Node) bool { return !slices.Contains(rg.Replicas, n.Addr) })
-				return expect(len(rg.Replicas) == zones && len(inside) == 1, "range %+v is not once in the zone", rg)
+				return expect(len(rg.Replicas) == zones && inside(rg) == 1, "range %+v is not once in the zone", rg)
 			})))
 			for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 14 * time.Second} {
 				began := r.now()
 				r.setLinks(link{cut: true}, across(away))
-				during := r.mostUnavailable(rest, outage)
+				during, caught := r.mostUnavailable(rest, outage), 0
+				err = errors.Join(err, r.everyRange(func(rg placed) error {
+					if len(rg.Replicas) == 4 && inside(rg) == 2 {
+						caught++
+					}
+					return nil
+				})(r.ctx))
 				r.network.set(nil)
 				after := r.mostUnavailable(rest, 10*time.Second)
-				r.measure("a zone was away for %v: the others called at most %d ranges unavailable meanwhile, and %d as it healed; %s", outage, during, after, t.since(began))
-				err = errors.Join(err, expect(during+after == 0, "ranges with a majority were called unavailable"), r.awaitWhole())
+				r.measure("a zone was away for %v and caught %d ranges moving: the others called at most %d unavailable meanwhile, and %d as it healed; %s",
+					outage, caught, during, after, t.since(began))
+				err = errors.Join(err, expect(max(during, after) <= caught, "ranges with a majority were called unavailable"), r.awaitWhole())
 			}
 			return err
 		})

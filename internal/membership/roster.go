@@ -36,9 +36,23 @@ type entry struct {
 	position uint64
 	// silentSince is zero while the store is live, and not missed.
 	silentSince time.Time
+	// rumored is set for its first moments of silence, while only the failure detector says so.
+	rumored bool
 	// met is set once the store has been live since this node started.
 	met bool
+	// absent is set while it is lost or missed, by anyone's account. Its own account
+	// of others counts again from credibleAt.
+	absent     bool
+	credibleAt time.Time
 }
+
+// Stores that were cut off return with the news that all others are lost.
+const (
+	// credibleAfter is long enough for one to have found its peers again, and said so.
+	credibleAfter = 5 * time.Second
+	// refutedWithin is long enough for a live store to answer a rumor of its death.
+	refutedWithin = 2 * time.Second
+)
 
 // urgency says how soon a change must spread.
 type urgency int
@@ -136,7 +150,7 @@ type View struct {
 	// Members are in order of ID.
 	Members []Member
 	Cluster *placement.Cluster
-	// expires is when the next silent store turns dead, or zero.
+	// expires is when time alone will next change it, or zero.
 	expires time.Time
 }
 
@@ -154,17 +168,39 @@ func (r *roster) live(e *entry) bool {
 }
 
 // missed returns the stores whose heartbeats have stopped, by this store's own
-// account or by that of two live ones. One alone may itself be the one cut off.
-func (r *roster) missed() map[uint64]bool {
+// account or by that of two witnesses. One alone may itself be the one cut off.
+func (r *roster) missed(witness func(*entry) bool) map[uint64]bool {
 	once, missed := map[uint64]bool{}, map[uint64]bool{}
 	for _, e := range r.entries {
+		own := e.Store == r.self.store
 		for _, store := range e.Facts.GetUsage().GetMissed() {
-			if r.live(e) && store != r.self.store {
-				missed[store], once[store] = once[store] || e.Store == r.self.store, true
+			if store != r.self.store && (own || witness(e)) {
+				missed[store], once[store] = once[store] || own, true
 			}
 		}
 	}
 	return missed
+}
+
+// credible returns a test for the witnesses that have not lately been absent themselves.
+func (r *roster) credible(now time.Time, v *View) func(*entry) bool {
+	accused := r.missed(r.live)
+	for _, e := range r.entries {
+		absent := !r.live(e) || accused[e.Store]
+		if e.absent && !absent {
+			e.credibleAt = now.Add(credibleAfter)
+		}
+		if e.absent = absent; now.Before(e.credibleAt) && len(e.Facts.GetUsage().GetMissed()) > 0 {
+			v.expireBy(e.credibleAt)
+		}
+	}
+	return func(e *entry) bool { return !e.absent && !now.Before(e.credibleAt) }
+}
+
+func (v *View) expireBy(at time.Time) {
+	if v.expires.IsZero() || at.Before(v.expires) {
+		v.expires = at
+	}
 }
 
 // view judges every store as of now. Being missed makes a store silent and starts
@@ -182,26 +218,29 @@ func (r *roster) view(now time.Time) *View {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
-	v, missed := &View{Members: make([]Member, 0, len(r.entries))}, r.missed()
+	v := &View{Members: make([]Member, 0, len(r.entries))}
+	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
 		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}
 		} else if e.silentSince.IsZero() {
-			e.silentSince = now
+			e.silentSince, e.rumored = now, e.met
 		}
+		e.rumored = e.rumored && !missed[e.Store] && now.Before(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
 		switch death := e.silentSince.Add(r.deadAfter); {
 		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
 			m.Status = placement.Gone
 		case e.silentSince.IsZero():
 			m.Status = placement.Live
+		case e.rumored:
+			m.Status = placement.Live
+			v.expireBy(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
 		case r.live(e):
 			m.Status = placement.Silent
 		case now.Before(death):
 			m.Status = placement.Silent
-			if v.expires.IsZero() || death.Before(v.expires) {
-				v.expires = death
-			}
+			v.expireBy(death)
 		default:
 			m.Status = placement.Dead
 		}

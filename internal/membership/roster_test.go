@@ -30,7 +30,11 @@ func TestSilenceTurnsToDeath(t *testing.T) {
 	expectStatus(t, v, 3, placement.Silent)
 
 	delete(r.alive, place{2, "b"})
-	if v = r.view(start.Add(time.Second)); !v.expires.Equal(start.Add(time.Minute)) {
+	v = r.view(start.Add(time.Second))
+	expectStatus(t, v, 2, placement.Live) // it may yet refute the rumor
+	v = r.view(v.expires)
+	expectStatus(t, v, 2, placement.Silent)
+	if !v.expires.Equal(start.Add(time.Minute)) {
 		t.Errorf("the view expires after %v", v.expires.Sub(start))
 	}
 	v = r.view(v.expires)
@@ -58,6 +62,32 @@ func TestMissedHeartbeatsStartTheClock(t *testing.T) {
 	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Silent)
 	delete(r.alive, place{4, "d"})
 	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Dead)
+}
+
+func TestStoresThatWereCutOffAreNotBelievedAtOnce(t *testing.T) {
+	r, start := newRoster(place{1, "a"}, time.Minute), time.Now()
+	version := int64(0)
+	report := func(stores []uint64, missed ...uint64) *View {
+		for _, store := range stores {
+			version++
+			record := facts(store, string(rune('a'+store-1)), version)
+			record.Facts.Usage = &Usage{Missed: missed}
+			r.merge(record)
+			r.alive[place{store, record.Facts.Addr}] = true
+		}
+		return r.view(start)
+	}
+	rest, zone := []uint64{2, 3}, []uint64{4, 5}
+	report([]uint64{2, 3, 4, 5})
+	expectStatus(t, report(rest, zone...), 4, placement.Silent)
+	expectStatus(t, report(zone, rest...), 2, placement.Live) // the old news arrives first
+	v := report(rest)
+	expectStatus(t, v, 2, placement.Live)
+	expectStatus(t, v, 4, placement.Live)
+	if !v.expires.Equal(start.Add(credibleAfter)) {
+		t.Fatalf("the view expires after %v", v.expires.Sub(start))
+	}
+	expectStatus(t, r.view(v.expires), 2, placement.Silent) // since they still say so
 }
 
 func TestOnlyANewStoreReplacesAnother(t *testing.T) {
