@@ -94,13 +94,23 @@ func verified(body []byte, sum uint32) ([]byte, error) {
 	return body, nil
 }
 
-// Read returns the next frame's body, which is valid until r is used again.
-func Read(r *bufio.Reader, limit int) ([]byte, error) {
+func peekHeader(r *bufio.Reader, limit int) (size int, sum uint32, err error) {
 	header, err := r.Peek(HeaderSize)
 	if err != nil {
-		return nil, err
+		return 0, 0, err
 	}
-	size, sum, err := parseHeader(header, limit)
+	return parseHeader(header, limit)
+}
+
+// NextSize waits for a frame to begin, and returns the size of its body without taking it.
+func NextSize(r *bufio.Reader, limit int) (int, error) {
+	size, _, err := peekHeader(r, limit)
+	return size, err
+}
+
+// Read returns the next frame's body, which is valid until r is used again.
+func Read(r *bufio.Reader, limit int) ([]byte, error) {
+	size, sum, err := peekHeader(r, limit)
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,10 @@ const (
 	readBuffer = 32 << 10
 	// openingTime is how long a client has to name its version.
 	openingTime = 5 * time.Second
-	// writeTime is how long it may leave a frame unread.
-	writeTime = 45 * time.Second
+	// frameTime is how long it may leave a frame unread, or take to send a large one.
+	frameTime = 45 * time.Second
+	// largeFrame is more than a batch of several requests takes.
+	largeFrame = 320 << 10
 	// lingerTime is how long it has to hang up after a farewell. If the node did so
 	// first, a reset could destroy responses that the client has yet to read.
 	lingerTime = time.Second
@@ -110,7 +112,7 @@ func (f *framed) Context() context.Context { return f.ctx }
 
 func (f *framed) Recv() (*seampb.RequestBatch, error) {
 	for {
-		body, err := frame.Read(f.in, rpc.MaxMessage)
+		body, err := f.read()
 		if err != nil {
 			if !errors.Is(err, frame.ErrOversized) && !errors.Is(err, frame.ErrDamaged) {
 				f.cancel()
@@ -129,6 +131,24 @@ func (f *framed) Recv() (*seampb.RequestBatch, error) {
 			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
 		}
 	}
+}
+
+// read leaves a large frame in the socket until the node has room for it. The room is
+// given back once the frame is whole, as decoding and admission wait for no client.
+func (f *framed) read() ([]byte, error) {
+	size, err := frame.NextSize(f.in, rpc.MaxMessage)
+	if err != nil {
+		return nil, err
+	}
+	if size > largeFrame {
+		room := min(int64(size), f.s.cfg.Budget)
+		if err := f.s.arriving.Acquire(f.ctx, room); err != nil {
+			return nil, err
+		}
+		defer f.s.arriving.Release(room)
+		defer time.AfterFunc(frameTime, f.cancel).Stop()
+	}
+	return frame.Read(f.in, rpc.MaxMessage)
 }
 
 func (f *framed) answerRoutes(data []byte) error {
@@ -151,7 +171,7 @@ func (f *framed) write(kind frame.Kind, m frame.Message) error {
 	out := outputs.Get().(*[]byte)
 	defer outputs.Put(out)
 	*out = kind.Append((*out)[:0], m)
-	f.client.SetWriteDeadline(time.Now().Add(writeTime))
+	f.client.SetWriteDeadline(time.Now().Add(frameTime))
 	_, err := f.client.Write(*out)
 	if err != nil {
 		f.cancel()

@@ -87,6 +87,45 @@ func TestBadFramesAreAnsweredWithTheReason(t *testing.T) {
 	}
 }
 
+func TestLargeFrameWaitsForRoomAndSmallOnesDoNot(t *testing.T) {
+	f := newFixture(t, 0)
+	var stalled []framedClient
+	for range testBudget / rpc.MaxMessage {
+		c := f.openFrames(t.Context(), frame.ClientVersion)
+		c.Write(frame.Batch.Append(nil, make(frame.Bytes, rpc.MaxMessage-1))[:frame.HeaderSize])
+		stalled = append(stalled, c)
+	}
+	f.eventually("the room to be taken", func() bool {
+		if !f.arriving.TryAcquire(1) {
+			return true
+		}
+		f.arriving.Release(1)
+		return false
+	})
+	large, batch := f.openFrames(t.Context(), frame.ClientVersion), batchOf(1, true)
+	batch.Requests[0].Write.Key = make([]byte, 2*largeFrame)
+	go large.Send(batch)
+	small := f.openFrames(t.Context(), frame.ClientVersion)
+	small.Send(batchOf(1, false))
+	if got := f.collect(small, 1); got["OK"] != 1 || len(f.fake.writes) > 0 {
+		t.Errorf("the small batch got %v, and %d large ones were read", got, len(f.fake.writes))
+	}
+	stalled[0].Close()
+	(<-f.fake.writes)()
+}
+
+func TestManySlowClientsShareOneBound(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	batch := batchOf(1, false)
+	for range 10 * testBudget >> 20 {
+		st := &stream{s: f.Server}
+		st.submit(batch.Requests, false)
+	}
+	if backlog := f.backlog.Load(); backlog > overdraft*testBudget+2<<20 {
+		t.Errorf("%d bytes are waiting to be sent", backlog)
+	}
+}
+
 func TestLocalRequestsAreSubmittedTogether(t *testing.T) {
 	f := newFixture(t, 0)
 	reqs := append(batchOf(3*readGroup, false).Requests, batchOf(5, true).Requests...)

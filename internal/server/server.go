@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -42,7 +43,8 @@ type Config struct {
 	// Addr is the node's advertised address.
 	Addr      string
 	Directory *directory.Table
-	// Budget bounds the memory of requests in flight, and again of unsent responses.
+	// Budget bounds the memory of requests in flight, and again of those that are arriving
+	// and of unsent responses.
 	Budget int64
 	// Insecure makes everyone an admin.
 	Insecure bool
@@ -60,8 +62,10 @@ type Server struct {
 	epoch   time.Time
 	budget  budget
 	backlog atomic.Int64 // the size of all unsent responses
-	metrics Metrics
-	readers chan func()
+	// arriving bounds the large frames that are partly read.
+	arriving *semaphore.Weighted
+	metrics  Metrics
+	readers  chan func()
 
 	// mu is held for reading during every call to the store.
 	mu      sync.RWMutex
@@ -80,6 +84,7 @@ type Server struct {
 // New returns a server with no store.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Budget}, readers: make(chan func())}
+	s.arriving = semaphore.NewWeighted(cfg.Budget)
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.life, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{}, cfg.Budget)

@@ -31,6 +31,9 @@ const (
 	shedBacklog   = 64 << 20
 	tightBacklog  = 1 << 20
 	largeResponse = 1 << 10
+	// At overdraft times that budget, no stream has room for a hugeResponse.
+	overdraft    = 3
+	hugeResponse = 64 << 10
 )
 
 // stream is one client's KV.Stream. Its reader submits requests, the store queues
@@ -178,6 +181,11 @@ func (st *stream) over(limit int64) bool {
 	return st.backlog > limit || st.backlog > tightBacklog && st.s.backlog.Load() > st.s.budget.limit
 }
 
+// tooLarge reports whether there is no room for a response. The caller holds mu.
+func (st *stream) tooLarge(size int64) bool {
+	return size > largeResponse && st.over(shedBacklog) || size > hugeResponse && st.s.backlog.Load() > overdraft*st.s.budget.limit
+}
+
 func (st *stream) awaitRoom(ctx context.Context) error {
 	for {
 		st.mu.Lock()
@@ -208,7 +216,7 @@ func (o *outlet) Respond(resp *seampb.Response) {
 	if st.inFlight -= o.share; st.ended {
 		return
 	}
-	if size > largeResponse && resp.Error == nil && st.over(shedBacklog) {
+	if resp.Error == nil && st.tooLarge(size) {
 		shed := &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the client is not reading its responses"}
 		if o.writes {
 			shed.Code = seampb.Error_UNKNOWN_OUTCOME
