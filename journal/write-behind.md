@@ -59,3 +59,10 @@ faults. Three variants ran side by side, twice. Seconds of CPU in the workers' r
 
 The fastest lost. Whoever touches a huge page while it is being made waits for all of it, and a cluster on a fresh virtual
 machine showed rounds of 20 to 45 ms with that variant. That this was their cause is likely, and was not shown.
+
+## A second reading
+
+Someone who had not written them read the buffer, the cache, the census and the shortcut for a schedule that gives a wrong answer or loses a
+write, and found none. The tests had a gap: they had one writer, and the shortcut's listing was refreshed only between its changes.
+`TestNeighborsRacingWithUpkeepAreExact` has three neighbors install, clear, sweep and scan at once, while flushes, recounts and refreshes never stop.
+`TestCrashAmongRacingWritersLosesOnlyUnsyncedSuffixes` cuts the power while three writers drain, sync and clear. They passed 500 and 300 runs in a row.
