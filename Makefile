@@ -20,7 +20,7 @@ test-race:
 	$(GOTEST) -race -short ./...
 
 # The tests behind the build tag "system": long storms and drills, and those with
-# etcdctl, Chromium and promtool, which it installs on Debian and Ubuntu.
+# etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
 SYSTEM_FILES = $(shell grep -rl --include='*_test.go' '^//go:build system' .)
 SYSTEM_TESTS = $(shell grep -ho '^func Test[[:alnum:]]*' $(SYSTEM_FILES) | cut -c6- | paste -sd'|' -)
 test-system:

@@ -150,6 +150,10 @@ A rejection that comes late no longer marks a follower so, or that range would n
   also said that such a node was ready.
 - **`seam check` said "OK: their replicas agree" of replicas that it had not seen** (`TestNodesDown`). It now says `PARTIAL`. It still
   exits with 0 unless `--strict` is given, as a node being down is the business of `seam status`.
+- **`grpcurl` could not call the etcd API** (`TestReflectionDescribesEveryServiceWhole`). etcd's descriptors import each other by names that they do
+  not have, and reflection passed them on as they were.
+- **The gRPC server took malformed requests, and any number of streaming calls** (`TestMalformedHeadersEndOnlyTheirStream`,
+  `TestStreamingCallsAreBounded`). See [etcd-api.md](etcd-api.md#other-peoples-clients-and-hostile-ones).
 
 ## Found by reading
 

@@ -59,6 +59,32 @@ To confirm a current read from a follower, and not forward it, was not tried: it
 
 **A reader that does the work can be stuck in it,** on a disk that hangs, with calls behind it that other nodes could answer. After 100 ms another goroutine takes over the connection.
 
-**How it is checked.** By grpc-go's client, by frames written by hand (floods, resets, windows that shrink), by a fuzz target and by real `etcdctl`; and once with curl, which
-is nghttp2. No client built on gRPC's C core was at hand. h2spec passes 108 of its 145 cases, skips 4 and fails 33. Its requests are not gRPC, so most of those get a 415 before the error that it waits for; but
-it is also true that the server checks only the four headers that it uses, and ignores priorities and the frames of closed streams.
+**How it is checked.** By grpc-go's client, by frames written by hand (floods, resets, windows that shrink), by a fuzz target, and by real `etcdctl`
+and Python's client.
+
+## Other people's clients, and hostile ones
+A server that has only met its own language's client may share that client's habits. So a second reader tried others, on real nodes: values of
+1.4 MB, responses of 28 MB, thousands of calls at once, an oversized request, deadlines and compression, and with some of them cancellations,
+small windows and keepalives.
+
+| client | | |
+| --- | --- | --- |
+| Python's `etcd3` on grpcio 1.51, which is the C core | plain and TLS | nothing broke; now `TestPythonClient` |
+| Node's `etcd3` on grpc-js | plain and TLS | nothing broke. The library's own circuit breaker opens after an oversized request or a missed deadline. |
+| grpc-java 1.41 on Netty | plain only, as Debian's Netty had no ALPN | nothing broke |
+| `grpcurl` | plain and TLS | **could list etcd's services, and not call them**; mended in `server/reflection.go` |
+
+**h2spec** failed 32 or 33 of its 145 cases. The real faults were that malformed headers and a wrong `content-length` were let through, and that a new
+call with an old stream number was ignored. The checks cost nothing that `BenchmarkDecode` can see (331 and 355 ns a call, against 333 and 320), since
+the table remembers each field's verdict. It now fails 18. Its requests are not gRPC, and get a 415 before it can make its point; patched to send gRPC's
+headers, it fails 14:
+
+- 6 send a request with no message, which is answered at once, so the stream is closed before the frame under test arrives.
+- 4 want an error for a frame on a closed stream, and 2 one for a stream that depends on itself. RFC 9113 no longer asks for either.
+- 1 wants trailers on a request, which gRPC has not; and 1 (not always the same one) takes the `GOAWAY` before a close for a wrong answer.
+
+**Floods**, each from 16 connections for 5 s, against a node that shared two cores with its peers and the attacker: resets straight after the request,
+endless `CONTINUATION`s, pings, settings, a 4 KiB path named by one byte, and requests that are never finished or whose responses are never read.
+None crashed it, and another client's write got through each but the last, in which it gave up after 3 s. One flood went on costing the node
+after it had been sent: 16,000 health watches on a connection, each a goroutine with a ticker. Hence the bound on streaming calls.
+Nothing bounds the number of connections; the defense there is a client certificate.
