@@ -12,7 +12,7 @@ import (
 
 const root = "../.."
 
-var rewrite = flag.Bool("rewrite", false, "bring the table in docs/testing.md up to date")
+var rewrite = flag.Bool("rewrite", false, "bring the table in docs/mutants.md up to date")
 
 func load(t *testing.T) []*Mutant {
 	table, err := Load(root)
@@ -42,7 +42,7 @@ func TestEveryRuleHasAMutant(t *testing.T) {
 
 // The document ends with the table.
 func TestDocumentListsEveryMutant(t *testing.T) {
-	const document, header = root + "/docs/testing.md", "| Mutant | The guard that it takes out | Caught by |\n|---|---|---|\n"
+	const document, header = root + "/docs/mutants.md", "| Mutant | The guard that it takes out | Caught by |\n|---|---|---|\n"
 	text, err := os.ReadFile(document)
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +57,7 @@ func TestDocumentListsEveryMutant(t *testing.T) {
 			t.Fatal(err)
 		}
 	} else if string(text) != want {
-		t.Error(`docs/testing.md is out of date: run "go test ./internal/mutants -rewrite"`)
+		t.Error(`docs/mutants.md is out of date: run "go test ./internal/mutants -rewrite"`)
 	}
 }
 

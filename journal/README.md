@@ -1,0 +1,56 @@
+# The journal
+
+Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
+of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md).
+
+With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [returning-disks](returning-disks.md) and
+[tail-latency](tail-latency.md).
+
+## Keeping the promises
+
+| | the question |
+| --- | --- |
+| [merge-by-majority](merge-by-majority.md) | How can two ranges merge while one of their three stores is down? |
+| [workers-and-exclusive-steps](workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
+| [returning-disks](returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
+| [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
+| [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
+| [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
+| [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
+
+## Speed
+
+| | the question |
+| --- | --- |
+| [baseline](baseline.md) | What did the first whole version do? Later ones are measured against it. |
+| [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
+| [raft-log](raft-log.md) | Shared segment files for the logs, or Pebble? |
+| [version-layout](version-layout.md) | How are versions stored, and found? |
+| [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
+| [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
+| [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
+| [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
+| [transport](transport.md) | Frames or gRPC streams, between nodes? |
+| [client](client.md) | How does the Go client batch, route and wait? |
+| [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
+| [overload](overload.md) | Where is the queue when a node is offered too much? |
+
+## A cluster with no master
+
+| | the question |
+| --- | --- |
+| [membership](membership.md) | How does every node learn who is alive, and where the ranges are? |
+| [placement](placement.md) | How do thousands of leaders balance a cluster without stampeding? |
+| [seeing-a-moving-cluster](seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
+| [scale](scale.md) | What broke at 300 servers? |
+
+## Knowing that it works
+
+| | the question |
+| --- | --- |
+| [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
+| [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
+| [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
+| [mutants](mutants.md) | Would the tests notice a guard that was gone? |
+| [bugs](bugs.md) | What was found, by what, and what is still open? |
+| [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
