@@ -88,13 +88,14 @@ func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) 
 	if rec == nil || answer.Nonce != r.nonce() {
 		return
 	}
+	repeated := rec.answers[store] != nil
 	rec.answers[store] = answer
 	rec.hearOf(answer.Range)
 	if answer.Range != nil {
 		r.env.Directory.Learn(&seampb.Route{Range: answer.Range})
 	}
 	switch {
-	case rec.awaitsMany():
+	case rec.canWait(repeated):
 	case rec == r.recovery:
 		r.reviewRecovery()
 	default:
@@ -102,10 +103,11 @@ func (r *Replica) takeRecoveryAnswer(store uint64, answer *wire.RecoveryAnswer) 
 	}
 }
 
-// awaitsMany leaves the next survey to the last answer, or to the timer. One for
-// each answer of all the stores would cost the square of the cluster.
-func (rec *recovery) awaitsMany() bool {
-	return len(rec.missing) > fewStores && slices.ContainsFunc(rec.missing, func(store uint64) bool { return rec.answers[store] == nil })
+// canWait leaves the next survey to the last new answer, or to the timer, if all the
+// stores are being asked. One for each answer would cost the square of the cluster.
+func (rec *recovery) canWait(repeated bool) bool {
+	unanswered := func(store uint64) bool { return rec.answers[store] == nil }
+	return len(rec.answers)+len(rec.missing) > fewStores && (repeated || slices.ContainsFunc(rec.missing, unanswered))
 }
 
 func (rec *recovery) hearOf(desc *seampb.Descriptor) {

@@ -21,3 +21,16 @@ func TestAnswerEndsWhatTheAskerSentBefore(t *testing.T) {
 		t.Error("it stepped the vote request")
 	}
 }
+
+func TestAllTheStoresAnswerBeforeTheNextSurvey(t *testing.T) {
+	rec := newRecovery()
+	for store := range uint64(1000) {
+		rec.missing = append(rec.missing, store)
+	}
+	for _, store := range rec.missing {
+		rec.answers[store] = &wire.RecoveryAnswer{}
+		if last := store == 999; rec.canWait(false) == last || !rec.canWait(true) {
+			t.Fatalf("answer %d does not lead to a survey if and only if it is the last new one", store)
+		}
+	}
+}
