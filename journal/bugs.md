@@ -150,6 +150,8 @@ A rejection that comes late no longer marks a follower so, or that range would n
   also said that such a node was ready.
 - **`seam check` said "OK: their replicas agree" of replicas that it had not seen** (`TestNodesDown`). It now says `PARTIAL`. It still
   exits with 0 unless `--strict` is given, as a node being down is the business of `seam status`.
+- **Certificates made for IP addresses gave a cluster that no client could use** (`TestAdvertisedHostIsOneThatTheCertificateNames`). A node on a
+  wildcard advertised its host's name regardless. `seam init` and `seam status` were content, and every request then failed after 15 s.
 - **`grpcurl` could not call the etcd API** (`TestReflectionDescribesEveryServiceWhole`). etcd's descriptors import each other by names that they do
   not have, and reflection passed them on as they were.
 - **The gRPC server took malformed requests, and any number of streaming calls** (`TestMalformedHeadersEndOnlyTheirStream`,

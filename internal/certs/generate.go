@@ -18,6 +18,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -77,7 +78,7 @@ func addHost(template *x509.Certificate, host string) {
 	}
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = append(template.IPAddresses, ip)
-	} else {
+	} else if !slices.Contains(template.DNSNames, host) {
 		template.DNSNames = append(template.DNSNames, host)
 	}
 }

@@ -64,6 +64,12 @@ func (s *Source) current() (*tls.Certificate, *x509.CertPool) {
 	return s.cert, s.roots
 }
 
+// Names reports whether the certificate is valid for a host name or an IP address.
+func (s *Source) Names(host string) bool {
+	cert, _ := s.current()
+	return cert.Leaf.VerifyHostname(host) == nil
+}
+
 // Server returns the configuration of a port that offers the given protocols.
 func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/certs"
 	"github.com/seamkv/seam/internal/settings"
 	"github.com/seamkv/seam/internal/shred"
 )
@@ -120,25 +121,37 @@ func hostname() string {
 	return "localhost"
 }
 
-// ownHost guesses what others call this machine. Certificates name hosts. Without
-// them the surest is the address from which it reaches the other nodes.
-func (c *Config) ownHost() string {
-	if c.Insecure {
-		for _, addr := range c.Join {
-			conn, err := net.DialTimeout("udp", addr, time.Second) // it sends nothing
-			if err != nil {
-				continue
-			}
-			conn.Close()
-			if ip := conn.LocalAddr().(*net.UDPAddr).IP; !ip.IsLoopback() {
-				return ip.String()
-			}
+// ownHost guesses what others call this machine. The surest is the address from which
+// it reaches the other nodes, but clients accept only a host that its certificate names.
+func (n *Node) ownHost() string {
+	name := hostname()
+	if !resolves(name) {
+		name = "localhost"
+	}
+	return chooseHost(name, outwardIP(n.cfg.Join), n.certs)
+}
+
+// chooseHost takes an ip that may be empty, and a source that is nil if insecure.
+func chooseHost(name, ip string, source *certs.Source) string {
+	if ip != "" && (source == nil || source.Names(ip) && !source.Names(name)) {
+		return ip
+	}
+	return name
+}
+
+// outwardIP returns the address from which this machine reaches one of some others, or "".
+func outwardIP(others []string) string {
+	for _, addr := range others {
+		conn, err := net.DialTimeout("udp", addr, time.Second) // it sends nothing
+		if err != nil {
+			continue
+		}
+		conn.Close()
+		if ip := conn.LocalAddr().(*net.UDPAddr).IP; !ip.IsLoopback() {
+			return ip.String()
 		}
 	}
-	if name := hostname(); resolves(name) {
-		return name
-	}
-	return "localhost"
+	return ""
 }
 
 func resolves(host string) bool {

@@ -89,7 +89,10 @@ func (n *Node) listen() (err error) {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	if n.addr = n.cfg.Advertise; n.addr == "" {
-		n.addr = reachableAt(n.cfg.Listen, n.port.Addr(), n.cfg.ownHost)
+		n.addr = reachableAt(n.cfg.Listen, n.port.Addr(), n.ownHost)
+	}
+	if host, _, _ := net.SplitHostPort(n.addr); n.certs != nil && !n.certs.Names(host) {
+		n.cfg.Logger.Warn(`clients will refuse this node, whose certificate does not name the host that it advertises: add it with "seam certs", or use --advertise`, "host", host)
 	}
 	if n.cfg.HTTP != "" {
 		if n.web, err = net.Listen("tcp", n.cfg.HTTP); err != nil {
