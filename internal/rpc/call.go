@@ -192,7 +192,7 @@ func (call *Call) Reply(response any, err error) {
 	switch {
 	case err != nil || call.closed.Load():
 	case call.tooLarge(len(*buf)):
-		st = errNotReading
+		st, c.deaf = errNotReading, c.held > ownBytes
 	default:
 		call.sendBuffer(buf)
 	}

@@ -58,6 +58,9 @@ type conn struct {
 	taken   int   // credit that the client is owed
 
 	streaming int // the part of running that is not unary
+	// deaf is set from the loss of a response until the client has caught up. Its new
+	// calls are refused meanwhile, rather than worked on for nothing.
+	deaf bool
 
 	out           bytes.Buffer
 	frames        *http2.Framer // writes to out
@@ -123,6 +126,7 @@ func (c *conn) hold(n int) {
 		before := min(c.held, c.s.budget)
 		c.held += int64(n)
 		c.s.held.Add(min(c.held, c.s.budget) - before)
+		c.deaf = c.deaf && c.held > ownBytes
 	}
 }
 

@@ -247,6 +247,14 @@ func TestClientThatGrantsNothingIsShed(t *testing.T) {
 		p.call(2*id+1, "Large", "")
 	}
 	p.expect(fmt.Sprint(2*ownBytes/len(large)+1, " status 14"))
+	p.open(1001, "Large")
+	p.expect("1001 status 8, 1001 NO_ERROR")
+	for id := range uint32(ownBytes / len(large)) {
+		p.WriteRSTStream(2*id+1, http2.ErrCodeCancel)
+	}
+	p.call(1003, "Inline", "")
+	p.WriteWindowUpdate(1003, prefixSize)
+	p.expect("1003 data 5, 1003 status 0")
 	other := f.peer()
 	other.call(1, "Inline", strings.Repeat("x", 2*smallMessage))
 	other.expect("1 data 2053, 1 status 0")

@@ -292,7 +292,7 @@ func (r *reader) openCall(id uint32) {
 		return
 	}
 	m := r.s.methods[req.path]
-	if req.timeout > 0 && req.grpc && m != nil && m.unary != nil && r.overloaded(req.timeout) {
+	if req.grpc && m != nil && m.unary != nil && (r.deaf || req.timeout > 0 && r.overloaded(req.timeout)) {
 		r.refuse(id)
 		return
 	}
