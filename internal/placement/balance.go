@@ -21,7 +21,7 @@ const (
 	shiftGain  = 0.15
 	// Single replicas go sooner to an empty store among full teammates, to a starved one, and
 	// to close a last small gap, which would otherwise keep the cluster from rest for minutes.
-	emptyBoost, starvedBoost, finishBoost = 10, 8, 16
+	emptyBoost, starvedBoost, finishBoost = 10, 16, 16
 	// yieldPace slows the cold ranges of a store that its hot ones are about to leave.
 	yieldPace = 0.1
 	// Beyond promptUpTo stores, gossip slows in proportion to their number.
@@ -195,21 +195,10 @@ func (p *plan) strikeOut() Step {
 		return p.setOut(m.to, "to keep the stores' peers few")
 	}
 	run, held := p.runLength(), max(m.leftExcess+p.leader.share, 1)
-	if p.evens(m) && m.joinedExcess < 0 && p.takes(m, p.urgency()*p.looseness()*strikeGain/run*m.gap()/held) {
+	if p.evens(m) && m.joinedExcess < 0 && p.takes(m, p.urgency()*strikeGain/run*m.gap()/held) {
 		return p.setOut(m.to, "to balance replicas")
 	}
 	return Step{}
-}
-
-// looseness weighs the chance of a move away from both neighbors. In the middle of a run
-// that parts two pairs of them, at its end one, and for a range that is alone none.
-func (p *plan) looseness() float64 {
-	apart := 0
-	for _, neighbor := range [...][]uint64{p.r.Left, p.r.Right} {
-		elsewhere := func(s *store) bool { return !slices.Contains(neighbor, s.ID) }
-		apart += oneIf(len(neighbor) > 0 && slices.ContainsFunc(p.voters, elsewhere))
-	}
-	return [...]float64{0.6, 4, 8}[apart]
 }
 
 func (p *plan) runLength() float64 { return min(max(p.leader.share/5, 1), longestRun) }
@@ -252,9 +241,9 @@ func (p *plan) shift() Step {
 	if !ok || p.burdens(m) || !p.evens(m) && !feeds || p.c.ring.scatters(to) {
 		return Step{}
 	}
-	gain := shiftGain * p.looseness()
+	gain := shiftGain
 	switch whole, ok := p.consider(p.c.track.teamAt(s.point(p.rnd.Float64()))); {
-	case !p.evens(m):
+	case feeds && (!p.evens(m) || p.c.surplus <= m.tolerance):
 		gain *= starvedBoost
 	case p.c.calm && m.gap() < 1.25*m.tolerance && !(ok && p.evens(whole)):
 		gain *= finishBoost

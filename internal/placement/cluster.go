@@ -98,9 +98,9 @@ func (c *Cluster) wantsChange(s store) bool {
 }
 
 // starved stores lack more than any other has to spare, as a new one among many
-// does. They can be filled only by stores that then fall short themselves.
+// does. Those within its reach are few, and can fill it only by falling short themselves.
 func (c *Cluster) starved(s *store) bool {
-	return -s.excess() > max(replicaTolerance(s), c.surplus)
+	return len(c.ring) > 2*reach+1 && -s.excess() > max(replicaTolerance(s), c.surplus)
 }
 
 func (c *Cluster) takeMeans() {
