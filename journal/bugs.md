@@ -1,5 +1,8 @@
 # Bugs
 
+By what found them: [the simulator](#found-by-the-simulator), [using the commands](#found-by-using-the-commands), [reading](#found-by-reading), and
+[drills, models and large clusters](#found-by-drills-models-and-large-clusters). Each names the test that holds it down.
+
 ## Found by the simulator
 
 A seed tells the same story only on the same code. Each is kept in `internal/sim/testdata/regressions.txt`, but what holds a
@@ -289,7 +292,9 @@ The limit of 128 operations is for each path, so nested `Txn`s of a few kilobyte
 answered with over 1 GiB, encoded on a worker. A larger request would have ended the node. The limit on a `Range`'s response now holds
 for a `Txn`'s too, and only one with a few reads is answered on a worker.
 
-## A small disk that filled fast stopped its store for good (`disk-one-full`)
+## Found by drills, models and large clusters
+
+### A small disk that filled fast stopped its store for good (`disk-one-full`)
 
 Once `disk-one-full` really filled its 512 MiB, it failed one run of two. The reserve did not hold: the disk reached its last block, a write to the
 engine's log failed, and the store could not reopen, having no room to flush what it recovered. The other nodes served every request and the cluster
@@ -337,13 +342,8 @@ An overloaded node answered in time, and the answers waited for a window that ne
 ### `malloc` kept large blocks, and a node passed `node.memory` by 44% (drill `overload-large`)
 
 It showed only with many cores, as glibc has an arena for each thread.
-Watching the files' sizes five times a second showed what they missed: tables grew by 50 MB *after* the store had stopped taking entries.
-A replica that catches up logs faster than it applies, so the space was already spent. **The fix** is all four, and to count that debt:
-the memtables, and twice the entries that are not yet applied. Guessing the debt from the log's recent growth passed 5 of 6 runs in each of two
-forms (and 0 of 6 with a slip of mine, by which it never fell). Counting it passed 8 of 8, with at least 8 MiB always free. A store also stays
-"full" while it is catching up, as it had flapped.
 
-## A `Txn`'s compares could see the past (`TestComparesAreCurrentThoughTheRangeIsSerializable`)
+### A `Txn`'s compares could see the past (`TestComparesAreCurrentThoughTheRangeIsSerializable`)
 
 A transaction that wrote nothing, and whose reads were all `serializable`, was answered by a follower, compares included. etcd does
 that too, but not if it holds a nested transaction, and Seam did. `TestAgainstModel` had passed for as long as it existed, and failed once in a
