@@ -110,6 +110,12 @@ func (r *reader) overloaded(timeout time.Duration) bool {
 
 // refuse ends a stream for overload, at its headers. It never becomes a Call. It runs under mu.
 func (r *reader) refuse(id uint32) {
+	if !r.refusing {
+		// Calls that wait in the client for a stream get one oldest first, just as they run
+		// out of time, and such a queue never clears. Here they can be refused at once.
+		r.refusing = true
+		r.frames.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: math.MaxInt32})
+	}
 	if r.usual.refusal != nil {
 		r.writeBlock(id, true, r.usual.refusal)
 	} else {

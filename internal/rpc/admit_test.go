@@ -99,6 +99,11 @@ func TestRefusedRequestIsSkippedOrReset(t *testing.T) {
 	together.WriteData(1, true, message("unwanted"))
 	p.nc.Write(whole.Bytes())
 	p.open(3, "Inline", "grpc-timeout", "1H")
+	for limit := uint32(0); limit <= maxStreams; { // it is lifted before the first refusal
+		if settings, ok := must(p.ReadFrame()).(*http2.SettingsFrame); ok {
+			limit, _ = settings.Value(http2.SettingMaxConcurrentStreams)
+		}
+	}
 	p.expect("1 status 8, 3 status 8, 3 NO_ERROR")
 	p.call(5, "Inline", "")
 	p.expect("5 data 5, 5 status 0")

@@ -43,7 +43,9 @@ type reader struct {
 	earlier []byte  // its fragments before the last
 	// continued is set while the block's last fragment is yet to come.
 	continued bool
-	relief    *time.Timer
+	// refusing is set once a call has been refused for overload.
+	refusing bool
+	relief   *time.Timer
 }
 
 func (c *conn) read(opening string) {
