@@ -322,10 +322,15 @@ Found by reading that fix. Pebble retries a failed compaction at once, and one t
 a disk in memory. Each try left the janitor an iterator of 39 KB until the next `Tidy` but one, and left its table's name in a map until the next write to the manifest.
 With no `Tidy`, the heap grew by 775 MB in 6 s. Now neither is kept, and it does not grow.
 
-**Still open.** The retries take a core for as long as a compaction is due and the disk has under 384 MiB free (3/64 of a small one). Pebble has no pause between them.
+### Those retries took a core (`TestRefusedCompactionIsNotRepeatedAtOnce`)
 
-**Still open.** A node that *starts* on a disk with no room for one table waits inside Pebble's `Open`, which retries its flush for ever. In one trial at 45576ac
-(64 KiB free, for a minute) it took 0.6 of a core and about 230 MiB, did not answer `/metrics`, and ignored SIGTERM. Within 3 s of having room it started, and then stopped cleanly.
+They did for as long as a compaction was due and the disk had under 384 MiB free (3/64 of a small one). After a failure, compactions
+now wait for the next `Tidy`, so about a second. [failing-disks.md](failing-disks.md#waiting-for-room) has this and the next.
+
+### A node that started on a full disk hung in Pebble's `Open` (`TestDiskMayFillAtAnyWrite`, `TestNodeThatStartsOnAFullDiskWaitsForRoom`, drill `disk-full-start`)
+
+`Open` retries its flush for ever. With 64 KiB free the node took 0.6 of a core and about 230 MiB, did not answer `/metrics`, and ignored SIGTERM.
+A failed flush now fails the engine, and the node runs without a store until there is room.
 
 ### A moving range's parts all followed it (`TestPartsOfAMovingRangeDoNotCrowdItsGoal`)
 
@@ -348,3 +353,22 @@ It showed only with many cores, as glibc has an arena for each thread.
 A transaction that wrote nothing, and whose reads were all `serializable`, was answered by a follower, compares included. etcd does
 that too, but not if it holds a nested transaction, and Seam did. `TestAgainstModel` had passed for as long as it existed, and failed once in a
 full run of the tests, when a follower happened to be behind. A transaction with any compare is now current.
+
+## A few kilobytes of writes could exhaust all three replicas (`TestSmallWritesCannotMultiplyAValueWithoutBound`)
+
+A write that stores a value again, or keeps it in its record, is a few bytes in the log and up to 1.5 MiB when applied. A thousand took each
+node of 512 MiB to 5.7 GB, and a restart would apply them again. An entry now stops at 4 MiB of such work. See
+[hostile-writes.md](hostile-writes.md), also for writes with unknown fields (`TestWriteWithUnknownFieldsIsRefused`).
+
+## A jump of two clocks refused follower reads for an hour (`TestJumpOfMostClocksIsFollowedOnlyIfItLasts`, `TestNothingAgesByAJump`)
+
+See [clocks.md](clocks.md).
+
+## A healed zone made healthy nodes look silent (`TestStoresThatWereCutOffAreNotBelievedAtOnce`, drill `zone`)
+
+`seam status` then called ranges unavailable that were not. See [membership.md](membership.md#what-a-returning-zone-says).
+
+## A current read could wait for a stalled voter (`TestReadThatCountsOnAStalledVoterTurnsToTheOther`)
+
+A read counts on one voter, and the other is asked at most once a millisecond, by whichever read comes next. If the first had just stalled and no
+read came, it waited up to 100 ms for the tick. While any read has gathered unasked, the control loop now looks every 3 ms.

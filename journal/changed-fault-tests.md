@@ -196,3 +196,15 @@ value, so no error at all passed too, and the mutant `R2 expired` survived a ful
 
 The second reader found the new check (167b383) stricter than both earlier forms: it demands what each did, and the workload and timing
 are the same. It passed 20 runs of 20, and `R2 expired` is caught. So the "exact form" in the table above was not the stricter of the two.
+
+## Clocks, a zone, and a second reading of 112afa8
+
+| test | change | second reader |
+| --- | --- | --- |
+| drill `clocks` | The same jumps and timing. It gains a demand: 99% of the follower reads are answered. The cluster's clock no longer follows those jumps, so `clocks-all` was added, in which it does. | none yet |
+| drill `zone` (new) | Its first form demanded that no range be called unavailable, and failed a run in which one truly was: the logs show its move [caught with two of four voters in the zone](membership.md#what-a-returning-zone-says). It now allows as many as `seam range list` shows in that state during the cut, and no more. | none yet |
+| `TestSilenceTurnsToDeath` | A store that only SWIM has lost is now live for 2 s more, which the test requires. It is dead at the same moment as before. | none yet |
+| `TestSpaceLeftDoesNotFlap` | The same eight steps, and five more stories. | none yet |
+
+112afa8 has now been read by someone else, and is right. A table is marked as unlisted before `Create` returns, so before any manifest can name it; and a compaction that failed
+replaces no table, so the janitor has nothing to outlast. Its test fails with either line taken back.

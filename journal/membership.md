@@ -52,6 +52,23 @@ With 12 idle nodes and `node.dead-after=10s`, as `seam status` on one node saw a
 
 A store that nobody is talking to is still found only by SWIM.
 
+## What a returning zone says
+At 300 servers, `seam status` called 1,745 ranges unavailable for one sample as a zone was healed. The drill `zone` reproduced that with 12 nodes: the nodes
+that had never been away called up to **all 101** ranges unavailable, while no request failed. There were two causes, found one after the other.
+
+| most ranges called unavailable, after a cut of | 3 s | 8 s | 14 s |
+| --- | --- | --- | --- |
+| before | 101 | 101 | 26 |
+| a witness that was itself missed or lost counts only after 5 s | 0 | 0 | 27 |
+| and a loss that only SWIM reports shows after 2 s | 0 | 0 | 0 |
+
+The zone's stores had missed everybody else, and came back as many witnesses with that news. After a longer cut they also brought SWIM's rumors of the others' deaths, which
+each refuted within 0.25 s. The same view steers placement and clients, so this was more than a wrong number. The price is that a dead store that nobody
+was talking to shows as silent 2 s later; `node.dead-after` counts from the same moment as before. It has not been tried again at 300 servers.
+
+**One report was true.** In another run one range stayed unavailable for the whole cut, and a write to it took 2.8 s. A move within a zone has four voters for about 5 ms, two of
+them in that zone, and the cut fell there. The 3 ranges that were unavailable at 300 servers were probably the same. Raft's joint consensus would close that gap, but R8, R12 and R19 all count a plain majority.
+
 ## Gone is derived, except when an operator says it
 R19 stops waiting for a store that is gone, so a wrong "gone" matters. If "a new store took its address" were recorded
 and gossiped, putting an old disk back would leave the running store condemned. It is worked out afresh in each view
