@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"sync"
 
 	"github.com/seamkv/seam/client"
@@ -27,6 +30,26 @@ func Example() {
 	}
 	fmt.Println(got.Found, string(got.Value))
 	// Output: true hello
+}
+
+// A cluster that runs with --certs needs three of the files that "seam certs" made.
+func ExampleConfig_tls() {
+	authority, err := os.ReadFile("certs/ca.crt")
+	if err != nil {
+		log.Fatal(err)
+	}
+	cert, err := tls.LoadX509KeyPair("certs/client.crt", "certs/client.key")
+	if err != nil {
+		log.Fatal(err)
+	}
+	secure := &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{cert}}
+	secure.RootCAs.AppendCertsFromPEM(authority)
+
+	c, err := client.New(client.Config{Endpoints: []string{"db1:7400", "db2:7400", "db3:7400"}, TLS: secure})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
 }
 
 // A payment is named, so that any process may repeat it until it has an answer,
