@@ -54,5 +54,5 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |
-| [bugs](bugs.md) | What was found, by what, and what is still open? |
+| [bugs](bugs.md) | What was found, and by what? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
