@@ -8,32 +8,31 @@ import (
 
 // Pressure is how long foreground work waits. Background work yields to it by
 // resting after each step, for longer than the step took, but never for ever.
-const (
-	// easyPressure and less leaves background work at full speed. At n times that,
-	// it works for one part in n of the time.
-	easyPressure = 5 * time.Millisecond
-	// pressureTicks is about how many ticks the pressure is the mean of.
-	pressureTicks = 4
-)
 
-// A pace is the floor under one kind of background work.
+// pressureTicks is about how many ticks the pressure is the mean of.
+const pressureTicks = 4
+
+// A pace is how far one kind of background work gives way. They are measured in journal/overload.md.
 type pace struct {
+	// At a pressure of easy or less it goes at full speed. At n times that, it works
+	// for one part in n of the time.
+	easy time.Duration
 	// parts is the most that n can be, and longest the longest rest.
 	parts   time.Duration
 	longest time.Duration
 }
 
 var (
-	// A snapshot's other end gives up on one that goes quiet.
-	snapshotPace = pace{16, 250 * time.Millisecond}
+	// A repair may be waiting for a snapshot, whose other end gives up if it goes quiet.
+	snapshotPace = pace{5 * time.Millisecond, 16, 250 * time.Millisecond}
 	// A split or a merge is waiting for an urgent job.
-	urgentPace = pace{3, 250 * time.Millisecond}
-	idlePace   = pace{16, 5 * time.Second}
+	urgentPace = pace{5 * time.Millisecond, 3, 250 * time.Millisecond}
+	idlePace   = pace{1500 * time.Microsecond, 16, 5 * time.Second}
 )
 
 func (p pace) rest(worked, pressure time.Duration) time.Duration {
-	pressure = min(max(pressure, easyPressure), p.parts*easyPressure)
-	return min(time.Duration(float64(worked)*float64(pressure-easyPressure)/float64(easyPressure)), p.longest)
+	pressure = min(max(pressure, p.easy), p.parts*p.easy)
+	return min(time.Duration(float64(worked)*float64(pressure-p.easy)/float64(p.easy)), p.longest)
 }
 
 // pressure gathers the delays of the workers and of the control loop.

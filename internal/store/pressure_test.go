@@ -23,7 +23,7 @@ func TestBackgroundWorkYieldsButNeverStops(t *testing.T) {
 		least, most int
 	}{
 		{0, 400, 1000},
-		{4 * easyPressure, 150, 260},
+		{4 * idlePace.easy, 150, 260},
 		{time.Hour, 50, 65},
 	} {
 		cluster := newStepped(t)
