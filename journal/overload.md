@@ -285,7 +285,7 @@ they were not run alternately, and in the last minutes every drill was slower. T
 regression is not ruled out. Nor is it known whether the 583 MiB were Go's or the engine's.
 
 ## Background work
-A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times 5 ms, snapshots (at both
+A store's *pressure* is the recent mean of each tick's longest wait for a worker (`store/pressure.go`). At n times a threshold, at first 5 ms for all, snapshots (at both
 ends), sweeps and digests work for one part in n, and no less than one in 16. What a split or a merge waits for gets at least a third.
 
 It was measured with three nodes on two cores, 600,000 accounts in 12 ranges, `range.check-every=1s`, and a closed loop of 512 for 12 s, alternately.
@@ -295,8 +295,30 @@ It was measured with three nodes on two cores, 600,000 accounts in 12 ranges, `r
 | paced | 61, 64, 54 | 42, 43, 52 | 21, 22, 25 | 25, 22, 34 |
 | not | 60, 64, 59 | 46, 42, 46 | 26, 21, 22 | 0 |
 
-So it rests, and the work still gets done, but **no gain shows**: these digests were too small a part of the load. It has not been measured
-with large snapshots. A digest is one step, so it rests only between ranges.
+So it rests, and the work still gets done, but **no gain showed**: these digests were too small a part of the load. A digest is one step, so it rests only between ranges.
+
+**With work that matters.** Three nodes shared two cores, and each held 3 million values of 250 random bytes (815 MB) in 20 ranges. The ledger ran at 35,000 ops/s from a third core,
+with every answer checked; a closed loop reached about 125,000 with two nodes up. The threshold was set from the environment in a build that was not committed. The runs alternate, on a
+machine and a disk that others were using. The figure is the write p99 of the median second, in ms; just before the work began it was 12 to 50.
+
+| threshold | a wiped node is refilled | which took, s | the first 30 s after all is deleted, with `history.keep=10s` |
+| --- | --- | --- | --- |
+| none | 111, 87, 68 | 15, 14, 12 | 54, 67, 50 |
+| 5 ms | 70, 43, 52 | 19, 11, 18 | 48, 62, 51 |
+| 1.5 ms | 48, 29, 33 | 38, 18, 22 | 28, 36, 33 |
+
+In one pair of closed loops, the ledger got 65,000 ops/s during a paced refill, and 50,000 during one that was not. So pacing snapshots takes a third off the p99, for a refill that is a fifth longer.
+The lower threshold gains more, but nearly doubles the time for which ranges have two copies, so snapshots keep 5 ms.
+
+**For sweeps, 5 ms did next to nothing.** Nobody waits for those, so the jobs that are not urgent now yield from 1.5 ms. That change alone, watched for 90 s:
+
+| jobs that are not urgent yield from | first 30 s | next 30 s | the disk was under 400 MB after, s |
+| --- | --- | --- | --- |
+| 5 ms | 63, 58, 66 | 34, 44, 41 | 50-60 in each |
+| 1.5 ms | 34, 33, **62** | 25, 26, 34 | 50-60, 60-70, **over 90** |
+
+The third run gained little, and began with a p99 of 46 ms. On a busy node, deleted data now takes longer to leave the disk.
+Archival has no pace of its own: a span delete is one entry, and its cost is these sweeps. Pebble's compactions are not paced.
 
 ## Where it stands
 62d6346 was taken back in 1905c99. One run each there, alone on 20 cores: `overload-etcd` served 74% of the peak and **69% of its writes, and so failed**;
