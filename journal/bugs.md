@@ -372,3 +372,13 @@ See [clocks.md](clocks.md).
 
 A read counts on one voter, and the other is asked at most once a millisecond, by whichever read comes next. If the first had just stalled and no
 read came, it waited up to 100 ms for the tick. While any read has gathered unasked, the control loop now looks every 3 ms.
+
+## Flushed memtables were kept under heavy writes (`TestJanitorKeepsFewMemTablesThoughNobodyTidies`)
+
+`overload-large` took up to 731 of its 512 MiB. The janitor's iterators each kept the memtables of their time until a `Tidy` that came late.
+They are now also closed as writes go by ([overload.md](overload.md#large-values-memtables-that-nobody-read)).
+
+## A pause could leave etcd's client stuck behind the limit on streams (`TestRefusedRequestIsSkippedOrReset`)
+
+Under overload, calls that waited in the client for a stream never cleared, and idle nodes served a sixth of their peak.
+The limit is lifted at the first refusal ([overload.md](overload.md#the-etcd-api-a-queue-for-streams)).

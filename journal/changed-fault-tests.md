@@ -208,3 +208,13 @@ are the same. It passed 20 runs of 20, and `R2 expired` is caught. So the "exact
 
 112afa8 has now been read by someone else, and is right. A table is marked as unlisted before `Create` returns, so before any manifest can name it; and a compaction that failed
 replaces no table, so the janitor has nothing to outlast. Its test fails with either line taken back.
+
+## Shedding, and the bytes that connections hold
+
+No overload drill changed. These have yet to have a second reader.
+
+| test | change |
+| --- | --- |
+| `TestSheddingNeedsProofAndEnds` | **As strict as it first was:** the burst that must not be refused has again waited half its time, and now has as long a queue behind it. A longer queue is proof sooner, which a new test holds. |
+| `TestUnfinishedRequestsAreBounded` | Stricter: a connection's second unfinished request of 8 MiB is refused, where it was the fifth, and so is the first of a fourth connection. |
+| `TestClientThatGrantsNothingIsShed` | Stricter: it follows the allowance, which is now 1 MiB, and requires that new calls be refused until the client has caught up. |

@@ -320,6 +320,77 @@ The lower threshold gains more, but nearly doubles the time for which ranges hav
 The third run gained little, and began with a p99 of 46 ms. On a busy node, deleted data now takes longer to leave the disk.
 Archival has no pace of its own: a span delete is one entry, and its cost is these sweeps. Pebble's compactions are not paced.
 
+## The etcd API: where the core went
+62d6346 was taken back in 1905c99, and `overload-etcd` then sat at its limit: 74% of the peak, and 69% of its writes. `perf` on the nodes' core, with the
+peak and the flood apart, showed that the nodes get the same half of it in both, and that few calls end late. The loss was all overhead, in per cent of a node:
+
+| | at the peak | in the flood | what was done |
+| --- | --- | --- | --- |
+| the connection's reader | not apart from serving | 14 | A usual block of headers bypasses the frame parser, and a timeout has a table for its Huffman codes. A refused request is skipped, not reset. Not profiled again. |
+| scrapes of the metrics | 6 | 10 | No gzip, and no parsing of the whole machine's statistics: 4 in the flood. |
+| the forwarding client's look at every pending call, each 25 ms | 5 | 5 | It looks when a deadline is due, and else by the number of calls: 3, before that gap was made five times longer. |
+
+The limit on open calls also fed on itself. It follows the rate of endings, so after one pause it began again from 256, and took two seconds to come back. The rate
+now halves in 2 s at most. That is the idea of 62d6346, without its lower limit; its own effect was not measured apart. A call may now have waited a quarter of its time, not a sixth.
+
+**When to begin.** A burst that had waited a quarter of its time counted as proof of overload. With the old half put back, and no forecast, the driver lagged by 350, 106 and
+406 ms, probably because it holds some 30,000 calls by then. So the reader also forecasts, from its pace, how long what it has fetched will take, and over half is proof. At three times capacity that comes sooner than the
+quarter did, and a burst that can be absorbed within half its time is never refused.
+
+Shortened runs (one closed loop of 8 s, a flood of 14), as shares of the peak and of its writes. The machine's load average was 20 to 50.
+
+| version | part of a timeout for open calls | runs |
+| --- | --- | --- |
+| as it was | 1/5 | 80%; 74% |
+| cheaper scrapes and looks, proof at half | 1/5 | 63%; 57%, beside another drill. 75%; 67% |
+| | 1/3.5 | 94%; 77% |
+| and the forecast | 1/5 | **39%; 34%.** 78%; 73%. 87%; 82% |
+| and cheaper headers, alternately | 1/5 | 93%; 86%. 107%; 101% |
+| | 1/4 | 113%; 99%. 138%; 122% |
+
+The higher shares of 1/4 came from lower peaks: it served 18,500 and 17,200 a second, against 15,300 and 20,500. It loses more writes to their deadlines, so 1/5 stayed.
+Not built: refusing first the calls that another node must serve. Forwarding is about 7% of a node, and a client of one endpoint would lose two thirds of its keys.
+
+## The etcd API: a queue for streams
+That left the collapses, such as the 39% above. At 13ab03a the whole drill made 79%; 74%, and then **46%; 40%**. Where there was a log, the nodes had received next to nothing for
+seconds, and were idle. The first guesses were `perf`, and the driver's page faults. Then stopping the nodes for 0.8 s during the flood brought it on at will.
+
+A pause fills the connection's 16,384 streams. grpc-go then makes calls wait for one, oldest first, and ten thousand were waiting there. It seems that each gets its stream just as it runs out of time,
+and so hands it on to the next, while the connection's one writer competes with them all for a lock. At least, the limit decides it:
+
+| limit on streams | after the pause | share of the peak; of its writes |
+| --- | --- | --- |
+| 4,096 | for 8 s a node got one call, or a few hundred, in a second | 9%; 6% |
+| 16,384 | it never recovered | 16%; 14% |
+| none | it recovered within 2 s, and in one run stumbled again | 43%; 35%, and 53%; 48% |
+
+So the limit is lifted at a connection's first refusal. The node still takes no more than 16,384, and refuses the rest, which is what the client needs to hear.
+Until then it holds, so that a large closed loop waits and does not fail.
+
+## Large values: memtables that nobody read
+On 14 cores `overload-large` failed every time, at 588, 731 and 723 MiB, and `overload-large-etcd` took 520. Go kept near its 192. Pebble's metrics showed up to 32 memtables
+that had been flushed and were still held: 512 MiB. The janitor keeps an iterator from each compaction until the next `Tidy` but one, an iterator keeps the memtables of its time, and
+`Tidy` runs after the log's maintenance, so under heavy writes it evidently came many seconds late. The janitor now also lets go after each half memtable of writes. Two were then seen at most, and a node took 312 MiB.
+
+Three budgets were for each connection, and so no bound on the node. gRPC's allowance once its budget is spent fell from 32 MiB to 1, and at three times a budget no large request or response is
+taken from anyone. A large frame of the Go client stays in its socket until there is room. These have unit tests, and no drill has thousands of connections.
+
+## The crowd, and a core of two speeds
+`overload-etcd-crowd` refuses nothing, and usually serves its peak, but sometimes half. In four more runs on four cores (103%, 94%, 100% and 104%) a probe on the nodes' core sorted
+the same 2,000 strings twenty times a second. It took about 280 µs of CPU time for some tens of seconds, and then about 390: the machine is virtual, and its cores are shared. At 280 the nodes
+served about 45,000 calls a second, and at 390 about 27,000, with 4,096 callers or 8,192 alike. The run that failed made 46,400 and then 25,300, which fits, but had no probe.
+The drill measures its peak and its flood at different times, so such a change fails it. It has been left as it is.
+
 ## Where it stands
-62d6346 was taken back in 1905c99. One run each there, alone on 20 cores: `overload-etcd` served 74% of the peak and **69% of its writes, and so failed**;
-`overload-etcd-crowd` passed with 97%. So the etcd API no longer collapses, but sits at the limit rather than above it.
+Every run at 8c81cef, from a clean export, one at a time on 14 cores, with a load average of 30 to 160. None had a failover or a wrong answer.
+
+| drill | share of the peak; of its writes | a node's most, MiB |
+| --- | --- | --- |
+| `overload` | 143%; 107%. 139%; 94%. 154%; 95%. | 325, 317, 308 |
+| `overload-starved` | 108%; 121%. 102%; 87%. 123%; 122%. | 309, 292, 295 |
+| `overload-etcd` | 88%; 83%. 90%; 85%. 100%; 95%. 80%; 75%. 90%; 83%. The driver's lag was 16 to 92 ms. | 297, 295, 298, 274, 291 |
+| `overload-etcd-crowd` | 99%; 99%. **55%; 55%.** 97%; 98%. | 305, 291, 298 |
+| `overload-large` | | 363, 324, 321 |
+| `overload-large-etcd` | | 322, 315, 311 |
+
+Just before, at 13ab03a, besides the two of `overload-etcd` above: `overload` 146%; 103%, `overload-starved` 126%; 131%, the crowd 84% and 129%, and the large ones 317 and 308 MiB.
