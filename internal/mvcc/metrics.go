@@ -36,14 +36,16 @@ func (e *Engine) Metrics() Metrics {
 	}
 }
 
-// Overloaded reports whether writes are about to stall. It is cheap: it asks
-// Pebble only after a flush or a compaction, and not through Metrics, which
-// waits for the manifest's fsync.
-func (e *Engine) Overloaded() bool {
+// Overloaded reports whether writes are about to stall. It is cheap.
+func (e *Engine) Overloaded() bool { return e.noteDepth() >= stallSublevels/2 }
+
+// noteDepth brings e.depth up to date. It asks Pebble only after a flush or a
+// compaction, and not through Metrics, which waits for the manifest's fsync.
+func (e *Engine) noteDepth() int32 {
 	if e.reshaped.Load() && e.reshaped.Swap(false) {
-		e.overloaded.Store(e.sublevels() >= stallSublevels/2)
+		e.depth.Store(int32(e.sublevels()))
 	}
-	return e.overloaded.Load()
+	return e.depth.Load()
 }
 
 // Backlogged reports whether an import of about that size should wait for the

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/settings"
@@ -39,8 +40,10 @@ type Config struct {
 	Settings settings.Settings
 	Workers  int
 	// Seed must be fresh randomness at each start.
-	Seed      uint64
-	Runtime   Runtime
+	Seed    uint64
+	Runtime Runtime
+	// Clock paces the engine's own goroutines, and may be nil.
+	Clock     mvcc.Clock
 	Network   Network
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table
