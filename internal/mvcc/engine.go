@@ -91,15 +91,24 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
 	e.behind.buffers = []*buffer{e.newBuffer()}
-	if db.Metrics().MemTable.Count > 1 { // what it recovered is not all in tables
-		err = e.spanChanged(keys.Span{})
-	}
-	if err := errors.Join(err, e.recount(recountAtOpen)); err != nil {
+	if err := errors.Join(e.settleRecovered(), e.recount(recountAtOpen)); err != nil {
 		return nil, errors.Join(err, e.closePebble(db))
 	}
 	e.refreshShortcut() // a store that returns is busiest in its first second
 	e.janitor.start(db)
 	return e, nil
+}
+
+// settleRecovered deals with what Pebble has recovered and left in memtables. The
+// shortcut cannot tell which keys those are, and is of no use until they are flushed.
+func (e *Engine) settleRecovered() error {
+	if e.db.Metrics().MemTable.Count <= 1 {
+		return nil
+	}
+	if (roomFS{FS: e.fs, dir: e.dir, keepFree: e.opts.KeepFree + e.opts.MemTableBytes}).check() != nil {
+		return e.spanChanged(keys.Span{})
+	}
+	return errors.Join(e.db.Flush(), e.err())
 }
 
 // Close closes the engine. Every View must have been closed.
