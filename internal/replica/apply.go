@@ -35,6 +35,14 @@ type answers struct {
 // Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
 func (r *Replica) Awaited() bool { return len(r.proposed)+len(r.parked) > 0 }
 
+// swamped reports whether to drop an append because applying has fallen behind. A
+// follower acknowledges what it has logged and holds it in memory until it is applied,
+// so nothing else would slow its leader. Only a replica with committed entries left to
+// apply drops any, so the wait ends whatever other ranges hold.
+func (r *Replica) swamped(m *wire.Message) bool {
+	return len(m.Entries) > 0 && r.meta.Commit > r.applied.index && r.env.Log.Unreleased() > r.env.Settings.NodeMemory/16
+}
+
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {

@@ -98,7 +98,7 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 		r.stepWire(m) // the answer deposes the sender
 		return
 	}
-	if r.shuns(r.storeOf(m.From)) || !r.makeRoom(m) {
+	if r.shuns(r.storeOf(m.From)) || r.swamped(m) || !r.makeRoom(m) {
 		return
 	}
 	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > r.log.LastIndex() {
