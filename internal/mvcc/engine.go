@@ -41,8 +41,6 @@ type Options struct {
 	// Go runs some milliseconds of work in the background. Nobody waits for it to
 	// begin. By default the caller does the work.
 	Go func(work func())
-	// Clock paces flushes and compactions. Without it they run at full speed.
-	Clock Clock
 }
 
 // Engine is one store's data. It is safe for concurrent use.
@@ -69,11 +67,8 @@ type Engine struct {
 	unflushed        atomic.Int64
 	// syncing counts the callers that are waiting for durability.
 	syncing atomic.Int32
-	// depth is L0's sublevels, unless the tree has been reshaped since.
-	depth    atomic.Int32
-	reshaped atomic.Bool
-	// awaited counts the callers that are waiting for a flush or a compaction.
-	awaited atomic.Int32
+	// reshaped is set when the tree has changed since overloaded was.
+	reshaped, overloaded atomic.Bool
 }
 
 // Open opens the engine in dir, and creates it if there is none.
@@ -81,7 +76,6 @@ func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
 	e := &Engine{fs: fs, dir: dir, opts: opts.withDefaults()}
 	e.shortcut, e.tuning = newShortcut(e.opts.MemTableBytes/4), e.pebbleOptions()
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
-	defer e.hurry()()
 	db, err := pebble.Open(dir, e.tuning)
 	if err == nil && e.err() != nil {
 		err = errors.Join(e.err(), e.closePebble(db))
@@ -113,7 +107,6 @@ func (e *Engine) settleRecovered() error {
 
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
-	defer e.hurry()()
 	_ = e.drain() // an error has failed the engine
 	e.shortcut.replace(listing{}, nil)
 	e.janitor.stop()

@@ -29,7 +29,7 @@ type failStopFS struct {
 }
 
 func newFailStopFS(e *Engine) *failStopFS {
-	disk := tableFS{roomFS{paceFS{e.fs, e}, e.dir, e.opts.KeepFree, &e.backoff}}
+	disk := tableFS{roomFS{e.fs, e.dir, e.opts.KeepFree, &e.backoff}}
 	return &failStopFS{FS: disk, e: e, limbo: vfs.NewMem(), unlisted: map[string]bool{}}
 }
 

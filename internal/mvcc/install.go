@@ -73,7 +73,6 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 		paths = append(paths, i.metaPath())
 	}
-	defer e.hurry()()
 	e.syncing.Add(1)
 	defer e.syncing.Add(-1)
 	// An ingest may bypass the write-ahead log, and so outlive earlier commits.

@@ -71,7 +71,6 @@ func (j *janitor) tidy() {
 // away from requests: it may take a while.
 func (e *Engine) Tidy() {
 	e.backoff.end(false)
-	e.noteDepth()
 	e.refreshShortcut()
 	e.janitor.tidy()
 }

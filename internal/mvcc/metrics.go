@@ -36,16 +36,14 @@ func (e *Engine) Metrics() Metrics {
 	}
 }
 
-// Overloaded reports whether writes are about to stall. It is cheap.
-func (e *Engine) Overloaded() bool { return e.noteDepth() >= stallSublevels/2 }
-
-// noteDepth brings e.depth up to date. It asks Pebble only after a flush or a
-// compaction, and not through Metrics, which waits for the manifest's fsync.
-func (e *Engine) noteDepth() int32 {
+// Overloaded reports whether writes are about to stall. It is cheap: it asks
+// Pebble only after a flush or a compaction, and not through Metrics, which
+// waits for the manifest's fsync.
+func (e *Engine) Overloaded() bool {
 	if e.reshaped.Load() && e.reshaped.Swap(false) {
-		e.depth.Store(int32(e.sublevels()))
+		e.overloaded.Store(e.sublevels() >= stallSublevels/2)
 	}
-	return e.depth.Load()
+	return e.overloaded.Load()
 }
 
 // Backlogged reports whether an import of about that size should wait for the

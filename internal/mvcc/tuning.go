@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +61,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		MaxOpenFiles:                10_000,
-		CompactionConcurrencyRange:  e.compactions,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				e.backoff.begin()

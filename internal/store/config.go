@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/directory"
-	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/settings"
@@ -40,10 +39,8 @@ type Config struct {
 	Settings settings.Settings
 	Workers  int
 	// Seed must be fresh randomness at each start.
-	Seed    uint64
-	Runtime Runtime
-	// Clock paces the engine's own goroutines, and may be nil.
-	Clock     mvcc.Clock
+	Seed      uint64
+	Runtime   Runtime
 	Network   Network
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table

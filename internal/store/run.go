@@ -11,13 +11,13 @@ type Running struct {
 	runtime *machine
 }
 
-// Start opens a store and runs its loops. It supplies cfg.Runtime and cfg.Clock itself.
+// Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
 	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{})}
 	for range max(cfg.Workers, 1) + 1 {
 		m.wake = append(m.wake, make(chan struct{}, 1))
 	}
-	cfg.Runtime, cfg.Clock = m, m
+	cfg.Runtime = m
 	s, err := Open(cfg)
 	if err != nil {
 		return nil, err
@@ -51,11 +51,10 @@ type machine struct {
 	work    sync.WaitGroup
 }
 
-func (m *machine) Wall() int64           { return time.Now().UnixNano() }
-func (m *machine) Mono() time.Duration   { return time.Since(m.started) + time.Second }
-func (m *machine) Sleep(d time.Duration) { time.Sleep(d) }
-func (m *machine) Go(_ Task, fn func())  { m.work.Go(fn) }
-func (m *machine) Fail(err error)        { m.failed <- err }
+func (m *machine) Wall() int64          { return time.Now().UnixNano() }
+func (m *machine) Mono() time.Duration  { return time.Since(m.started) + time.Second }
+func (m *machine) Go(_ Task, fn func()) { m.work.Go(fn) }
+func (m *machine) Fail(err error)       { m.failed <- err }
 
 func (m *machine) Wake(loop int) {
 	select {

@@ -103,7 +103,6 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
 		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
-		Clock:    cfg.Clock,
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 	})
 	if err != nil {
