@@ -8,8 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/seamkv/seam/internal/gcpace"
 	"github.com/seamkv/seam/internal/workload"
 )
 
@@ -107,17 +106,11 @@ func addLedgerFlags(f *pflag.FlagSet, c *workload.Config) {
 
 func newSeed() uint64 { return 1<<36 + rand.Uint64N(15<<36) } // ten hexadecimal digits
 
-// relaxCollector makes the driver's own collections rare, as they would show in
-// the latencies. The ballast is never touched, so it takes no memory itself.
+// relaxCollector makes the driver's own collections rare, as they would show in the latencies.
 func relaxCollector() (undo func()) {
-	if os.Getenv("GOGC") != "" {
-		return func() {}
-	}
-	ballast, before := make([]byte, 128<<20), debug.SetGCPercent(200)
-	return func() {
-		debug.SetGCPercent(before)
-		runtime.KeepAlive(ballast)
-	}
+	ctx, undo := context.WithCancel(context.Background())
+	go gcpace.Run(ctx, 2<<30)
+	return undo
 }
 
 func newBenchMerge() *cobra.Command {

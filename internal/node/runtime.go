@@ -1,13 +1,13 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
-	"time"
 
+	"github.com/seamkv/seam/internal/gcpace"
 	"github.com/seamkv/seam/internal/settings"
 )
 
@@ -18,10 +18,6 @@ const (
 	spareProcessors = 2
 	programBytes    = 64 << 20
 )
-
-// collectEvery is the aim, in seconds, for the time between garbage collections.
-// One slows requests for some milliseconds, so this keeps them out of the p99.
-const collectEvery = 5
 
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
 // journal/tail-latency.md. It affects the whole process, so only a process that is
@@ -42,22 +38,5 @@ func TuneRuntime(s settings.Settings) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}
-	if os.Getenv("GOGC") == "" {
-		go paceCollector(uint64(limit / 2))
-	}
-}
-
-// paceCollector lets the heap grow by some seconds' allocation, up to most bytes.
-// A busy node's live heap is tiny beside what it allocates, so no fixed
-// percentage suits both it and an idle one.
-func paceCollector(most uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	var before, room uint64
-	for range time.Tick(time.Second) {
-		metrics.Read(samples)
-		allocated, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), 4<<20)
-		room = min(max((allocated-before)*collectEvery, room/16*15), most)
-		before = allocated
-		debug.SetGCPercent(int(max(100, 100*room/live)))
-	}
+	go gcpace.Run(context.Background(), uint64(limit/3*2))
 }

@@ -1,12 +1,14 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,7 +19,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/directory"
 )
 
 // Target is a cluster of Seam or of etcd, and the way to it.
@@ -111,17 +112,27 @@ func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
 		}
 		l.close()
 	}
-	// While news travels, a range that was merged away may be listed beside its heir.
-	table := directory.New()
+	return newest(routes), err
+}
+
+// newest returns the IDs of the ranges whose first key no newer one holds. While news travels,
+// a range that was merged away may be listed beside its heir. It is called every
+// second, so it must not cost the driver a table of thousands of ranges.
+func newest(routes []*seampb.Route) (ids []uint64) {
+	routes = slices.DeleteFunc(routes, func(r *seampb.Route) bool { return r.Range == nil })
+	slices.SortFunc(routes, func(a, b *seampb.Route) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	var last *seampb.Descriptor
 	for _, route := range routes {
-		table.Learn(route)
-	}
-	for _, route := range routes {
-		if route.Range != nil && table.Lookup(route.Range.Start) == route {
-			ids = append(ids, route.Range.Id)
+		switch d := route.Range; {
+		case last == nil || !last.Span().Contains(d.Start):
+			ids, last = append(ids, d.Id), d
+		case d.Generation > last.Generation && bytes.Equal(d.Start, last.Start):
+			ids[len(ids)-1], last = d.Id, d
+		case d.Generation > last.Generation: // it has split from last
+			ids, last = append(ids, d.Id), d
 		}
 	}
-	return ids, err
+	return ids
 }
 
 func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {

@@ -1,10 +1,13 @@
 package workload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/internal/testcluster"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 func TestAgainstSeam(t *testing.T) {
@@ -28,5 +31,19 @@ func TestAgainstSeam(t *testing.T) {
 				t.Errorf("%d merges, of %d archived spans", r.Merges, r.ArchivedSpans)
 			}
 		})
+	}
+}
+
+func TestRangesAreListedWithoutThoseMergedAway(t *testing.T) {
+	route := func(id uint64, start, end string, generation uint64) *seampb.Route {
+		return &seampb.Route{Range: &seampb.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: generation}}
+	}
+	ids := newest([]*seampb.Route{
+		route(5, "t", "", 3),  // has split from 4, which is not known yet
+		route(2, "c", "f", 1), // was merged into 1
+		route(1, "", "f", 2), route(1, "", "c", 1), {}, route(4, "f", "", 2),
+	})
+	if want := []uint64{1, 4, 5}; !slices.Equal(ids, want) {
+		t.Errorf("listed %v, want %v", ids, want)
 	}
 }
