@@ -126,6 +126,8 @@ func (s scrape) engine(m mvcc.Metrics) {
 
 func (s scrape) server(srv *server.Server) {
 	m := srv.Metrics()
+	s.gauge("client_connections", "Open connections from clients of either API.", float64(m.Connections.Load()))
+	s.counter("client_connections_refused_total", "Connections closed at once, because node.memory has room for no more.", m.TurnedAway.Load())
 	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
 	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load())
 	for kind, latencies := range map[string]*server.Latencies{"read": &m.Reads, "write": &m.Writes} {

@@ -105,7 +105,7 @@ func (n *Node) listen() (err error) {
 	}
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
-		Insecure: n.cfg.Insecure, Relay: n.relay,
+		MaxConnections: max(n.cfg.Settings.NodeMemory/(256<<10), 1024), Insecure: n.cfg.Insecure, Relay: n.relay,
 	})
 	return nil
 }

@@ -40,22 +40,37 @@ func isAdmin(ctx context.Context) bool { return ctx.Value(adminKey{}) != nil }
 // and all others gRPC.
 func (s *Server) Serve(port *transport.Port) {
 	for c := port.Accept(); c != nil; c = port.Accept() {
-		ctx := s.life
-		if s.cfg.Insecure || c.TLS != nil && certs.RoleOf(c.TLS) == certs.Admin {
-			ctx = context.WithValue(ctx, adminKey{}, true)
-		}
+		role := certs.RoleOf(c.TLS)
 		s.accepting.Lock()
 		switch {
 		case s.closing.Err() != nil:
 			c.Close()
-		case c.Opening == frame.ClientMagic:
-			s.conns.Go(func() { s.serveFrames(ctx, c) })
-		case c.Opening == "GET ", c.Opening == "HEAD", c.Opening == "POST":
-			s.conns.Go(func() { refuseHTTP1(c) })
+		case s.metrics.Connections.Load() >= s.cfg.MaxConnections && role != certs.Node && role != certs.Admin:
+			s.metrics.TurnedAway.Add(1)
+			c.Close()
 		default:
-			s.conns.Go(func() { s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening) })
+			s.metrics.Connections.Add(1)
+			s.conns.Go(func() {
+				defer s.metrics.Connections.Add(-1)
+				s.serveClient(c, s.cfg.Insecure || role == certs.Admin)
+			})
 		}
 		s.accepting.Unlock()
+	}
+}
+
+func (s *Server) serveClient(c *transport.Client, admin bool) {
+	ctx := s.life
+	if admin {
+		ctx = context.WithValue(ctx, adminKey{}, true)
+	}
+	switch c.Opening {
+	case frame.ClientMagic:
+		s.serveFrames(ctx, c)
+	case "GET ", "HEAD", "POST":
+		refuseHTTP1(c)
+	default:
+		s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening)
 	}
 }
 

@@ -114,6 +114,39 @@ func TestLargeFrameWaitsForRoomAndSmallOnesDoNot(t *testing.T) {
 	(<-f.fake.writes)()
 }
 
+const testConnections = 64
+
+func TestConnectionsAreBounded(t *testing.T) {
+	bothWays(t, 0, func(t *testing.T, f *fixture) {
+		var open []framedClient
+		for range testConnections {
+			open = append(open, f.openFrames(t.Context(), frame.ClientVersion))
+		}
+		f.eventually("all to be taken", func() bool { return f.metrics.Connections.Load() == testConnections })
+		served := func() bool {
+			var c clientStream
+			var err error
+			if f.frames {
+				c = f.openFrames(t.Context(), frame.ClientVersion)
+			} else if c, err = f.kv.Stream(t.Context()); err != nil {
+				return false
+			}
+			c.Send(batchOf(1, false))
+			_, err = c.Recv()
+			return err == nil
+		}
+		if served() || f.metrics.TurnedAway.Load() == 0 {
+			t.Fatal("one connection too many was served, or not counted")
+		}
+		open[0].Send(batchOf(1, false))
+		if got := f.collect(open[0], 1); got["OK"] != 1 {
+			t.Errorf("an earlier connection got %v", got)
+		}
+		open[0].Close()
+		f.eventually("its place to be given to another", served)
+	})
+}
+
 func TestManySlowClientsShareOneBound(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	batch := batchOf(1, false)

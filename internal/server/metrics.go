@@ -14,6 +14,9 @@ type Metrics struct {
 	// Overloaded counts requests that were refused before they reached the store.
 	Overloaded atomic.Uint64
 	Streams    atomic.Int64
+	// Connections is how many clients have, and TurnedAway counts those that were one too many.
+	Connections atomic.Int64
+	TurnedAway  atomic.Uint64
 }
 
 // Metrics returns the server's counters.

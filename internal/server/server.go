@@ -46,6 +46,9 @@ type Config struct {
 	// Budget bounds the memory of requests in flight, and again of those that are arriving
 	// and of unsent responses.
 	Budget int64
+	// MaxConnections bounds the clients, each of which has buffers outside Budget.
+	// Those with the certificate of a node or an admin are never turned away.
+	MaxConnections int64
 	// Insecure makes everyone an admin.
 	Insecure bool
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
