@@ -18,6 +18,15 @@ type budget struct {
 	used  atomic.Int64
 }
 
+// checkResponse keeps one request for everything from exhausting a node. For a
+// moment a response is held twice: as it is, and encoded.
+func (b *budget) checkResponse(bytes int) error {
+	if most := min(4*b.limit, 1<<30); int64(bytes) > most {
+		return status.Errorf(codes.ResourceExhausted, "seam: the response would be larger than %d MiB; ask for a smaller span, or set a limit", most>>20)
+	}
+	return nil
+}
+
 // A claim is one call's part of a budget.
 type claim struct {
 	*budget

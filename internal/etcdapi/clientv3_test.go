@@ -163,6 +163,22 @@ func TestTxnCannotMultiplyAValueWithoutBound(t *testing.T) {
 	}
 }
 
+// These nodes have 256 MiB each.
+func TestResponseIsBoundedByTheNodesMemory(t *testing.T) {
+	t.Parallel()
+	c, ctx := dial(t, startCluster(t).Endpoints()[0]), t.Context()
+	_, err := c.Put(ctx, "k", strings.Repeat("v", 1<<20))
+	check(t, err)
+	gets := func(n int) error {
+		_, err := c.Txn(ctx).Then(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, n)...).Commit()
+		return err
+	}
+	if err := gets(65); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "larger than 64 MiB") {
+		t.Errorf("got %v", err)
+	}
+	check(t, gets(20))
+}
+
 func TestStatusAndMembers(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

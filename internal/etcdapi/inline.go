@@ -60,7 +60,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 			return true
 		}
 	case "Txn":
-		r, t := new(pb.TxnRequest), new(txn)
+		r, t := new(pb.TxnRequest), &txn{budget: in.s.budget}
 		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.past != nil || t.ranges > inlineRanges {
 			break
 		}

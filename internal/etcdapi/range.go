@@ -11,20 +11,12 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/client"
 )
 
-// maxResponseBytes keeps one request for everything from exhausting a node.
-const maxResponseBytes = 1 << 30
-
 // footprint is about what a KeyValue takes in memory.
 func footprint(key, value []byte) int { return len(key) + len(value) + 128 }
-
-var errResponseTooLarge = status.Error(codes.ResourceExhausted,
-	"seam: the response would be larger than 1 GiB; ask for a smaller span, or set a limit")
 
 // isOneKey reports whether a request's key and range_end name a single key.
 func isOneKey(key, rangeEnd []byte) bool {
@@ -155,8 +147,9 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.
 		}
 		resp.Header.Revision = page.Timestamp
 		resp.Count += int64(len(page.Items))
-		if sel.add(page.Items); sel.bytes > maxResponseBytes {
-			return nil, errResponseTooLarge
+		sel.add(page.Items)
+		if err := s.budget.checkResponse(sel.bytes); err != nil {
+			return nil, err
 		}
 		if err := held.resize(sel.bytes); err != nil {
 			return nil, err

@@ -24,7 +24,8 @@ type Node struct {
 	Addr string
 	// TLS says whether the members' URLs are https.
 	TLS bool
-	// Budget bounds the bytes of the large calls that are being served.
+	// Budget bounds the bytes of the large calls that are being served. One response
+	// may be four times that, up to 1 GiB.
 	Budget int64
 	// IDs goes into every response, and must be cheap.
 	IDs       func() (cluster, store uint64)

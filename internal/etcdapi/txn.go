@@ -42,7 +42,8 @@ type txn struct {
 	// change, so they are read beforehand.
 	past map[*pb.RangeRequest]pastRange
 	// bytes is the size of the ranges' answers. Nested, thousands can name one value.
-	bytes int
+	bytes  int
+	budget *budget
 
 	header *pb.ResponseHeader
 	before *mvccpb.KeyValue // nil if absent
@@ -56,7 +57,7 @@ type pastRange struct {
 
 // Txn runs a transaction on one key.
 func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	var t txn
+	t := txn{budget: s.budget}
 	if err := t.survey(r, maxTxnOps); err != nil {
 		return nil, err
 	}
@@ -223,10 +224,7 @@ func (t *txn) weigh(resp *pb.RangeResponse) error {
 	for _, kv := range resp.GetKvs() {
 		t.bytes += footprint(kv.Key, kv.Value)
 	}
-	if t.bytes > maxResponseBytes {
-		return errResponseTooLarge
-	}
-	return nil
+	return t.budget.checkResponse(t.bytes)
 }
 
 func (t *txn) respondPut(r *pb.PutRequest) (*pb.PutResponse, error) {

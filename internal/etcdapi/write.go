@@ -108,7 +108,7 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 // they are found afterwards, in the history: no other write of the range has a
 // piece's timestamp, so the state just before it is exactly what was deleted.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	var gone graveyard
+	gone := graveyard{budget: s.budget}
 	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.EachPiece(func(p client.Piece) error {
 		before := client.AtConfirmed(p.Timestamp - 1)
 		if !r.PrevKv {
@@ -137,6 +137,8 @@ func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 
 // A graveyard gathers what the pieces of a span delete removed.
 type graveyard struct {
+	budget *budget
+
 	mu    sync.Mutex
 	count int64
 	kvs   []*mvccpb.KeyValue
@@ -149,9 +151,7 @@ func (g *graveyard) add(count int64, items []client.Item) error {
 	g.count += count
 	for _, item := range items {
 		g.kvs = append(g.kvs, keyValueOf(item))
-		if g.bytes += footprint(item.Key, item.Value); g.bytes > maxResponseBytes {
-			return errResponseTooLarge
-		}
+		g.bytes += footprint(item.Key, item.Value)
 	}
-	return nil
+	return g.budget.checkResponse(g.bytes)
 }
