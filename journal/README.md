@@ -32,6 +32,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
+| [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
+| [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
 | [transport](transport.md) | Frames or gRPC streams, between nodes? |
 | [client](client.md) | How does the Go client batch, route and wait? |
 | [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |

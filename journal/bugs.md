@@ -382,3 +382,8 @@ They are now also closed as writes go by ([overload.md](overload.md#large-values
 
 Under overload, calls that waited in the client for a stream never cleared, and idle nodes served a sixth of their peak.
 The limit is lifted at the first refusal ([overload.md](overload.md#the-etcd-api-a-queue-for-streams)).
+
+## The log's upkeep could run away, and fill the disk (`TestLateMaintainDoesBoundedWork`)
+
+On a saturated disk each upkeep made the next one longer, and the engine kept every replaced table meanwhile. Loading 60 million accounts
+filled a disk of twice their size. See [sixty-million.md](sixty-million.md).

@@ -101,10 +101,30 @@ The first result had been the disk's luck. The likely reason for the reads is th
 holds one of Go's processors, with the goroutines queued on it. `SCHED_IDLE` (25.2 and 7.1 ms), a short slice for every thread
 (23.0, 15.2), no spare processors (14.0, 22.0, 8.1) and huge pages for Go's heap (15.7 against 15.7) showed nothing either.
 
+## Resting compactions: no gain
+
+With 4 million accounts there is always a flush or a compaction near, and most slow writes overlapped one. All three replicas take the same writes, so they do
+that work at the same moment, and a majority hides none of it. So I had it rest for up to three times as long as it worked, after every 128 KiB, less as
+L0 deepened, and run one compaction at a time (`210fecf`, removed in `701426e`). I also suspected that [gradual deletion](deleting-files.md) still cost something, and
+tried never freeing a file, which bounds what writing over old tables could gain. 170,000 ops/s for 25 s, in turn; the share of writes that spent over 6 ms in a node:
+
+| | files freed gradually | never freed |
+| --- | --- | --- |
+| full speed | 2.4, 5.4, 1.9% | 3.4, 3.6, 0.8% |
+| resting | 2.7, 4.4, 7.8% | 2.9, 1.2, 1.9% |
+
+In another series, with a restart, the write p99 was 9.4, 10.4 and 9.0 ms at full speed and 15.7, 10.7, 16.6 and 7.3 with rests, and the median 0.3 ms better at full speed.
+Seven to nine slow writes in ten overlap a slow sync of the log. What slows those seems to be the bytes written, whenever that is: resting
+spread the same cost over more requests. Writing over old tables was begun, and dropped for want of a clear gain to aim at.
+
+One part stayed. Pebble runs more compactions at once for each gigabyte of debt, and counts the whole base level as debt, so a large store ran three
+when nothing was behind. The step is now 3 GiB. That was not measured alone.
+
 ## What is left
 
 - An operation costs 48 µs at 175,000 ops/s and 24 at saturation. The difference is system calls and wake-ups for small batches.
 - With 8,000 ranges on three nodes it costs 77 µs at 120,000 ops/s, and the p99 was 35 ms (one run). Every write is then an
   entry of its own, and touches some twenty cold cache lines of Raft's state on each node. Owning the replication loop would
   cut that; using the library was judged worth more.
+- The three nodes of these runs share a disk, which their logs alone keep busy with over 5,000 syncs a second.
 - While one node is away, a commit needs both remaining disks, so it waits for the slower and not the faster.
