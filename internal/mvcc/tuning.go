@@ -86,9 +86,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the shortcut needs
 	o.Levels[0].FilterPolicy = filterPolicy
-	// Pebble counts all of the base level as debt, so its default has a large store run
-	// three compactions at once although nothing is behind.
-	o.Experimental.CompactionDebtConcurrency = uint64(24 * memTable)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.EnsureDefaults()
 	return o
