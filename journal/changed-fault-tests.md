@@ -201,20 +201,38 @@ are the same. It passed 20 runs of 20, and `R2 expired` is caught. So the "exact
 
 | test | change | second reader |
 | --- | --- | --- |
-| drill `clocks` | The same jumps and timing. It gains a demand: 99% of the follower reads are answered. The cluster's clock no longer follows those jumps, so `clocks-all` was added, in which it does. | none yet |
-| drill `zone` (new) | Its first form demanded that no range be called unavailable, and failed a run in which one truly was: the logs show its move [caught with two of four voters in the zone](membership.md#what-a-returning-zone-says). It now allows as many as `seam range list` shows in that state during the cut, and no more. | none yet |
-| `TestSilenceTurnsToDeath` | A store that only SWIM has lost is now live for 2 s more, which the test requires. It is dead at the same moment as before. | none yet |
-| `TestSpaceLeftDoesNotFlap` | The same eight steps, and five more stories. | none yet |
+| drill `clocks` | The same jumps and timing. It gains a demand: 99% of the follower reads are answered. The cluster's clock no longer follows those jumps, so `clocks-all` was added, in which it does. | Stricter: nothing is taken away, and what the old jumps reached lives on in `clocks-all`. |
+| drill `zone` (new) | Its first form demanded that no range be called unavailable, and failed a run in which one truly was: the logs show its move [caught with two of four voters in the zone](membership.md#what-a-returning-zone-says). It now allows as many as `seam range list` shows in that state during the cut, and no more. | The allowance is right: it counts voters only, and such a range has no majority. But a node that did not answer counted as saying 0. Each must now answer. |
+| `TestSilenceTurnsToDeath` | A store that only SWIM has lost is now live for 2 s more, which the test requires. It is dead at the same moment as before. | **Was weaker:** it took any delay under a minute for the 2 s. It now requires the store to be silent 2 s after it was lost. |
+| `TestSpaceLeftDoesNotFlap` | The same eight steps, and five more stories. | As strict: the eight steps have the same verdicts, once room has lasted. |
 
 112afa8 has now been read by someone else, and is right. A table is marked as unlisted before `Create` returns, so before any manifest can name it; and a compaction that failed
 replaces no table, so the janitor has nothing to outlast. Its test fails with either line taken back.
 
 ## Shedding, and the bytes that connections hold
 
-No overload drill changed. These have yet to have a second reader.
+No overload drill changed.
 
 | test | change |
 | --- | --- |
 | `TestSheddingNeedsProofAndEnds` | **As strict as it first was:** the burst that must not be refused has again waited half its time, and now has as long a queue behind it. A longer queue is proof sooner, which a new test holds. |
 | `TestUnfinishedRequestsAreBounded` | Stricter: a connection's second unfinished request of 8 MiB is refused, where it was the fifth, and so is the first of a fourth connection. |
 | `TestClientThatGrantsNothingIsShed` | Stricter: it follows the allowance, which is now 1 MiB, and requires that new calls be refused until the client has caught up. |
+
+A second reader agrees with the last two. The first is as strict in the wait, but the original made no condition on the queue: a burst with more than half
+its time queued behind it can now be refused, by design, and the test stands exactly at that threshold too. No other test that changed from 7326ed0 to 6183b2a
+lost a case or a demand, by reading their diffs.
+
+## Two storms for what the workload never did
+
+The storms' scans cross a few ranges on a few nodes, and their values are small. So no black-box run on one machine had a read relayed,
+none compared a count with anything, and none had an entry [cut short](hostile-writes.md). The scenarios `wide` and `large-values` were added; no other workload changed.
+Each was tried once with a fault planted:
+
+| planted | scenario | verdict |
+| --- | --- | --- |
+| A relay answers with its own range's timestamp. | `wide` | `snapshot` and `linearizable` failed, three times each, among 285 wide scans. |
+| Only the leader counts the bytes that it handles. | `large-values`, small | `seam check` found that the replicas disagree. |
+
+The second also survived `TestSmallWritesCannotMultiplyAValueWithoutBound`, all of whose writes left a record, for which every replica works out the answer. That test
+now has writes that leave none, and the fault is a mutant, as are two of the relay's.

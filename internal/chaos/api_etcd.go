@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -73,7 +74,14 @@ func (e *etcdAPI) read(ctx context.Context, op *checker.Op) error {
 	if op.Recent || op.Local {
 		opts = append(opts, clientv3.WithSerializable())
 	}
-	for start, revision := op.Key, op.At; ; {
+	if op.Counted {
+		resp, err := e.kv.Get(ctx, op.Key, append(opts, clientv3.WithCountOnly())...)
+		if err != nil {
+			return err
+		}
+		op.Total, op.TS = resp.Count, resp.Header.GetRevision()
+	}
+	for start, revision := op.Key, cmp.Or(op.At, op.TS); ; {
 		resp, err := e.kv.Get(ctx, start, append(opts, clientv3.WithRev(revision))...)
 		if err != nil {
 			return err

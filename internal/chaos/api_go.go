@@ -57,7 +57,13 @@ func (g *goAPI) read(ctx context.Context, op *checker.Op) error {
 	return err
 }
 
-func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadOption) error {
+func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadOption) (err error) {
+	if op.Counted {
+		if op.Total, op.TS, err = g.Count(ctx, []byte(op.Key), []byte(op.End)); err != nil {
+			return err
+		}
+		options = append(options, client.AtConfirmed(op.TS))
+	}
 	limit := client.Limit(max(op.Limit, op.Page))
 	if op.Page > 0 {
 		options = append(options, client.ForPaging())

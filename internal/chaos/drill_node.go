@@ -123,18 +123,19 @@ func zoneDrill() Script {
 			for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 14 * time.Second} {
 				began := r.now()
 				r.setLinks(link{cut: true}, across(away))
-				during, caught := r.mostUnavailable(rest, outage), 0
-				err = errors.Join(err, r.everyRange(func(rg placed) error {
+				during, unasked := r.mostUnavailable(rest, outage)
+				caught := 0
+				err = errors.Join(err, unasked, r.everyRange(func(rg placed) error {
 					if len(rg.Replicas) == 4 && inside(rg) == 2 {
 						caught++
 					}
 					return nil
 				})(r.ctx))
 				r.network.set(nil)
-				after := r.mostUnavailable(rest, 10*time.Second)
+				after, unasked := r.mostUnavailable(rest, 10*time.Second)
 				r.measure("a zone was away for %v and caught %d ranges moving: the others called at most %d unavailable meanwhile, and %d as it healed; %s",
 					outage, caught, during, after, t.since(began))
-				err = errors.Join(err, expect(max(during, after) <= caught, "ranges with a majority were called unavailable"), r.awaitWhole())
+				err = errors.Join(err, unasked, expect(max(during, after) <= caught, "ranges with a majority were called unavailable"), r.awaitWhole())
 			}
 			return err
 		})
@@ -142,17 +143,21 @@ func zoneDrill() Script {
 }
 
 // mostUnavailable asks each of some nodes for the status, again and again for a while.
-func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) int {
+func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) (int, error) {
 	watching, stop := context.WithTimeout(r.ctx, vigil)
 	defer stop()
 	most := make([]int, len(nodes))
-	_ = inParallel(len(nodes), len(nodes), func(i int) error {
+	err := inParallel(len(nodes), len(nodes), func(i int) error {
+		answered := false
 		for sleep(watching, 50*time.Millisecond) == nil {
-			most[i] = max(most[i], r.metric(nodes[i], "seam_cluster_ranges_unavailable"))
+			samples, _ := nodes[i].Metrics(watching)
+			if n, ok := samples["seam_cluster_ranges_unavailable"]; ok {
+				most[i], answered = max(most[i], int(n)), true
+			}
 		}
-		return nil
+		return expect(answered, "%v never said how many ranges are unavailable", nodes[i])
 	})
-	return slices.Max(most)
+	return slices.Max(most), err
 }
 
 const hour = time.Hour

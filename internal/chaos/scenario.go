@@ -28,6 +28,8 @@ var Scenarios = []Scenario{
 	{"merge-pause", "the longest pause of a write to a merging range with live keys on both sides", mergePauseScript},
 	{"failover", "the time for writes to resume after an unannounced death", failoverScript},
 	{"restart", "two of three serve after one restarts while the third is dead; then all reboot", restartScript},
+	{"wide", "scans and counts of every range stay exact during a storm, on enough nodes to be relayed", wideScript},
+	{"large-values", "replicas agree although bursts of small writes find large values, during a storm", largeValuesScript},
 	{"forgetful", "a node restored from an old copy and a stale node refuse to form a majority", forgetfulScript(false, false)},
 	{"forgetful-reboot", "the same after a reboot, which clears shared memory", forgetfulScript(false, true)},
 	{"forgetful-wiped", "the same with an empty disk and a reboot", forgetfulScript(true, true)},

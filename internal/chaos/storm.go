@@ -32,26 +32,33 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 	if nodes < 3 || len(faultNames) == 0 {
 		return Script{}, errors.New("a storm needs three nodes or more, and a fault")
 	}
+	deck, err := deckOf(faultNames...)
+	if err != nil {
+		return Script{}, err
+	}
 	demands := stormDemands(duration)
-	var deck []fault
-	for _, name := range faultNames {
-		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
-		if i < 0 {
-			return Script{}, fmt.Errorf("there is no fault %q, only %v", name, FaultNames())
-		}
-		if faults[i].network {
-			if !canPartition() {
-				return Script{}, fmt.Errorf("fault %q needs Linux, with socket diagnostics and /proc", name)
-			}
-			demands.Counters[harmedPackets] = 1
-		}
-		deck = append(deck, faults[i])
+	if slices.ContainsFunc(deck, func(f fault) bool { return f.network }) {
+		demands.Counters[harmedPackets] = 1
 	}
 	return Script{nodes: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
 		return r.deal(deck, duration)
 	}}, nil
+}
+
+func deckOf(names ...string) (deck []fault, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q, only %v", name, FaultNames())
+		}
+		if faults[i].network && !canPartition() {
+			return nil, fmt.Errorf("fault %q needs Linux, with socket diagnostics and /proc", name)
+		}
+		deck = append(deck, faults[i])
+	}
+	return deck, nil
 }
 
 // Watch is a script that records the storm's load against nodes that someone

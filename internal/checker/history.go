@@ -69,6 +69,8 @@ type Op struct {
 	Limit     int    `json:"limit,omitempty"`
 	// Page makes a scan with no limit fetch so many rows at a time, all at the first page's timestamp.
 	Page int `json:"page,omitempty"`
+	// Counted makes a current scan with no limit count its keys first, and then read them at the count's timestamp.
+	Counted bool `json:"counted,omitempty"`
 	// A read is current unless it is At a timestamp, or leaves the choice of a Recent one to the replica.
 	At     int64 `json:"at,omitempty"`
 	Recent bool  `json:"recent,omitempty"`
@@ -81,7 +83,7 @@ type Op struct {
 	Err     string  `json:"err,omitempty"`
 	// TS is when a write committed, or the moment that a read saw; 0 if not reported.
 	TS    int64 `json:"ts,omitempty"`
-	Total int64 `json:"total,omitempty"` // after an add, or unchanged if it was refused
+	Total int64 `json:"total,omitempty"` // of a count; or after an add, unchanged if it was refused
 	// Previous is what a write found in its key, if that was reported.
 	Previous *Row  `json:"previous,omitempty"`
 	Rows     []Row `json:"rows,omitempty"`
@@ -113,6 +115,8 @@ func (op *Op) Class() string {
 		class = "go " + string(op.Kind)
 	}
 	switch {
+	case op.Counted:
+		class += "-counted"
 	case op.At != 0:
 		class += "-at"
 	case op.Recent:
@@ -146,7 +150,7 @@ func (op *Op) String() string {
 	field(true, " -> %s", op.Outcome)
 	field(op.TS != 0, " @%d", op.TS)
 	answered := op.Outcome == OK || op.Outcome == Refused
-	field(answered && op.Kind == Add, " total %d", op.Total)
+	field(answered && (op.Kind == Add || op.Counted), " total %d", op.Total)
 	field(answered && op.Kind == Scan, " %d rows", len(op.Rows))
 	field(answered && op.Kind == Get, " %v", op.row(op.Key))
 	field(op.More, " and more")

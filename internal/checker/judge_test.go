@@ -89,6 +89,7 @@ var corruptions = []struct {
 	{"a scan repeats a key", Shape, func(s story) { s.op["scan"].Rows[2] = s.op["scan"].Rows[1] }},
 	{"a scan leaves its span", Shape, func(s story) { s.op["old scan"].End = "c" }},
 	{"a scan passes its limit", Shape, func(s story) { s.op["page"].Limit = 1 }},
+	{"a count misses a key", Shape, func(s story) { s.op["scan"].Counted, s.op["scan"].Total = true, 3 }},
 	{"a recent read is minutes old", Fresh, func(s story) { s.Began = s.Began.Add(2 * time.Minute) }},
 	{"a value comes from nowhere", Origin, func(s story) { s.op["get"].Rows[0].Value = "x" }},
 	{"a failed write is seen", Origin, func(s story) { s.op["get"].Rows[0].Value = "a4" }},

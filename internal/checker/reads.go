@@ -47,6 +47,8 @@ func (op *Op) misshapen() string {
 		return "the answer has more rows than its limit"
 	case op.More && (op.Limit == 0 || len(op.Rows) < op.Limit):
 		return "the answer stops short of its limit"
+	case op.Counted && op.Total != int64(len(op.Rows)):
+		return "the count is not that of the rows at its timestamp"
 	case op.moment() == 0 && (op.Kind == Scan || op.Recent):
 		return "the answer does not say which moment it shows"
 	}

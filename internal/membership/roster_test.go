@@ -32,7 +32,7 @@ func TestSilenceTurnsToDeath(t *testing.T) {
 	delete(r.alive, place{2, "b"})
 	v = r.view(start.Add(time.Second))
 	expectStatus(t, v, 2, placement.Live) // it may yet refute the rumor
-	v = r.view(v.expires)
+	v = r.view(start.Add(3 * time.Second))
 	expectStatus(t, v, 2, placement.Silent)
 	if !v.expires.Equal(start.Add(time.Minute)) {
 		t.Errorf("the view expires after %v", v.expires.Sub(start))

@@ -16,6 +16,9 @@ func TestSmallWritesCannotMultiplyAValueWithoutBound(t *testing.T) {
 	touch := &seampb.Mutation{Kind: seampb.Mutation_TOUCH}
 	for name, write := range map[string]func(i int) *seampb.Write{
 		"touches": func(i int) *seampb.Write { return &seampb.Write{RequestId: fmt.Append(nil, i), Mutation: touch} },
+		"touches without a record": func(i int) *seampb.Write { // which only the leader has an answer for
+			return &seampb.Write{Nonce: uint64(1 + i), Born: int64(1000 * time.Hour), Mutation: touch}
+		},
 		"records": func(i int) *seampb.Write {
 			return &seampb.Write{RequestId: fmt.Append(nil, i), Mutation: &seampb.Mutation{}, WantPrevious: true}
 		},
