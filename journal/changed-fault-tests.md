@@ -236,3 +236,12 @@ Each was tried once with a fault planted:
 
 The second also survived `TestSmallWritesCannotMultiplyAValueWithoutBound`, all of whose writes left a record, for which every replica works out the answer. That test
 now has writes that leave none, and the fault is a mutant, as are two of the relay's.
+
+## The crowd and the machine's speed (awaiting its second reader)
+
+`overload-etcd-crowd` compared one crowd with a peak that was measured before it, and failed when the machine slowed in between: [the evidence](overload.md#the-crowd-the-drill-was-wrong).
+It now has three crowds, with the peak measured before each and after the last. Each phase has the callers, length and timeout that it had, and the limit is still 70%, of requests and of writes.
+
+- **Stricter:** memory, failovers and wrong answers are judged over three crowds, on a cluster that grows to nearly four times the data.
+- **Different:** the 70% is asked of the mean. A loss that is always there fails both forms. One crowd in three at between 35% and 70% can now pass, since the machine alone does that; under 35% it fails.
+- The other overload drills share code with it, and ask what they did. They still measure their peak once, so the machine can decide them too.

@@ -379,7 +379,7 @@ taken from anyone. A large frame of the Go client stays in its socket until ther
 `overload-etcd-crowd` refuses nothing, and usually serves its peak, but sometimes half. In four more runs on four cores (103%, 94%, 100% and 104%) a probe on the nodes' core sorted
 the same 2,000 strings twenty times a second. It took about 280 µs of CPU time for some tens of seconds, and then about 390: the machine is virtual, and its cores are shared. At 280 the nodes
 served about 45,000 calls a second, and at 390 about 27,000, with 4,096 callers or 8,192 alike. The run that failed made 46,400 and then 25,300, which fits, but had no probe.
-The drill measures its peak and its flood at different times, so such a change fails it. It has been left as it is.
+The drill measures its peak and its flood at different times, so such a change fails it. [It was then caught in the act](#the-crowd-the-drill-was-wrong).
 
 ## Where it stands
 Every run at 8c81cef, from a clean export, one at a time on 14 cores, with a load average of 30 to 160. None had a failover or a wrong answer.
@@ -394,3 +394,43 @@ Every run at 8c81cef, from a clean export, one at a time on 14 cores, with a loa
 | `overload-large-etcd` | | 322, 315, 311 |
 
 Just before, at 13ab03a, besides the two of `overload-etcd` above: `overload` 146%; 103%, `overload-starved` 126%; 131%, the crowd 84% and 129%, and the large ones 317 and 308 MiB.
+
+## The crowd: the drill was wrong
+The drill was run 21 times at 16194be and just after, on four cores, with the sorting probe on the nodes' core. The load average went from 16 to 128.
+It served 99, 83, 91, 124, 118, 98, 97, 97, 106, 90, 102, 99, 103, 98, 88, 89, **58**, 76, 84, 99 and 71% of its peak.
+
+In the run that failed, the sort took 253 µs nearly throughout the peak (55,300 ops/s). For the crowd's first seven seconds it took about 315, and the nodes
+served 24,000; when it was back at 253 they served 34,000 to 43,000. So the two speeds were **only part of it**: that is still short of the peak, and in the run
+of 71%, at the same moment on another core, the sort hardly slowed. A second probe was added, which follows 2,000 pointers through 8 MiB. It shows a second
+thing that varies by itself, for minutes at a time: the latency of memory. The collector was ruled out, with about three cycles in ten seconds for either load.
+
+With both probes, over six runs that alternated the two loads, in thousands of ops/s:
+
+| the machine | 4,096 callers: mean (range), phases | 8,192 callers |
+| --- | --- | --- |
+| fast | 47.5 (44.6-51.9), 9 | 48.1 (46.8-50.9), 6 |
+| memory slow (490 µs or more) | 43.5 (39.0-48.6), 9 | 43.0 (39.4-45.6), 8 |
+| sort slow (280 µs or more) | 32.5 (29.2-37.3), 5 | 33.2 (27.2-44.0), 4 |
+
+On a like machine the crowd is served as well as the peak is, and the machine alone moves either by 40%. The failed run itself had no probe of memory.
+
+The drill now plays itself three times and ends with the peak once more, and compares the means. Six runs gave 97, 111, 105, 79, 105 and 106%, and 391 MiB at most;
+one round at a time, the same runs gave 70 to 133%. That narrows the machine's say and does not end it: slow spells that fell on the crowds alone would still fail it.
+**Not done: dividing by a probe.** The nodes slow by more than either probe does, so the correction would be a fitted model.
+
+| what was done to the system, one run each | old drill | new drill |
+| --- | --- | --- |
+| ten busy loops on the nodes' core, during the crowds alone | **fails**, 65% | **fails**, 55% |
+| three such loops | 79% | 84% |
+| 15 ns more for a call, for each call that is open (meant to fail; it slowed the peak as well) | 110% | 92% |
+| no shedding in `rpc/admit.go` | 97% | 110% |
+
+So neither form tests shedding: these callers are patient, and none is refused. `overload-etcd` does, and without shedding it fails at 5%.
+
+## Three more bounds on memory
+- **A follower's unapplied entries.** It acknowledges what it has logged, and can log 4 MiB of a range in a round but apply only 1. Now, once the store's unapplied entries
+  pass a 16th of `node.memory`, a replica that has committed ones left to apply drops appends, and the leader sends them again after its next heartbeat. In
+  `TestSlowFollowersHoldFewUnappliedEntries` a follower held 33 MiB of the 40 that were written, and now 7. With that test's tiny budget the writes take 1.0 s of its clock, and took 0.6.
+  Not built: dropping the entries from memory alone, which would let the follower's lag and its log grow without end.
+- **Connections.** 12,000 idle gRPC connections took a node with `node.memory=512MiB` to 660 MiB. It now takes one for each 256 KiB, and stayed at 185.
+- **One response of the etcd API** could be 1 GiB on any node. It is now a quarter of `node.memory`, if that is less.

@@ -17,7 +17,14 @@ import (
 	ledger "github.com/seamkv/seam/internal/workload"
 )
 
-const overloadMemory = 512 << 20
+const (
+	overloadMemory = 512 << 20
+	floodTime      = 20 * time.Second
+	usefulShare    = 0.7
+)
+
+// The peak is the better of closed loops of these sizes.
+var peakCallers = [...]int{1024, 4096}
 
 var overloadSettings = []string{neverMerge, fmt.Sprintf("node.memory=%dMiB", overloadMemory>>20)}
 
@@ -51,47 +58,115 @@ func starved(script Script, loops int) Script {
 // overloadDrill finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
-// The crowd is milder: a closed loop of many patient callers.
-func overloadDrill(viaEtcd, crowd bool) Script {
+func overloadDrill(viaEtcd bool) Script {
+	return crampedDrill(viaEtcd, func(r *run, cfg ledger.Config) error {
+		var peak throughput
+		for _, cfg.Concurrency = range peakCallers {
+			report, err := r.runLedger(cfg)
+			if err != nil {
+				return err
+			}
+			if report.OpsPerSecond > peak.ops {
+				peak = meanOf(report)
+			}
+		}
+		resident := r.watchMemory()
+		doubts := r.growth(r.cluster.Nodes(), failovers)
+		cfg.Rate, cfg.Duration, cfg.Timeout = 3*peak.ops, floodTime, time.Second
+		flood, err := r.runLedger(cfg)
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.judgeFlood(fmt.Sprintf("%.0f ops/s offered", cfg.Rate), meanOf(flood).over(peak), resident(), int(doubts())),
+			r.keptUp(flood))
+	})
+}
+
+// crowdDrill is milder: a closed loop of many patient callers. A virtual core can lose
+// nearly half of its speed for many seconds, so crowds alternate with measurements of
+// the peak, which come first and last, and their means are compared.
+func crowdDrill() Script {
+	const rounds = 3
+	return crampedDrill(true, func(r *run, cfg ledger.Config) (failed error) {
+		crowd := cfg
+		crowd.Concurrency, crowd.Duration, crowd.Timeout = 8192, floodTime, 10*time.Second
+		var crowds []*ledger.Report
+		var peaks [len(peakCallers)][]*ledger.Report
+		resident, most, doubts := r.watchMemory(), int64(0), 0
+		for {
+			for i := range peaks {
+				cfg.Concurrency = peakCallers[i]
+				report, err := r.runLedger(cfg)
+				if err != nil {
+					return err
+				}
+				peaks[i] = append(peaks[i], report)
+			}
+			if len(crowds) == rounds {
+				break
+			}
+			doubted := r.growth(r.cluster.Nodes(), failovers)
+			report, err := r.runLedger(crowd)
+			if err != nil {
+				return err
+			}
+			crowds, most, doubts = append(crowds, report), max(most, resident()), doubts+int(doubted())
+		}
+		var peak throughput
+		for _, reports := range peaks {
+			if mean := meanOf(reports...); mean.ops > peak.ops {
+				peak = mean
+			}
+		}
+		for i, report := range crowds { // the others must not hide a collapse, which no slow core explains
+			failed = errors.Join(failed, r.keptUp(report),
+				expect(meanOf(report).over(peak).least() >= usefulShare/2, "throughput collapsed in crowd %d", i+1))
+		}
+		return errors.Join(failed, r.judgeFlood("8,192 callers", meanOf(crowds...).over(peak), most, doubts))
+	})
+}
+
+// crampedDrill gives play a closed loop of the ledger, with which to find the peak.
+func crampedDrill(viaEtcd bool, play func(*run, ledger.Config) error) Script {
 	return Script{nodes: 3, direct: true, cramped: true, settings: overloadSettings, play: func(r *run) error {
 		if r.ledgerViaEtcd = viaEtcd; viaEtcd {
 			// etcd's client has a goroutine for each call. Collecting often among so many
 			// stacks would put the driver behind. The ballast is never touched.
 			defer runtime.KeepAlive(make([]byte, 2<<30))
 		}
-		nodes, cfg := r.cluster.Nodes(), r.ledgerOf(24)
+		cfg := r.ledgerOf(24)
 		cfg.Accounts, cfg.Rate, cfg.Duration = 50_000, 0, 10*time.Second
-		peak := new(ledger.Report)
-		for _, cfg.Concurrency = range []int{1024, 4096} {
-			report, err := r.runLedger(cfg)
-			if err != nil {
-				return err
-			}
-			if report.OpsPerSecond > peak.OpsPerSecond {
-				peak = report
-			}
-		}
-		resident := r.watchMemory()
-		doubts := r.growth(nodes, failovers)
-		cfg.Rate, cfg.Duration, cfg.Timeout = 3*peak.OpsPerSecond, 20*time.Second, time.Second
-		offered := fmt.Sprintf("%.0f ops/s offered", cfg.Rate)
-		if crowd {
-			cfg.Rate, cfg.Concurrency, cfg.Timeout, offered = 0, 8192, 10*time.Second, "8,192 callers"
-		}
-		flood, err := r.runLedger(cfg)
-		if err != nil {
-			return err
-		}
-		most := resident()
-		writes := func(rep *ledger.Report) float64 { return float64(rep.Write.Count-rep.Write.Errors) / rep.Seconds }
-		// Cheap reads can keep the total up while writes starve.
-		share, writeShare := flood.OpsPerSecond/peak.OpsPerSecond, writes(flood)/writes(peak)
-		r.measure("with %s, %.0f%% of the peak was served, and %.0f%% of its writes; a node took %d MiB at most; %d failovers; the driver's lag had p99 %.0f ms",
-			offered, 100*share, 100*writeShare, most>>20, doubts(), flood.SendLag.P99)
-		return errors.Join(expect(min(share, writeShare) >= 0.7, "useful throughput fell below 70%% of the peak"),
-			expect(most <= overloadMemory, "a node exceeded node.memory"), expect(doubts() == 0, "Raft was starved"),
-			expect(flood.SendLag.P99 < 250, "the driver could not offer that much"))
+		return play(r, cfg)
 	}}
+}
+
+// A throughput has the writes apart, since cheap reads can keep the total up while they starve.
+type throughput struct{ ops, writes float64 }
+
+func meanOf(reports ...*ledger.Report) (mean throughput) {
+	for _, rep := range reports {
+		mean.ops += rep.OpsPerSecond / float64(len(reports))
+		mean.writes += float64(rep.Write.Count-rep.Write.Errors) / rep.Seconds / float64(len(reports))
+	}
+	return mean
+}
+
+func (t throughput) over(peak throughput) throughput {
+	return throughput{t.ops / peak.ops, t.writes / peak.writes}
+}
+
+func (t throughput) least() float64 { return min(t.ops, t.writes) }
+
+func (r *run) judgeFlood(offered string, share throughput, resident int64, failovers int) error {
+	r.measure("with %s, %.0f%% of the peak was served, and %.0f%% of its writes; a node took %d MiB at most; %d failovers",
+		offered, 100*share.ops, 100*share.writes, resident>>20, failovers)
+	return errors.Join(expect(share.least() >= usefulShare, "useful throughput fell below 70%% of the peak"),
+		expect(resident <= overloadMemory, "a node exceeded node.memory"), expect(failovers == 0, "Raft was starved"))
+}
+
+func (r *run) keptUp(flood *ledger.Report) error {
+	r.measure("the driver's lag had p99 %.0f ms", flood.SendLag.P99)
+	return expect(flood.SendLag.P99 < 250, "the driver could not offer that much")
 }
 
 func (r *run) runLedger(cfg ledger.Config) (*ledger.Report, error) {
