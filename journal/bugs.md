@@ -387,3 +387,8 @@ The limit is lifted at the first refusal ([overload.md](overload.md#the-etcd-api
 
 On a saturated disk each upkeep made the next one longer, and the engine kept every replaced table meanwhile. Loading 60 million accounts
 filled a disk of twice their size. See [sixty-million.md](sixty-million.md).
+
+## Memory that `node.memory` did not bound (`TestSlowFollowersHoldFewUnappliedEntries`, `TestConnectionsAreBounded`, `TestResponseIsBoundedByTheNodesMemory`)
+
+A follower that logged faster than it applied kept the difference in memory, a node took any number of connections, and one response could be larger than the node.
+[Each now has a bound](overload.md#three-more-bounds-on-memory).
