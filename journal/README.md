@@ -46,7 +46,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [membership](membership.md) | How does every node learn who is alive, and where the ranges are? |
 | [placement](placement.md) | How do thousands of leaders balance a cluster without stampeding? |
 | [seeing-a-moving-cluster](seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
-| [scale](scale.md) | What broke at 300 servers? |
+| [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 
 ## Knowing that it works
 

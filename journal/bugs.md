@@ -383,6 +383,19 @@ They are now also closed as writes go by ([overload.md](overload.md#large-values
 Under overload, calls that waited in the client for a stream never cleared, and idle nodes served a sixth of their peak.
 The limit is lifted at the first refusal ([overload.md](overload.md#the-etcd-api-a-queue-for-streams)).
 
+## Asking every store cost the square of the cluster (`TestAllTheStoresAnswerBeforeTheNextSurvey`)
+
+A recovering replica went over all the stores again for each of their answers. The simulator's 1,000 nodes never finished
+([scale.md](scale.md#the-simulator-at-1000-nodes-gave-no-verdict)).
+
+## A wide read connected every node to every other (`TestWideCountMeetsFewNodes`)
+
+At 1,014 nodes that failed the check `recovery`. Such reads are now relayed ([scale.md](scale.md#every-node-reads-every-range)).
+
+## Balancing never rested under skewed load (`TestSteadyLoadMovesLittle`)
+
+Data was moved for one busy store, whose load was a hot key's or a restarting teammate's ([placement.md](placement.md#coming-to-rest-under-load)).
+
 ## The log's upkeep could run away, and fill the disk (`TestLateMaintainDoesBoundedWork`)
 
 On a saturated disk each upkeep made the next one longer, and the engine kept every replaced table meanwhile. Loading 60 million accounts

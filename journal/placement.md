@@ -178,9 +178,59 @@ All of this is the model: real processes were not measured again.
 
 The bounds hold on the test's seed, and not on every seed. Balance came late on 5 seeds of 20 with stale facts (10 before) and on 3 with the hot span
 (4 before), and 2 runs of 40 took a step after coming to rest (12 before). Two earlier versions failed the test's seed by such a step, which is what led to the last cure above.
-**One store added to 300** was balanced within 60 s on three seeds of four. On the fourth the cluster came to rest short of the goal, probably
-because the stores within reach had given all that they may. Two cures were not kept. Letting a move leave stores a whole tolerance below their share missed the bound at 9 stores on 7 seeds
+**One store added to 300** was balanced within 60 s on three seeds of four. On the fourth the cluster came to rest short of the goal
+([since mended](#one-new-store-among-many)). Two cures were not kept. Letting a move leave stores a whole tolerance below their share missed the bound at 9 stores on 7 seeds
 of 20. Letting single replicas leave stores twice as far below raised the peers at 300 stores to 4.0. Ignoring neighbors in a repair did not clearly help.
+
+## Coming to rest under load
+At 300 servers the cluster sent 25 to 45 snapshots a second for as long as the load lasted. The servers' logs had the reasons: in each minute some
+260 ranges set out "to balance load", and 440 to even out the counts, which those moves and 100 merges had upset. No test of the model had a load that could not be balanced.
+
+A range moved for load when its leader's store was an eighth above the mean and no teammate could take it over. With the ledger's skew that is always
+true somewhere: a store leads one key that is hotter than a whole store's share, or has taken over from a teammate that is slow or restarting, or its load was read in a busy second.
+None of these is cured by moving data. Now the team's mean must be high, and so must the load of each teammate that can lead, by three quarters of the tolerance, and none may be draining.
+
+The model, with 150 stores and the ledger's skew. "Disturbed" adds 15% of noise to the loads, two servers restarting at all times, and eight that are slow half of the time.
+Replicas moved in the last two minutes of ten, on three seeds:
+
+| | undisturbed | disturbed | neighbors together, disturbed | load of the 90th store in 100, against the median |
+| --- | --- | --- | --- | --- |
+| before | 179, 674, 28 | 1,020, 1,088, 1,671 | 63-64% | 1.4 |
+| after | 3, 4, 3 | 54, 28, 54 | 78% | 1.5-1.6 |
+
+The last column is the price. On one seed, asking for half the tolerance left two or three times as many moves, and asking for all of it was no gain.
+Leaders still change about 30 times a second in the disturbed model, as on the real machines; that moves no data, and is not mended.
+
+On 30 real processes (8 cores of a shared machine, 800 ranges, 30,000 requests a second, no archival, one server after another drained and paused for 20 s),
+with builds that differ in the policy alone, run alternately:
+
+| | replicas moved in each of three minutes | write p50, p99 |
+| --- | --- | --- |
+| before | 66, 94, 62; and 55, 87, 116 | 6.9, 135 ms; 4.5, 30 ms |
+| after | 115, 9, 2; and 129, 8, 2 | 7.0, 42 ms; 6.1, 31 ms |
+
+A first pair at 45,000 on 7 cores saturated them. It moved 63, 66, 156 before and 146, 19, 4 after, but write p50 was 14 ms before and 445 after, with a p99 of
+seconds in both. I did not find out whether the policy or the machine made that difference. At 300 real servers this has not been run.
+
+## One new store among many
+A new store can take replicas only from the few within its reach, and they stopped giving at half a tolerance below their share. So a store that lacks more than any other
+has to spare is now *starved*, in a cluster too large for all to be within reach. Its neighbors give down to a whole tolerance, and so become starved in turn.
+
+| one store added to 150, whose share is 80; ten seeds | replicas of the emptiest store at rest | within 12% of the mean | moves |
+| --- | --- | --- | --- |
+| before | 61-71 | on one seed | 93-140 |
+| after | 73-74 | on all, after 19-66 s | 132-273 |
+
+At 300 stores it is within 20% after 16-35 s on four seeds, and rests within 10%. A boost of 8 for these moves took up to 171 s, and one of 24 up to 375 moves; it is 16.
+
+## Neighbors: three cures that did not help
+On real processes a quarter of the neighbors are apart after `drill scattered` has spread 400 ranges over 9 stores. Each range that strikes out or shifts one replica parts two pairs.
+
+- **Ranges at the end of a run go first** (2775bbd). On eight seeds of the model 79% together became 82%; on twenty others 78% became 80%. In the drill 110 and 99 of 398 pairs were apart, against 75 and 120 without it.
+- **A range that leaves a crowded store follows its neighbor.** On top of the first, 109, 107 and 89 pairs were apart.
+- **A lone range rejoins a neighbor when the counts allow.** It gave 84% in the model, but then a dead store cost more than 1.1 moves for each replica on 11 seeds of 12.
+
+None is kept. Fewer ranges striking out do give 89% in the model, and take 60% longer to balance.
 
 ## Moving before splitting
 A new cluster's ranges split faster than its founders could send them away. So a range that is
@@ -207,7 +257,8 @@ keeps its replicas. [scale.md](scale.md) has the measurement.
 - **Few peers cost failover headroom.** A dead store's leaders go to its two to four teammates, which
   lead up to half as much again until it is back or rebuilt.
 - A small cluster makes up to 5% more moves than it must, and 10% with slow snapshots and facts 10 s old.
-  One store added to 300 is usually within 20% of the mean in half a minute, but can stop short of it.
+  One store added to 300 costs two or three moves for each replica that it gets.
+- A team that has a very hot key sheds other ranges, and can rest at half its share of replicas.
 - A repair breaks up runs (87% together, then 74%, at 9 stores), and nothing mends them but later moves.
 - When nine of 12 stores start leaving at once, leaders that have not heard yet
   move replicas onto them: 5,300-5,700 moves where 4,500 were needed.

@@ -1,4 +1,4 @@
-# What broke at 300 servers
+# What broke at 300 servers, and at 1,000
 
 The figures are from rented virtual machines, described in [docs/scale.md](../docs/scale.md). They are noisy, and each
 row is one run.
@@ -164,23 +164,50 @@ A store now refuses such a snapshot from 16 sublevels on (`TestSnapshotsAreRefus
 the two drivers whose reports I kept had no failure in 750 s. Compactions
 also lost their low priority between the two runs, so the credit is shared.
 
-**Not mended:** the moves themselves. Minutes after the load, the cluster still sends 35 to 45 snapshots a second, mostly to even out counts
-that moves for load have upset, where merges need two or three.
+The moves themselves went on: minutes after the load the cluster still sent 35 to 45 snapshots a second.
+[placement.md](placement.md#coming-to-rest-under-load) has why.
 
-## The simulator at 1,000 nodes is slow
+## The simulator at 1,000 nodes gave no verdict
 
-A profile of the run that seemed to hang had 77% of its time in the simulator's model of gossip, where every node weighs every other four times a
-second, inside a rehearsal, which boots a copy of the whole cluster. That cost is the model's, and is quadratic. With 300 nodes the run has 21
-rehearsals and takes 226 s, so 1,000 should take some 45 minutes. I gave it 55, and it had not ended. A second profile, late in that time, was also in a rehearsal, but in the
-stores' own loops. Every wait there has a limit in simulated time, and none was exceeded, so I take it for slowness; **that is not proven**.
+I gave it 55 minutes, and blamed its model of gossip, which was 77% of one profile. That was half of it.
+
+**The model** had every node build a view of all stores four times a second, and copy the whole directory of a stranger. Real nodes do neither: they
+renew a view after 2 ms for each store, and exchange routes with a few neighbors. Beyond 32 nodes the model now does the same, so its facts are staler than they were.
+Smaller clusters draw the same random numbers as before. No check or fault was changed.
+
+**The other half was Seam's.** A replica that has lost a fellow voter must ask every store before it votes (R19). For each answer it sorted all the stores
+again to see who was missing, and answers to repeated questions counted too. That is the square of the cluster for each replica, on the store's worker,
+and was 67% of a run of 1,000 nodes that I stopped after 13 minutes. It now looks again only at the last new answer, or on its timer. No run on real machines had shown it.
+
+With both, the run passed in 292 s, with one rehearsal. At 1e3593e the seed drew another storm, with seven, and it passed in 324 s.
 
 ## Every node reads every range
 
 With 1,014 nodes the check `recovery` failed: 52 s, where 30 are allowed. No range had been unavailable, and the ledger had had no
-failure. The check has each node make a current read of all 3,600 ranges, so each connects to every leader: the median node ended with 2,095 files and sockets,
-where an idle one has 44. That is a million connections and 3.6 million confirmed reads, and very likely the whole of the time, though I did not time it apart. With one node doing
-that read, the same step took 24 s. **Not mended**, and the check was left as it is. A read with a limit need not reach the ranges beyond its last row,
-unless it must count them or fix one timestamp for them all; or it could go through a few nodes that already have the connections.
+failure. The check has each node make a current read of all 3,600 ranges, so each connected to every leader: the median node ended with 2,095 files and sockets,
+where an idle one has 44. That is a million connections and 3.6 million confirmed reads. Any cluster whose nodes all serve wide scans of the etcd API would do the same.
+
+Confirming only the ranges up to a scan's limit would have been cheaper, and wrong: its revision must be current for the whole span, since later pages are read at it.
+
+So a wide span is cut into runs of about 64 ranges, at keys chosen by their hash, and the node that answers for a run's first range asks the rest (`client/relay.go`).
+All callers thus meet the same 56 relays, and those who ask while a relay is walking share its next walk. They may not share the present one, which began before they did.
+A relay that cannot finish in 2 s answers for the ranges that it reached, and the caller goes on by itself. So does a node that has never heard of relaying.
+Counts go the same way. Scans of data do not, as their bytes would cross the network twice. Clusters of up to 24 stores ask directly, which saves a hop.
+
+| | before | relayed |
+| --- | --- | --- |
+| 60 processes on 4 shared cores, 1,500 ranges: all nodes read every range; then again | 3.6 s; 2.6 s | 1.7 s; 0.8 s |
+| the median node's new sockets | 125 | 54 |
+| 1,014 nodes: the check's whole step | 52 s | 10.9 s |
+| the median node's files and sockets | 2,095 | 231 |
+
+One run each, with other changes between the builds. A relay has a connection from every node that asks, as the leader of a hot key does.
+
+## The rate that holds the limit
+
+[The search](../docs/scale.md#within-the-limit) used servers of 2 cores to make it affordable, and that was a poor choice. From 5,000 requests a second the floor's p99 was 30 to 53 ms
+while Seam used half a core, so the machine's tunnel is what was measured, and a limit of twice the floor is met by latencies that no ledger would accept.
+In the first step the floor of the 48 was probed mostly after the traffic had ended. That run is not used, and the probe then waited for the server's own first reads.
 
 ## Two mistakes in the last full run
 
