@@ -237,7 +237,7 @@ Each was tried once with a fault planted:
 The second also survived `TestSmallWritesCannotMultiplyAValueWithoutBound`, all of whose writes left a record, for which every replica works out the answer. That test
 now has writes that leave none, and the fault is a mutant, as are two of the relay's.
 
-## The crowd and the machine's speed (awaiting its second reader)
+## The crowd and the machine's speed
 
 `overload-etcd-crowd` compared one crowd with a peak that was measured before it, and failed when the machine slowed in between: [the evidence](overload.md#the-crowd-the-drill-was-wrong).
 It now has three crowds, with the peak measured before each and after the last. Each phase has the callers, length and timeout that it had, and the limit is still 70%, of requests and of writes.
@@ -245,3 +245,8 @@ It now has three crowds, with the peak measured before each and after the last. 
 - **Stricter:** memory, failovers and wrong answers are judged over three crowds, on a cluster that grows to nearly four times the data.
 - **Different:** the 70% is asked of the mean. A loss that is always there fails both forms. One crowd in three at between 35% and 70% can now pass, since the machine alone does that; under 35% it fails.
 - The other overload drills share code with it, and ask what they did. They still measure their peak once, so the machine can decide them too.
+
+**The second reader found it weaker,** in two ways. One crowd could fall to 35% with nothing to show that the machine was slow. And the later peaks counted, so a
+cluster that the first crowd left at 40% for good would have passed. The drill keeps all that it asked, and gains two demands: each crowd must serve 70% of the peak
+just before it or of the one just after, and some crowd 70% of the very first. What the first form failed and this one excuses is then only a slow spell that takes in
+the next peak as well, and ends. The other overload drills ask what they did. These added demands have had no reader but their author.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func overloadDrill(viaEtcd bool) Script {
 
 // crowdDrill is milder: a closed loop of many patient callers. A virtual core can lose
 // nearly half of its speed for many seconds, so crowds alternate with measurements of
-// the peak, which come first and last, and their means are compared.
+// the peak, which come first and last, and each is judged by those beside it.
 func crowdDrill() Script {
 	const rounds = 3
 	return crampedDrill(true, func(r *run, cfg ledger.Config) (failed error) {
@@ -122,8 +123,25 @@ func crowdDrill() Script {
 			failed = errors.Join(failed, r.keptUp(report),
 				expect(meanOf(report).over(peak).least() >= usefulShare/2, "throughput collapsed in crowd %d", i+1))
 		}
-		return errors.Join(failed, r.judgeFlood("8,192 callers", meanOf(crowds...).over(peak), most, doubts))
+		return errors.Join(failed, r.judgeEachCrowd(crowds, peaks[:]), r.judgeFlood("8,192 callers", meanOf(crowds...).over(peak), most, doubts))
 	})
+}
+
+// judgeEachCrowd excuses a slow crowd only if the peak next to it was slow too. So that
+// lasting harm cannot lower the bar, some crowd must also keep up with the first peak.
+func (r *run) judgeEachCrowd(crowds []*ledger.Report, peaks [][]*ledger.Report) (failed error) {
+	share := func(crowd *ledger.Report, round int) float64 {
+		best := slices.MaxFunc(peaks, func(a, b []*ledger.Report) int { return cmp.Compare(a[round].OpsPerSecond, b[round].OpsPerSecond) })
+		return meanOf(crowd).over(meanOf(best[round])).least()
+	}
+	ofFirst := 0.0
+	for i, crowd := range crowds {
+		before, after := share(crowd, i), share(crowd, i+1)
+		r.measure("crowd %d had %.0f%% of the peak before it, and %.0f%% of the one after", i+1, 100*before, 100*after)
+		failed = errors.Join(failed, expect(max(before, after) >= usefulShare, "crowd %d fell below 70%% of the peak", i+1))
+		ofFirst = max(ofFirst, share(crowd, 0))
+	}
+	return errors.Join(failed, expect(ofFirst >= usefulShare, "no crowd reached 70%% of the first peak"))
 }
 
 // crampedDrill gives play a closed loop of the ledger, with which to find the peak.
