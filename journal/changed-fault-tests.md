@@ -249,4 +249,5 @@ It now has three crowds, with the peak measured before each and after the last. 
 **The second reader found it weaker,** in two ways. One crowd could fall to 35% with nothing to show that the machine was slow. And the later peaks counted, so a
 cluster that the first crowd left at 40% for good would have passed. The drill keeps all that it asked, and gains two demands: each crowd must serve 70% of the peak
 just before it or of the one just after, and some crowd 70% of the very first. What the first form failed and this one excuses is then only a slow spell that takes in
-the next peak as well, and ends. The other overload drills ask what they did. These added demands have had no reader but their author.
+the next peak as well, and ends. The other overload drills ask what they did. It passed its one run, at 74ebf20 on a machine of its own, with 93, 100 and 91% of the peak before each crowd.
+The added demands have had no reader but their author.
