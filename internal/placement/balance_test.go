@@ -126,6 +126,29 @@ func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
 	m.expect("well again", 0.1, 60, 0)
 }
 
+// A failover has split a store's leaders unevenly. It is back, and slow from its pause.
+func TestSurvivorsTradeFewLeadersThatAreDueElsewhere(t *testing.T) {
+	m := newModel(t, 1)
+	m.addStores(3, 3)
+	m.addRanges(4000)
+	for _, r := range m.ranges[:1800] {
+		r.Leader = m.stores[1].ID
+	}
+	m.stores[2].Delay = time.Second
+	for range 5 {
+		m.tick()
+	}
+	if m.transfers > 30 {
+		t.Errorf("the survivors traded %d leaders in 5 s", m.transfers)
+	}
+	for range 120 {
+		m.tick()
+	}
+	if gap := m.stores[0].Leaders - m.stores[1].Leaders; gap > 200 {
+		t.Errorf("the third stayed slow, and the others are still %d leaders apart", gap)
+	}
+}
+
 // largeCluster returns stores that hold their shares already.
 func largeCluster(t *testing.T, stores int) *model {
 	if testing.Short() {

@@ -14,6 +14,9 @@ const (
 	newbornGain = 0.38
 	loadGain    = 0.07
 	shedGain    = 0.07
+	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
+	// It does not stop them, as the voter that has too few may never be fit.
+	detourPace = 0.1
 	// slowChance is how likely a slow store is to give up each leader, the busy ones sooner.
 	slowChance = 0.2
 
@@ -123,12 +126,20 @@ func (p *plan) balanceLeaders() Step {
 		gain := leaderGain
 		if p.r.Newborn {
 			gain = newbornGain
+		} else if p.cold() && p.wouldPassOn(to) {
+			gain *= detourPace
 		}
 		if p.chance(gain * gap / float64(from.Leaders)) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance leaders"}
 		}
 	}
 	return Step{}
+}
+
+// wouldPassOn reports whether s has too many leaders beside another voter, such as one
+// that has just returned.
+func (p *plan) wouldPassOn(s *store) bool {
+	return slices.ContainsFunc(p.voters, func(v *store) bool { return v != p.leader && v.open() && p.c.leadersApart(s, v) })
 }
 
 // relieves reports whether leading the range from a store with that load would narrow a
