@@ -48,11 +48,20 @@ With thousands of ranges a collection marks for 30 to 60 ms, and at low rates mo
 - Messages to be sent are recycled, and those given to Raft, a range's progress record and timers use no new memory: 2.3 KB an op on a node became 1.8.
 - Collections come every 10 s, not 5, if memory allows.
 
+The pacing itself then turned out to hurt. It moved the runtime's goal every second, often to just above the heap, and a collection that starts
+so near its goal makes whoever allocates do the marking: up to 86 ms of CPU a cycle, taken from the workers. `gcpace` now starts the collections itself and keeps the goal far off
+(`2b427f8`). With 8,000 ranges at 200,000 ops/s, alternately, on a busy host:
+
+| | write p99 (ms) | write p99.9 | most marking by requests in a cycle (ms) |
+| --- | --- | --- | --- |
+| moving the goal | 36, 10.1, 19 | 79, 35, 63 | 8, 79, 86 |
+| starting by time | 9.7, 15, 16 | 27, 36, 33 | 7, 2, 7 |
+
 Three tenths of what is still allocated is the Raft library's own messages. Replacing the library, or going round it while a group is steady, would
 save perhaps a tenth of the CPU by the profile. I judged that not worth a second implementation of replication.
 
 ## What did not help
 
 - **More workers.** With 4, 6 and 8 on the three nodes of one cluster, the shares of slow writes were alike at every rate.
-- **Huge pages for Go's heap,** tried again with 4,000 ranges: 106 µs an op against 113 and 115, in one run on a busy machine. Not pursued.
+- **Huge pages for Go's heap,** tried again with 4,000 ranges: 106 µs an op against 113 and 115, in one run on a busy machine. With 8,000, side by side in one cluster, neither the CPU nor the marking was less.
 - **Resting compactions,** and never freeing their files: see [the tail](tail-latency.md#resting-compactions-no-gain).

@@ -112,7 +112,14 @@ func spread(ctx context.Context, n int64, work func(ctx context.Context, from, t
 func (r *run) fill(ctx context.Context, family int, from, to int64, batch *int64) error {
 	for from < to && ctx.Err() == nil {
 		n, began := min(*batch, to-from), r.now()
-		if err := r.persist(ctx, func(ctx context.Context) error { return r.fillBatch(ctx, family, from, n) }); err != nil {
+		err := r.persist(ctx, func(ctx context.Context) error {
+			err := r.fillBatch(ctx, family, from, n)
+			if err != nil { // etcd refuses what is too many at once
+				n = max(n/4, 1)
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		fitting := n * int64(batchTime) / int64(max(r.now()-began, 1))
