@@ -405,3 +405,8 @@ filled a disk of twice their size. See [sixty-million.md](sixty-million.md).
 
 A follower that logged faster than it applied kept the difference in memory, a node took any number of connections, and one response could be larger than the node.
 [Each now has a bound](overload.md#three-more-bounds-on-memory).
+
+## Two survivors traded leaders that a third was due (`TestSurvivorsTradeFewLeadersThatAreDueElsewhere`)
+
+After an uneven failover they kept evening out between themselves, though the lost node was back and would take those leaders anyway.
+The drill `sleepers` found it. See [placement.md](placement.md#leaders-that-are-due-elsewhere).

@@ -251,3 +251,10 @@ cluster that the first crowd left at 40% for good would have passed. The drill k
 just before it or of the one just after, and some crowd 70% of the very first. What the first form failed and this one excuses is then only a slow spell that takes in
 the next peak as well, and ends. The other overload drills ask what they did. It passed its one run, at 74ebf20 on a machine of its own, with 93, 100 and 91% of the peak before each crowd.
 The added demands have had no reader but their author.
+
+## The simulator's client and a dead route (awaiting its second reader)
+
+Seed 9400004 failed with "no progress" on a healthy cluster. Nineteen of its 22 nodes were gone, and the trace shows that in 30 s no request reached one of the other three.
+The simulated client learns routes only from refusals, and asks a node outside its route one time in twenty; the real one asks for routes when nodes fail it.
+Before a request that must succeed, it now forgets its routes if the key's names no running node. The seeds, the storms and the 30 s are the same, and
+that seed's story is the same up to that request. A cluster that does not serve still fails.

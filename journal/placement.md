@@ -253,6 +253,22 @@ Each store gossips how long it keeps a write waiting, for a worker and for its l
 mean over about 10 s. One with four times the median, and over 20 ms, gives up its leaders and
 keeps its replicas. [scale.md](scale.md) has the measurement.
 
+## Leaders that are due elsewhere
+The drill `sleepers` failed at 3921b62: in the 5 s after a frozen node resumed, the other two won 90 elections, where 85 are allowed. Nobody had given up
+on a leader, so these were hand-overs. A failover splits the lost leaders unevenly, and the survivors went on evening that out, though both owed
+hundreds to the third. A cold range now goes ten times more slowly to a store that would have to pass it on. Slowing the busy ones too
+failed `TestSteadyLoadMovesLittle`, with 146 moves where 120 are allowed.
+
+The drill was made to print the survivors' counts, and run six times with each policy, on four cores that the simulator was also using:
+
+| policy | gap between the survivors: hand-overs between them in the 5 s, for gaps over 200 | verdicts |
+| --- | --- | --- |
+| before | 234: 64. 260: 50. 478: 119. 592: 129. | two of six failed so |
+| now | 260: 8. 262: 15. 268: 17. 291: 19. 558: 36. | none failed so; one failed otherwise |
+
+That one had 1,813 elections for a frozen node's 1,444 ranges, where 1,810 are allowed, on starved cores (the failover took 3.3 s). **Its cause is not known.** The survivors still
+even out at full speed while the third is silent, and the metric does not tell those hand-overs from elections that were repeated.
+
 ## What falls short
 - **Few peers cost failover headroom.** A dead store's leaders go to its two to four teammates, which
   lead up to half as much again until it is back or rebuilt.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -108,6 +109,15 @@ func (call *Call) route() *Node {
 		to = c.byID[pick(c, route.Range.Members...).Store]
 	}
 	return to.node
+}
+
+// forgetDeadRoute drops the routes if that of a key names no running node, which could
+// correct it. A real client then asks the others; these do so only by a rare chance.
+func (c *Cluster) forgetDeadRoute(key []byte) {
+	running := func(m *seampb.Member) bool { return c.byID[m.Store].node.process != nil }
+	if route := c.clients.routes.Lookup(key); route != nil && !slices.ContainsFunc(route.Range.Members, running) {
+		c.clients.routes = directory.New()
+	}
 }
 
 func (call *Call) attempt() {

@@ -190,6 +190,7 @@ func (c *Cluster) Status() string {
 
 // require makes a request that must succeed. It returns nil if the run has failed.
 func (c *Cluster) require(request *seampb.Request) *seampb.Response {
+	c.forgetDeadRoute(request.Key())
 	response := unanswered()
 	for deadline := c.now + progressLimit; c.err == nil && c.now < deadline; c.RunFor(settlePoll) {
 		if response = c.Do(request.CloneVT(), deadline-c.now, nil).Wait(); response.Error == nil {
