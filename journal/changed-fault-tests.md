@@ -250,11 +250,45 @@ It now has three crowds, with the peak measured before each and after the last. 
 cluster that the first crowd left at 40% for good would have passed. The drill keeps all that it asked, and gains two demands: each crowd must serve 70% of the peak
 just before it or of the one just after, and some crowd 70% of the very first. What the first form failed and this one excuses is then only a slow spell that takes in
 the next peak as well, and ends. The other overload drills ask what they did. It passed its one run, at 74ebf20 on a machine of its own, with 93, 100 and 91% of the peak before each crowd.
-The added demands have had no reader but their author.
 
-## The simulator's client and a dead route (awaiting its second reader)
+**Another reader, on those added demands (74ebf20): stricter than without them, but still weaker than at 7326ed0 in one demand.** By reading.
+Memory, failovers, the driver's lag and wrong answers are judged as strictly or more so. But the first form failed whenever the first crowd served under 70% of the peak
+before it, and this one does not. Its evidence of a slow machine is the next peak, which is Seam's own throughput, so harm that outlasts a crowd excuses that crowd.
+Nor need the slow spell end, as is said above. Both of these failed then, and pass now:
+
+| the four peaks | the three crowds | what could cause it |
+| --- | --- | --- |
+| 100, 45, 100, 100 | 32, 90, 90 | The first crowd causes a collapse, which takes 20 s more to clear. |
+| 100, 80, 80, 80 | 60, 75, 75 | The first crowd is served badly, and costs a fifth of the peak for good. |
+
+A loss that every crowd suffers still fails. To be as strict, the drill must ask 70% of the first peak of the first crowd, and excuse only what a measure
+of the core's speed that does not involve Seam explains. **That has not been done.** The run at 74ebf20 does not rest on the excuse: its first crowd had 93%, which the first form passes too.
+
+## The simulator's client and a dead route
 
 Seed 9400004 failed with "no progress" on a healthy cluster. Nineteen of its 22 nodes were gone, and the trace shows that in 30 s no request reached one of the other three.
 The simulated client learns routes only from refusals, and asks a node outside its route one time in twenty; the real one asks for routes when nodes fail it.
 Before a request that must succeed, it now forgets its routes if the key's names no running node. The seeds, the storms and the 30 s are the same, and
 that seed's story is the same up to that request. A cluster that does not serve still fails.
+
+**A second reader (4ba0f47): the test was wrong, and its replacement is as strict about the cluster.**
+
+- **The failure was the simulated client's.** Without the change the seed fails again. The three nodes had just acknowledged four writes, and they answer nothing,
+  not even with a refusal, in the 30 s of the fifth. A blind attempt finds one of them about one time in 150, and there is time for some 300.
+- **The real client recovers.** It searches for routes when no replica can be reached, or after four failures, and asks every address that it knows. Among 22 fake nodes, 19 were lost,
+  with its whole route and its only endpoint. A write, a current read and a follower read each succeeded within 21 ms if those were killed, and in 3.2-3.3 s if frozen (three runs).
+  That trial was not kept, and no test of the client has this very case; with those two searches taken out, only `TestNodeComesBackElsewhere` fails. It does need the address of one running node.
+- **It hides no fault of a store.** It acts once, before the 30 s, and only if no member of the route runs. It teaches no route, so a node that refuses, is silent or redirects to the dead still fails the run.
+  It draws no random number. Among 300 seeds from 9400000 and the 30 other regressions it acted only in 9400004, so the rest run exactly as they did.
+- **Its limits.** It looks at which nodes run, which no client can, and drops every route, not only the dead one. The simulator has never run the real client's search, and still does not.
+
+## The rest, from 6183b2a to 4ba0f47
+
+By the same reader, from the diffs.
+
+| test | verdict |
+| --- | --- |
+| drill `zone`, in which each node must answer | Stricter: silence no longer counts as 0. The times and the allowance are the same. |
+| `TestSilenceTurnsToDeath` | Stricter: it names the moment, where it took the roster's word for it. |
+| `wide`, `large-values`, and the judge's check of counts | Only additions. The other storms draw the same faults and make the same demands. |
+| the ledger loads in smaller batches after a failure (328911c, unlisted) | As strict in what the drills measure: it still loads every account, and does so before the measured traffic. |
