@@ -106,4 +106,4 @@ Each failure was a different bug, since fixed. At one new bug in about 3,500 see
 left. 600 seeds were run twice, and all replayed exactly.
 
 A later run of 100,000 new seeds (644 simulated hours, from 386c5dc to 1769a45) found one more bug: in seed 139367 a staged file outlived a disk error,
-which a4415f1 fixes. The latest run is in [testing.md](../docs/testing.md#random-storms).
+which a4415f1 fixes. At 45576ac, 60,000 more (501 hours) all passed. The latest run is in [testing.md](../docs/testing.md#random-storms).
