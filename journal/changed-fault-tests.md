@@ -264,6 +264,9 @@ Nor need the slow spell end, as is said above. Both of these failed then, and pa
 A loss that every crowd suffers still fails. To be as strict, the drill must ask 70% of the first peak of the first crowd, and excuse only what a measure
 of the core's speed that does not involve Seam explains. **That has not been done.** The run at 74ebf20 does not rest on the excuse: its first crowd had 93%, which the first form passes too.
 
+The first half has since been done, as that reader wrote it: the first crowd must have 70% of the first peak, with no excuse. That is the original demand, and the
+later crowds only add to it. So the machine's changing speed can fail this drill again, as it did about one time in twelve.
+
 ## The simulator's client and a dead route
 
 Seed 9400004 failed with "no progress" on a healthy cluster. Nineteen of its 22 nodes were gone, and the trace shows that in 30 s no request reached one of the other three.

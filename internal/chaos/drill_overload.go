@@ -127,21 +127,19 @@ func crowdDrill() Script {
 	})
 }
 
-// judgeEachCrowd excuses a slow crowd only if the peak next to it was slow too. So that
-// lasting harm cannot lower the bar, some crowd must also keep up with the first peak.
+// judgeEachCrowd excuses a later crowd if the peak next to it was slow too. The first
+// has no such excuse, or harm that outlasted it would lower its bar.
 func (r *run) judgeEachCrowd(crowds []*ledger.Report, peaks [][]*ledger.Report) (failed error) {
 	share := func(crowd *ledger.Report, round int) float64 {
 		best := slices.MaxFunc(peaks, func(a, b []*ledger.Report) int { return cmp.Compare(a[round].OpsPerSecond, b[round].OpsPerSecond) })
 		return meanOf(crowd).over(meanOf(best[round])).least()
 	}
-	ofFirst := 0.0
 	for i, crowd := range crowds {
 		before, after := share(crowd, i), share(crowd, i+1)
 		r.measure("crowd %d had %.0f%% of the peak before it, and %.0f%% of the one after", i+1, 100*before, 100*after)
 		failed = errors.Join(failed, expect(max(before, after) >= usefulShare, "crowd %d fell below 70%% of the peak", i+1))
-		ofFirst = max(ofFirst, share(crowd, 0))
 	}
-	return errors.Join(failed, expect(ofFirst >= usefulShare, "no crowd reached 70%% of the first peak"))
+	return errors.Join(failed, expect(share(crowds[0], 0) >= usefulShare, "the first crowd fell below 70%% of the first peak"))
 }
 
 // crampedDrill gives play a closed loop of the ledger, with which to find the peak.
