@@ -60,6 +60,11 @@ so near its goal makes whoever allocates do the marking: up to 86 ms of CPU a cy
 Three tenths of what is still allocated is the Raft library's own messages. Replacing the library, or going round it while a group is steady, would
 save perhaps a tenth of the CPU by the profile. I judged that not worth a second implementation of replication.
 
+## The result
+
+Ten minutes with two pauses and a restart hold the limits at 120,000 ops/s, and miss the write p99 by 0.2 ms at 150,000
+([performance.md](../docs/performance.md#60-million-accounts-in-8000-ranges)). The first run missed two limits at 100,000.
+
 ## What did not help
 
 - **More workers.** With 4, 6 and 8 on the three nodes of one cluster, the shares of slow writes were alike at every rate.

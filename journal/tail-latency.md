@@ -123,7 +123,7 @@ Pebble also runs one more compaction at once for each gigabyte of debt, and coun
 ## What is left
 
 - An operation costs 48 µs at 175,000 ops/s and 24 at saturation. The difference is system calls and wake-ups for small batches.
-- With 8,000 ranges on three nodes it costs 77 µs at 120,000 ops/s, and the p99 was 35 ms (one run). Every write is then an
+- With 8,000 ranges on three nodes it costs 84 µs at 200,000 ops/s ([more](sixty-million.md)). Every write is then an
   entry of its own, and touches some twenty cold cache lines of Raft's state on each node. Owning the replication loop would
   cut that; using the library was judged worth more.
 - The three nodes of these runs share a disk, which their logs alone keep busy with over 5,000 syncs a second.
