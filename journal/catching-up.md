@@ -18,14 +18,14 @@ and all of a worker's ranges hear from the returned store at once.
 4. **An allowance for each round.** Raft asks the log for entries, and takes "compacted" to mean that it can send nothing now, since it
    is never given a snapshot either. So the log says that once the round has read 96 entries, and the leader queues for a later round.
 
-Seam does the fourth (`replica/replay.go`, `0044651`). Rounds follow each other without a pause while any leader is queued, so the
+Seam does the fourth (`replica/replay.go`, `3200aa7`). Rounds follow each other without a pause while any leader is queued, so the
 catching up is no slower than the worker can read.
 
 ## The returned node
 
 It applies its backlog with an empty cache, so every write is a lookup, and these went the slow way for two reasons. The
 [shortcut](steady-state.md) first listed the tables a second after the start. And if Pebble had left any recovered write in a memtable,
-the shortcut took every key to have changed until the next flush. The engine now flushes and lists as it opens (`8993c55`).
+the shortcut took every key to have changed until the next flush. The engine now flushes and lists as it opens (`cf332d9`).
 
 ## What it gained
 

@@ -220,7 +220,7 @@ No overload drill changed.
 | `TestClientThatGrantsNothingIsShed` | Stricter: it follows the allowance, which is now 1 MiB, and requires that new calls be refused until the client has caught up. |
 
 A second reader agrees with the last two. The first is as strict in the wait, but the original made no condition on the queue: a burst with more than half
-its time queued behind it can now be refused, by design, and the test stands exactly at that threshold too. No other test that changed from 7326ed0 to 6183b2a
+its time queued behind it can now be refused, by design, and the test stands exactly at that threshold too. No other test that changed from 7326ed0 to cd22f24
 lost a case or a demand, by reading their diffs.
 
 ## Two storms for what the workload never did
@@ -249,9 +249,9 @@ It now has three crowds, with the peak measured before each and after the last. 
 **The second reader found it weaker,** in two ways. One crowd could fall to 35% with nothing to show that the machine was slow. And the later peaks counted, so a
 cluster that the first crowd left at 40% for good would have passed. The drill keeps all that it asked, and gains two demands: each crowd must serve 70% of the peak
 just before it or of the one just after, and some crowd 70% of the very first. What the first form failed and this one excuses is then only a slow spell that takes in
-the next peak as well, and ends. The other overload drills ask what they did. It passed its one run, at 74ebf20 on a machine of its own, with 93, 100 and 91% of the peak before each crowd.
+the next peak as well, and ends. The other overload drills ask what they did. It passed its one run, at 70921b3 on a machine of its own, with 93, 100 and 91% of the peak before each crowd.
 
-**Another reader, on those added demands (74ebf20): stricter than without them, but still weaker than at 7326ed0 in one demand.** By reading.
+**Another reader, on those added demands (70921b3): stricter than without them, but still weaker than at 7326ed0 in one demand.** By reading.
 Memory, failovers, the driver's lag and wrong answers are judged as strictly or more so. But the first form failed whenever the first crowd served under 70% of the peak
 before it, and this one does not. Its evidence of a slow machine is the next peak, which is Seam's own throughput, so harm that outlasts a crowd excuses that crowd.
 Nor need the slow spell end, as is said above. Both of these failed then, and pass now:
@@ -262,7 +262,7 @@ Nor need the slow spell end, as is said above. Both of these failed then, and pa
 | 100, 80, 80, 80 | 60, 75, 75 | The first crowd is served badly, and costs a fifth of the peak for good. |
 
 A loss that every crowd suffers still fails. To be as strict, the drill must ask 70% of the first peak of the first crowd, and excuse only what a measure
-of the core's speed that does not involve Seam explains. **That has not been done.** The run at 74ebf20 does not rest on the excuse: its first crowd had 93%, which the first form passes too.
+of the core's speed that does not involve Seam explains. **That has not been done.** The run at 70921b3 does not rest on the excuse: its first crowd had 93%, which the first form passes too.
 
 The first half has since been done, as that reader wrote it: the first crowd must have 70% of the first peak, with no excuse. That is the original demand, and the
 later crowds only add to it. So the machine's changing speed can fail this drill again, as it did about one time in twelve.
@@ -274,7 +274,7 @@ The simulated client learns routes only from refusals, and asks a node outside i
 Before a request that must succeed, it now forgets its routes if the key's names no running node. The seeds, the storms and the 30 s are the same, and
 that seed's story is the same up to that request. A cluster that does not serve still fails.
 
-**A second reader (4ba0f47): the test was wrong, and its replacement is as strict about the cluster.**
+**A second reader (a3308b8): the test was wrong, and its replacement is as strict about the cluster.**
 
 - **The failure was the simulated client's.** Without the change the seed fails again. The three nodes had just acknowledged four writes, and they answer nothing,
   not even with a refusal, in the 30 s of the fifth. A blind attempt finds one of them about one time in 150, and there is time for some 300.
@@ -285,7 +285,7 @@ that seed's story is the same up to that request. A cluster that does not serve 
   It draws no random number. Among 300 seeds from 9400000 and the 30 other regressions it acted only in 9400004, so the rest run exactly as they did.
 - **Its limits.** It looks at which nodes run, which no client can, and drops every route, not only the dead one. The simulator has never run the real client's search, and still does not.
 
-## The rest, from 6183b2a to 4ba0f47
+## The rest, from cd22f24 to a3308b8
 
 By the same reader, from the diffs.
 
@@ -294,4 +294,4 @@ By the same reader, from the diffs.
 | drill `zone`, in which each node must answer | Stricter: silence no longer counts as 0. The times and the allowance are the same. |
 | `TestSilenceTurnsToDeath` | Stricter: it names the moment, where it took the roster's word for it. |
 | `wide`, `large-values`, and the judge's check of counts | Only additions. The other storms draw the same faults and make the same demands. |
-| the ledger loads in smaller batches after a failure (328911c, unlisted) | As strict in what the drills measure: it still loads every account, and does so before the measured traffic. |
+| the ledger loads in smaller batches after a failure (e3c3f0b, unlisted) | As strict in what the drills measure: it still loads every account, and does so before the measured traffic. |

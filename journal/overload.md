@@ -352,7 +352,7 @@ The higher shares of 1/4 came from lower peaks: it served 18,500 and 17,200 a se
 Not built: refusing first the calls that another node must serve. Forwarding is about 7% of a node, and a client of one endpoint would lose two thirds of its keys.
 
 ## The etcd API: a queue for streams
-That left the collapses, such as the 39% above. At 13ab03a the whole drill made 79%; 74%, and then **46%; 40%**. Where there was a log, the nodes had received next to nothing for
+That left the collapses, such as the 39% above. At 57946eb the whole drill made 79%; 74%, and then **46%; 40%**. Where there was a log, the nodes had received next to nothing for
 seconds, and were idle. The first guesses were `perf`, and the driver's page faults. Then stopping the nodes for 0.8 s during the flood brought it on at will.
 
 A pause fills the connection's 16,384 streams. grpc-go then makes calls wait for one, oldest first, and ten thousand were waiting there. It seems that each gets its stream just as it runs out of time,
@@ -382,7 +382,7 @@ served about 45,000 calls a second, and at 390 about 27,000, with 4,096 callers 
 The drill measures its peak and its flood at different times, so such a change fails it. [It was then caught in the act](#the-crowd-the-drill-was-wrong).
 
 ## Where it stands
-Every run at 8c81cef, from a clean export, one at a time on 14 cores, with a load average of 30 to 160. None had a failover or a wrong answer.
+Every run at 3c5a34b, from a clean export, one at a time on 14 cores, with a load average of 30 to 160. None had a failover or a wrong answer.
 
 | drill | share of the peak; of its writes | a node's most, MiB |
 | --- | --- | --- |
@@ -393,10 +393,10 @@ Every run at 8c81cef, from a clean export, one at a time on 14 cores, with a loa
 | `overload-large` | | 363, 324, 321 |
 | `overload-large-etcd` | | 322, 315, 311 |
 
-Just before, at 13ab03a, besides the two of `overload-etcd` above: `overload` 146%; 103%, `overload-starved` 126%; 131%, the crowd 84% and 129%, and the large ones 317 and 308 MiB.
+Just before, at 57946eb, besides the two of `overload-etcd` above: `overload` 146%; 103%, `overload-starved` 126%; 131%, the crowd 84% and 129%, and the large ones 317 and 308 MiB.
 
 ## The crowd: the drill was wrong
-The drill was run 21 times at 16194be and just after, on four cores, with the sorting probe on the nodes' core. The load average went from 16 to 128.
+The drill was run 21 times at c26ec58 and just after, on four cores, with the sorting probe on the nodes' core. The load average went from 16 to 128.
 It served 99, 83, 91, 124, 118, 98, 97, 97, 106, 90, 102, 99, 103, 98, 88, 89, **58**, 76, 84, 99 and 71% of its peak.
 
 In the run that failed, the sort took 253 µs nearly throughout the peak (55,300 ops/s). For the crowd's first seven seconds it took about 315, and the nodes

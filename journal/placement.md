@@ -226,7 +226,7 @@ At 300 stores it is within 20% after 16-35 s on four seeds, and rests within 10%
 ## Neighbors: three cures that did not help
 On real processes a quarter of the neighbors are apart after `drill scattered` has spread 400 ranges over 9 stores. Each range that strikes out or shifts one replica parts two pairs.
 
-- **Ranges at the end of a run go first** (2775bbd). On eight seeds of the model 79% together became 82%; on twenty others 78% became 80%. In the drill 110 and 99 of 398 pairs were apart, against 75 and 120 without it.
+- **Ranges at the end of a run go first** (c1976c9). On eight seeds of the model 79% together became 82%; on twenty others 78% became 80%. In the drill 110 and 99 of 398 pairs were apart, against 75 and 120 without it.
 - **A range that leaves a crowded store follows its neighbor.** On top of the first, 109, 107 and 89 pairs were apart.
 - **A lone range rejoins a neighbor when the counts allow.** It gave 84% in the model, but then a dead store cost more than 1.1 moves for each replica on 11 seeds of 12.
 
@@ -254,7 +254,7 @@ mean over about 10 s. One with four times the median, and over 20 ms, gives up i
 keeps its replicas. [scale.md](scale.md) has the measurement.
 
 ## Leaders that are due elsewhere
-The drill `sleepers` failed at 3921b62: in the 5 s after a frozen node resumed, the other two won 90 elections, where 85 are allowed. Nobody had given up
+The drill `sleepers` failed at 0366b07: in the 5 s after a frozen node resumed, the other two won 90 elections, where 85 are allowed. Nobody had given up
 on a leader, so these were hand-overs. A failover splits the lost leaders unevenly, and the survivors went on evening that out, though both owed
 hundreds to the third. A cold range now goes ten times more slowly to a store that would have to pass it on. Slowing the busy ones too
 failed `TestSteadyLoadMovesLittle`, with 146 moves where 120 are allowed.

@@ -179,7 +179,7 @@ Smaller clusters draw the same random numbers as before. No check or fault was c
 again to see who was missing, and answers to repeated questions counted too. That is the square of the cluster for each replica, on the store's worker,
 and was 67% of a run of 1,000 nodes that I stopped after 13 minutes. It now looks again only at the last new answer, or on its timer. No run on real machines had shown it.
 
-With both, the run passed in 292 s, with one rehearsal. At 1e3593e the seed drew another storm, with seven, and it passed in 324 s.
+With both, the run passed in 292 s, with one rehearsal. At 606324c the seed drew another storm, with seven, and it passed in 324 s.
 
 ## Every node reads every range
 

@@ -50,7 +50,7 @@ With thousands of ranges a collection marks for 30 to 60 ms, and at low rates mo
 
 The pacing itself then turned out to hurt. It moved the runtime's goal every second, often to just above the heap, and a collection that starts
 so near its goal makes whoever allocates do the marking: up to 86 ms of CPU a cycle, taken from the workers. `gcpace` now starts the collections itself and keeps the goal far off
-(`2b427f8`). With 8,000 ranges at 200,000 ops/s, alternately, on a busy host:
+(`df7816a`). With 8,000 ranges at 200,000 ops/s, alternately, on a busy host:
 
 | | write p99 (ms) | write p99.9 | most marking by requests in a cycle (ms) |
 | --- | --- | --- | --- |

@@ -105,7 +105,7 @@ holds one of Go's processors, with the goroutines queued on it. `SCHED_IDLE` (25
 
 With 4 million accounts there is always a flush or a compaction near, and most slow writes overlapped one. All three replicas take the same writes, so they do
 that work at the same moment, and a majority hides none of it. So I had it rest for up to three times as long as it worked, after every 128 KiB, less as
-L0 deepened, and run one compaction at a time (`210fecf`, removed in `edc5b7f`). I also suspected that [gradual deletion](deleting-files.md) still cost something, and
+L0 deepened, and run one compaction at a time (`36b409d`, removed in `b17deac`). I also suspected that [gradual deletion](deleting-files.md) still cost something, and
 tried never freeing a file, which bounds what writing over old tables could gain. 170,000 ops/s for 25 s, in turn; the share of writes that spent over 6 ms in a node:
 
 | | files freed gradually | never freed |
@@ -117,7 +117,7 @@ In another series, with a restart, the write p99 was 9.4, 10.4 and 9.0 ms at ful
 Seven to nine slow writes in ten overlap a slow sync of the log. What slows those seems to be the bytes written, whenever that is: resting
 spread the same cost over more requests. Writing over old tables was begun, and dropped for want of a clear gain to aim at.
 
-Pebble also runs one more compaction at once for each gigabyte of debt, and counts the whole base level as debt. A step of 3 GiB (`a3ddd8b`) showed no gain with
+Pebble also runs one more compaction at once for each gigabyte of debt, and counts the whole base level as debt. A step of 3 GiB (`7ddc590`) showed no gain with
 60 million accounts, and let L0 reach 33 sublevels during the load, against 16. The default is back.
 
 ## What is left
