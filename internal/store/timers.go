@@ -18,10 +18,9 @@ type timerHeap []timer
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
 func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(t any)        { *h = append(*h, t.(timer)) }
 
-// Push and Pop only change the length: a timer passed as any would be allocated.
-func (h *timerHeap) Push(any) { *h = append(*h, timer{}) }
-
+// Pop returns nothing, and add goes round Push: a timer passed as any would be allocated.
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
 	(*h)[last], *h = timer{}, (*h)[:last]
