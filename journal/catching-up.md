@@ -37,7 +37,7 @@ in the 5 s after its return, in ms, alternately and before the flush at start-up
 | before (`7326ed0`) | 240, 146, 140 | 198, 106, 199 |
 | after | 23, 51, 15 | 18, 47, 17 |
 
-Ten more runs of the new code, with other settings under trial, gave 14 to 84.
+Ten more runs of the new code, with other settings under trial, gave 14 to 84, and one of them 120 in the 5 s after those.
 
 ## What is left
 
