@@ -111,3 +111,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds snapshot data that it neither installs nor discards."
           action: Run "seam check", and report a bug. A restart clears the data.
+
+      - alert: SeamCertificateExpires
+        expr: (seam_certificate_expiry_time_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left. After that no peer or client can connect."
+          action: Renew it with "seam certs", as in "Certificates" in the operations guide.
+
+      - alert: SeamCertificateUnreadable
+        expr: seam_certificate_unreadable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its certificate's files. It uses the last good ones, and could not restart."
+          action: Its log says why. Copy the certificate and its key together.

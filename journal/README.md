@@ -17,6 +17,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
 | [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
 | [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
+| [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What should a clock that jumps cost? |
 | [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 

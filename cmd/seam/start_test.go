@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -89,4 +90,16 @@ func TestCertificates(t *testing.T) {
 	if _, err := c.Node(0).Metrics(t.Context()); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestDataIsPrivate(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, local.Config{Nodes: 1})
+	root := c.Node(0).Dir
+	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil && path != root && info.Mode()&0o077 != 0 {
+			t.Errorf("%s has mode %v", path, info.Mode())
+		}
+		return nil
+	}))
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"time"
 )
 
 func generated(t *testing.T, hosts ...string) (string, *Source) {
@@ -105,5 +106,24 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 	os.WriteFile(keyPath(dir, "node"), []byte("half written"), 0o600)
 	if _, err := handshake(t, node, client, "added"); err != nil {
 		t.Fatalf("with a broken key on disk: %v", err)
+	}
+}
+
+func TestCheckReportsARenewalThatCannotBeLoaded(t *testing.T) {
+	dir := t.TempDir()
+	if err := Generate(dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	source, err := Load(dir, Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expiry, err := source.Check()
+	if err != nil || time.Until(expiry) < 365*24*time.Hour {
+		t.Fatalf("a new certificate: expires %v, %v", expiry, err)
+	}
+	os.WriteFile(keyPath(dir, string(Node)), nil, 0o600)
+	if still, err := source.Check(); err == nil || !still.Equal(expiry) {
+		t.Errorf("without its key: expires %v, %v", still, err)
 	}
 }

@@ -3,11 +3,13 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Source is one role's certificate and the authority, as they are on disk at
@@ -21,6 +23,8 @@ type Source struct {
 	files [3]string // the contents that cert and roots came from
 	cert  *tls.Certificate
 	roots *x509.CertPool
+	// expiry is the certificate's, or its authority's if that comes first.
+	expiry time.Time
 }
 
 // Load reads the files of a role.
@@ -53,8 +57,31 @@ func (s *Source) reload() error {
 	if err != nil {
 		return err
 	}
-	s.files, s.cert, s.roots = files, &cert, roots
+	s.files, s.cert, s.roots, s.expiry = files, &cert, roots, cert.Leaf.NotAfter
+	if issuer := issuerOf(cert.Leaf, []byte(files[0])); issuer != nil && issuer.NotAfter.Before(s.expiry) {
+		s.expiry = issuer.NotAfter
+	}
 	return nil
+}
+
+// issuerOf returns the authority in a PEM file that signed leaf and lasts longest, or nil.
+func issuerOf(leaf *x509.Certificate, authorities []byte) (issuer *x509.Certificate) {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		ca, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && leaf.CheckSignatureFrom(ca) == nil && (issuer == nil || ca.NotAfter.After(issuer.NotAfter)) {
+			issuer = ca
+		}
+	}
+	return issuer
+}
+
+// Check returns when the certificate in use stops being accepted, and why the files on
+// disk are not in use, if they are not.
+func (s *Source) Check() (expiry time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err = s.reload()
+	return s.expiry, err
 }
 
 func (s *Source) current() (*tls.Certificate, *x509.CertPool) {

@@ -68,6 +68,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 
 func serve(ctx context.Context, cfg node.Config) error {
 	node.TuneRuntime(cfg.Settings)
+	node.KeepFilesPrivate()
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err

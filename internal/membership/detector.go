@@ -58,7 +58,7 @@ func startDetector(m *Membership, key []byte) (*detector, error) {
 		d.deliver(append([]byte(nil), frame...))
 		return nil
 	})
-	e.HandlePackets(func(packet []byte) {
+	e.HandlePackets(key, func(packet []byte) {
 		d.lastUDP.Store(new(time.Now()))
 		d.deliver(packet)
 	})
@@ -171,7 +171,7 @@ func (d *detector) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
 func (d *detector) WriteToAddress(packet []byte, to memberlist.Address) (time.Time, error) {
 	p := parsePlace(to.Name)
 	member, _ := d.m.View().Member(p.store)
-	if sent := d.m.cfg.Endpoint.SendPacket(p.addr, packet); !sent || member.Facts.GetUsage().GetNeedsTcp() {
+	if sent := d.m.cfg.Endpoint.SendPacket(p.store, p.addr, packet); !sent || member.Facts.GetUsage().GetNeedsTcp() {
 		d.links.Send(p.store, frame.Bytes(packet))
 	}
 	return time.Now(), nil

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -90,6 +91,7 @@ func (c *Config) complete() error {
 	if c.Machine == "" {
 		c.Machine = hostname()
 	}
+	c.Machine, c.Zone = asText(c.Machine), asText(c.Zone)
 	if c.Settings == (settings.Settings{}) {
 		c.Settings = settings.Default()
 	}
@@ -106,10 +108,19 @@ func (c *Config) complete() error {
 	return nil
 }
 
+// asText escapes a name that is not UTF-8, which no message to a client could carry.
+func asText(name string) string {
+	if utf8.ValidString(name) {
+		return name
+	}
+	quoted := strconv.Quote(name)
+	return quoted[1 : len(quoted)-1]
+}
+
 func dialable(addr string) bool {
 	host, port, err := net.SplitHostPort(addr)
 	n, _ := strconv.ParseUint(port, 10, 16)
-	return err == nil && n != 0 && !wildcard(host) && !strings.Contains(host, "/")
+	return err == nil && n != 0 && !wildcard(host) && !strings.Contains(host, "/") && utf8.ValidString(host)
 }
 
 func wildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

@@ -28,3 +28,10 @@ func TestAdvertisedHostIsOneThatTheCertificateNames(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesBecomeText(t *testing.T) {
+	c := Config{Dir: "d", Listen: ":0", Insecure: true, Machine: "z\xfcrich", Zone: "zürich"}
+	if err := c.complete(); err != nil || c.Machine != `z\xfcrich` || c.Zone != "zürich" {
+		t.Errorf("machine %q, zone %q: %v", c.Machine, c.Zone, err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -39,15 +40,26 @@ func (n *Node) serveHTTP() error {
 	mux.Handle("/", n.require("a", anyRole, console.New(n.surveyor)))
 
 	n.http = &http.Server{
-		Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
-		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		Handler: oneRequestForStrangers(mux), ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
+		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	listener := n.web
+	listener := net.Listener(n.web)
 	if n.certs != nil {
-		listener = tls.NewListener(listener, n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"))
+		listener = n.web.TLS(n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"), n.http.ReadTimeout)
 	}
 	n.wg.Go(func() { n.http.Serve(listener) })
 	return nil
+}
+
+// oneRequestForStrangers makes a caller without a certificate pay a handshake for each
+// request, and handshakes are rationed.
+func oneRequestForStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil && certs.RoleOf(r.TLS) == "" {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (n *Node) require(which string, allowed func(certs.Role) bool, next http.Handler) http.Handler {

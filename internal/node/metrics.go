@@ -76,6 +76,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.store(stats)
 	s.engine(c.engine.get())
 	s.server(c.n.server)
+	s.strangers(c.n)
 	s.network(in.traffic())
 	status, _ := c.n.server.Status(c.n.ctx, nil)
 	s.cluster(status)

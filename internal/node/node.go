@@ -21,7 +21,9 @@ import (
 	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/certs"
 	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/preauth"
 	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/socket"
 	"github.com/seamkv/seam/internal/transport"
 )
 
@@ -44,7 +46,7 @@ type Node struct {
 	server    *server.Server
 	client    *client.Client // behind the etcd API, and relayed reads
 	surveyor  *admin.Client  // behind the console
-	web       net.Listener
+	web       *preauth.Listener
 	http      *http.Server
 
 	// instance is the latest, even while it is stopped. It is nil if the node
@@ -75,6 +77,9 @@ func Start(cfg Config) (*Node, error) {
 		}
 	}
 	n.wg.Go(n.supervise)
+	if n.certs != nil {
+		n.wg.Go(n.watchCertificate)
+	}
 	cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
 	return n, nil
 }
@@ -95,7 +100,7 @@ func (n *Node) listen() (err error) {
 		n.cfg.Logger.Warn(`clients will refuse this node, whose certificate does not name the host that it advertises: add it with "seam certs", or use --advertise`, "host", host)
 	}
 	if n.cfg.HTTP != "" {
-		if n.web, err = net.Listen("tcp", n.cfg.HTTP); err != nil {
+		if n.web, err = preauth.Listen(n.cfg.HTTP); err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
 		n.httpAddr = reachableAt(n.cfg.HTTP, n.web.Addr(), func() string {
@@ -105,7 +110,8 @@ func (n *Node) listen() (err error) {
 	}
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
-		MaxConnections: max(n.cfg.Settings.NodeMemory/(256<<10), 1024), Insecure: n.cfg.Insecure, Relay: n.relay,
+		MaxConnections: min(max(n.cfg.Settings.NodeMemory/(256<<10), 1024), socket.MaxDescriptors()/2),
+		Insecure:       n.cfg.Insecure, Relay: n.relay,
 	})
 	return nil
 }

@@ -140,3 +140,16 @@ func TestHostileConnectionsAreDropped(t *testing.T) {
 		check()
 	}
 }
+
+func TestStrangersGetOneRequest(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Secure: true})
+	conn, err := tls.Dial("tcp", c.Node(0).HTTPAddr(), &tls.Config{RootCAs: c.TLS(certs.Client).RootCAs})
+	must(t, err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(25 * time.Second))
+	conn.Write(bytes.Repeat([]byte("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n"), 2))
+	if answers, err := io.ReadAll(conn); bytes.Count(answers, []byte("200 OK")) != 1 || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("%v after %s", err, answers)
+	}
+}

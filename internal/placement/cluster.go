@@ -92,9 +92,14 @@ func NewCluster(facts []Store) *Cluster {
 // an idle range could do is then urgent.
 func (c *Cluster) Calm() bool { return c.calm }
 
+// A store that is dead, or has been emptied, may stay so for ever. It was silent or had
+// replicas before, so the ranges that it concerns are already awake.
 func (c *Cluster) wantsChange(s store) bool {
-	return s.Status != Gone && (!s.open() || c.slow(&s) ||
-		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance())
+	if s.Status >= Dead || s.Leaving && s.Replicas == 0 {
+		return false
+	}
+	return !s.open() || c.slow(&s) ||
+		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
 }
 
 // starved stores lack more than any other has to spare, as a new one among many

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
@@ -34,8 +33,9 @@ func Tune(conn net.Conn) {
 
 // Unread returns how many bytes have arrived and wait to be read, or 0 if that is not known.
 func Unread(conn net.Conn) (bytes int) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	type wrapper interface{ NetConn() net.Conn }
+	for outer, ok := conn.(wrapper); ok; outer, ok = conn.(wrapper) {
+		conn = outer.NetConn()
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {

@@ -14,7 +14,7 @@ import (
 // Hello.
 const (
 	magic   = "SEAM"
-	version = 2
+	version = 3
 
 	maxHello = 4 << 10
 	maxFrame = 64 << 20

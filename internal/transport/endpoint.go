@@ -31,6 +31,7 @@ type Endpoint struct {
 	cluster  string
 	handlers map[Lane]func(*Conn)
 	packets  func([]byte)
+	seal     *seal
 	addrs    map[uint64]string
 	banned   map[uint64]bool
 	resolved map[string]*resolution

@@ -17,22 +17,17 @@ type resolution struct {
 	asked time.Time
 }
 
-// HandlePackets passes UDP packets from the endpoint's cluster to handler, which
-// may keep them and must not block. They are not authenticated.
-func (e *Endpoint) HandlePackets(handler func([]byte)) {
+// HandlePackets passes UDP packets from the holders of key to handler, which may
+// keep them and must not block. They are authenticated, but not encrypted.
+func (e *Endpoint) HandlePackets(key []byte, handler func([]byte)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.packets = handler
+	e.seal, e.packets = newSeal(key), handler
 }
 
-// packetHeader starts every packet. The caller holds the lock.
-func (e *Endpoint) packetHeader() []byte {
-	return append(append([]byte(magic), version), e.cluster...)
-}
-
-// SendPacket sends a UDP packet, and reports whether it left. It does not wait
-// for a host name to be looked up.
-func (e *Endpoint) SendPacket(addr string, packet []byte) bool {
+// SendPacket sends a UDP packet to a store, and reports whether it left. It does not
+// wait for a host name to be looked up. HandlePackets must come first.
+func (e *Endpoint) SendPacket(store uint64, addr string, packet []byte) bool {
 	if e.port.udp == nil {
 		return false
 	}
@@ -41,9 +36,9 @@ func (e *Endpoint) SendPacket(addr string, packet []byte) bool {
 		return false
 	}
 	e.mu.RLock()
-	header := e.packetHeader()
+	seal := e.seal
 	e.mu.RUnlock()
-	_, err := e.port.udp.WriteToUDPAddrPort(append(header, packet...), to)
+	_, err := e.port.udp.WriteToUDPAddrPort(seal.wrap(store, packet), to)
 	return err == nil
 }
 
@@ -86,9 +81,12 @@ func (p *Port) readPackets() {
 
 func (e *Endpoint) receivePacket(packet []byte) {
 	e.mu.RLock()
-	header, handler := e.packetHeader(), e.packets
+	seal, handler := e.seal, e.packets
 	e.mu.RUnlock()
-	if body, ours := bytes.CutPrefix(packet, header); ours && handler != nil {
+	if seal == nil {
+		return
+	}
+	if body, ours := seal.open(e.store, packet); ours {
 		handler(bytes.Clone(body))
 	}
 }

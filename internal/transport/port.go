@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/preauth"
 	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/socket"
 )
@@ -28,7 +29,7 @@ const openingTimeout = 5 * time.Second
 
 // Port listens for TCP and UDP on one address.
 type Port struct {
-	tcp   net.Listener
+	tcp   *preauth.Listener
 	udp   *net.UDPConn  // nil if the port number was taken
 	certs *certs.Source // nil for plain text
 	log   *slog.Logger
@@ -44,7 +45,7 @@ type Port struct {
 // Listen opens a port. With a source of certificates, every connection uses
 // mutual TLS.
 func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) {
-	tcp, err := net.Listen("tcp", addr)
+	tcp, err := preauth.Listen(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +64,9 @@ func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) 
 
 // Addr returns the address that was bound.
 func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
+
+// Evicted counts the connections that were closed to make room, before they had said what they were.
+func (p *Port) Evicted() uint64 { return p.tcp.Evicted() }
 
 // Close stops listening. Endpoints and accepted clients are closed by their owners.
 func (p *Port) Close() {
@@ -87,7 +91,7 @@ func (p *Port) accept() {
 		p.wg.Go(func() {
 			keep := context.AfterFunc(p.ctx, func() { conn.Close() })
 			defer keep()
-			if err := p.dispatch(conn); err != nil {
+			if err := p.dispatch(conn.(*preauth.Conn)); err != nil {
 				p.log.Debug("refused a connection", "from", conn.RemoteAddr(), "err", err)
 				conn.Close()
 			}
@@ -96,14 +100,15 @@ func (p *Port) accept() {
 }
 
 // dispatch hands a new connection to the endpoint or to the clients' server.
-func (p *Port) dispatch(raw net.Conn) error {
+func (p *Port) dispatch(stranger *preauth.Conn) error {
+	raw := stranger.NetConn()
 	socket.Tune(raw)
 	raw.SetDeadline(time.Now().Add(openingTimeout))
-	conn := raw
+	conn := net.Conn(stranger)
 	var state *tls.ConnectionState
 	if p.certs != nil {
-		secure := tls.Server(raw, p.certs.Server(tls.RequireAndVerifyClientCert, "h2"))
-		if err := secure.Handshake(); err != nil {
+		secure, err := stranger.Handshake(p.certs.Server(tls.RequireAndVerifyClientCert, "h2"))
+		if err != nil {
 			return err
 		}
 		conn, state = secure, new(secure.ConnectionState())
@@ -111,6 +116,9 @@ func (p *Port) dispatch(raw net.Conn) error {
 	head := make([]byte, len(magic))
 	if _, err := io.ReadFull(conn, head); err != nil {
 		return err
+	}
+	if stranger.Admit(); state == nil {
+		conn = raw
 	}
 	if string(head) != magic {
 		raw.SetDeadline(time.Time{})

@@ -312,15 +312,42 @@ func TestOnlyNodeCertificatesMakePeers(t *testing.T) {
 
 func TestPacketsStayInTheirCluster(t *testing.T) {
 	a, b := pair(t, time.Minute)
-	b.HandlePackets(func(packet []byte) { b.got <- string(packet) })
+	b.HandlePackets([]byte("ours"), func(packet []byte) { b.got <- string(packet) })
 	_, port, _ := net.SplitHostPort(b.Addr())
-	a.SetCluster("else")
-	a.SendPacket(b.Addr(), []byte("foreign"))
-	a.SetCluster("test")
-	eventually(t, "the name to resolve", func() bool { return a.SendPacket("localhost:"+port, []byte("ours")) })
+	a.HandlePackets([]byte("else"), func([]byte) {})
+	a.SendPacket(2, b.Addr(), []byte("foreign"))
+	a.HandlePackets([]byte("ours"), func([]byte) {})
+	eventually(t, "the name to resolve", func() bool { return a.SendPacket(2, "localhost:"+port, []byte("ours")) })
 	if got := next(t, b.got); got != "ours" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestPacketsCannotBeAlteredOrRepeated(t *testing.T) {
+	sender, receiver := newSeal([]byte("key")), newSeal([]byte("key"))
+	expect := func(what string, packet []byte, want bool) {
+		t.Helper()
+		if body, ok := receiver.open(2, packet); ok != want || ok && string(body) != "body" {
+			t.Errorf("%s: %q, %t", what, body, ok)
+		}
+	}
+	wrap := func() []byte { return sender.wrap(2, []byte("body")) }
+	late, first, second := wrap(), wrap(), wrap()
+	for bit := range 8 * len(first) {
+		altered := bytes.Clone(first)
+		altered[bit/8] ^= 1 << (bit % 8)
+		expect("altered", altered, false)
+		expect("cut short", first[:bit/8], false)
+	}
+	expect("another store's", sender.wrap(3, []byte("body")), false)
+	expect("intact", second, true)
+	expect("overtaken", first, true)
+	expect("repeated", first, false)
+	expect("repeated", second, false)
+	for range 64 {
+		expect("intact", wrap(), true)
+	}
+	expect("too late to tell", late, false)
 }
 
 func FuzzOpening(f *testing.F) {

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/seamkv/seam/internal/sleep"
+)
+
+const (
+	certificateEvery = 5 * time.Second
+	// renewWithin is how long before a certificate expires the log begins to say so.
+	renewWithin = 30 * 24 * time.Hour
+	remindEvery = time.Hour
+)
+
+// watchCertificate logs what will stop new connections, while the open ones still hide it.
+func (n *Node) watchCertificate() {
+	loggedAt := map[string]time.Time{}
+	remind := func(level slog.Level, message string, args ...any) {
+		if time.Since(loggedAt[message]) >= remindEvery {
+			loggedAt[message] = time.Now()
+			n.cfg.Logger.Log(n.ctx, level, message, args...)
+		}
+	}
+	for running := true; running; running = sleep.For(n.ctx, certificateEvery) {
+		expiry, err := n.certs.Check()
+		if err != nil {
+			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)
+		}
+		if left := time.Until(expiry); left <= 0 {
+			remind(slog.LevelError, `the certificate has expired, and new connections fail: renew it with "seam certs"`, "expiry", expiry)
+		} else if left < renewWithin {
+			remind(slog.LevelWarn, `the certificate expires soon: renew it with "seam certs"`, "expiry", expiry)
+		}
+	}
+}
+
+// strangers reports on certificates, and on those who show none.
+func (s scrape) strangers(n *Node) {
+	var (
+		expiry int64
+		err    error
+	)
+	if n.certs != nil {
+		var at time.Time
+		at, err = n.certs.Check()
+		expiry = at.Unix()
+	}
+	s.gauge("certificate_expiry_time_seconds", "When the node's certificate or its authority's expires, in Unix time; 0 with --insecure.", float64(expiry))
+	s.flag("certificate_unreadable", "Whether the certificate's files cannot be loaded, so that older ones are in use.", err != nil)
+	s.counter("strangers_evicted_total", "Connections that had shown no certificate, and were closed to make room.", n.port.Evicted()+n.web.Evicted())
+}
