@@ -109,6 +109,11 @@ func (k *call) start() {
 // wait runs the call for a blocked caller.
 func (k *call) wait() (*seampb.Response, error) {
 	k.start()
+	return k.await()
+}
+
+// await blocks until a call that was started has ended.
+func (k *call) await() (*seampb.Response, error) {
 	select {
 	case <-k.wake:
 	case <-k.ctx.Done():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
 )
 
 // Piece is a part of a span that was deleted atomically, at Timestamp.
@@ -69,15 +70,15 @@ func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 		if err != nil {
 			return err
 		}
-		d.take(resp)
-		if rest, more, err = remainder(rest, resp); err != nil {
+		d.take(rest, resp)
+		if rest, more, err = scan.Remainder(rest, resp); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *spanDelete) take(resp *seampb.Response) bool {
+func (d *spanDelete) take(_ keys.Span, resp *seampb.Response) bool {
 	d.timestamp = max(d.timestamp, resp.Timestamp)
 	return true
 }

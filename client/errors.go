@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/scan"
 )
 
 // The kinds of failure. When a context ends a request, the error is also the
@@ -12,7 +13,10 @@ import (
 var (
 	// ErrUnavailable means that the request could not be served in time, and
 	// changed nothing.
-	ErrUnavailable = errors.New("unavailable")
+	ErrUnavailable = scan.ErrUnavailable
+	// ErrTooBusy means that a current scan found no instant at which all its ranges
+	// stood still. A [Snapshot] scan needs none. It is also an ErrUnavailable.
+	ErrTooBusy = scan.ErrTooBusy
 	// ErrOverloaded means that the request was refused for lack of capacity.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrNoReplica means that the node named by OnNode cannot serve the range.
@@ -27,9 +31,9 @@ var (
 	// an ErrConditionFailed.
 	ErrBelowFloor = fmt.Errorf("%w: the total would be below the floor", ErrConditionFailed)
 	// ErrTooOld means that the read's timestamp is older than the kept history.
-	ErrTooOld = errors.New("timestamp too old")
+	ErrTooOld = scan.ErrTooOld
 	// ErrFuture means that the read's timestamp is too far ahead of the clock.
-	ErrFuture = errors.New("timestamp in the future")
+	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = errors.New("invalid request")
 	// ErrRefused means that a range cannot be changed in that way as things stand.

@@ -299,7 +299,14 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 		return resp
 	}
 	var span keys.Span
-	if span, resp.Resume = r.clip(read.Key, read.End); read.Shape == seampb.Read_BOUNDS {
+	span, resp.Resume = r.clip(read.Key, read.End)
+	resp.Whole = resp.Resume == nil
+	if read.Fix.GetStep() == seampb.Fix_SEAL {
+		for key, versions := range f.versions {
+			resp.Changed = resp.Changed || span.Contains([]byte(key)) && versions[len(versions)-1].Modified > read.Fix.Since
+		}
+	}
+	if read.Shape == seampb.Read_BOUNDS {
 		return resp
 	}
 	for _, key := range f.keysIn(span, resp.Timestamp) {

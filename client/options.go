@@ -18,7 +18,7 @@ type readOptions struct {
 	limit     int
 	keysOnly  bool
 	forPaging bool
-	relay     bool
+	snapshot  bool
 }
 
 // target says which replica a request should go to.
@@ -66,6 +66,18 @@ func Recent() ReadOption {
 	}}
 }
 
+// Snapshot makes a current scan or count cheaper, and its promise weaker. It still
+// shows the state at one timestamp, with every write that was acknowledged before
+// it began, and it never holds back a write. But it is not linearizable: of two
+// writes to different ranges that are made one after the other while it runs, it
+// may show only the second.
+func Snapshot() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.snapshot = true
+		return o
+	}}
+}
+
 // OnNode asks the node at addr, once, and no other.
 func OnNode(addr string) ReadOption {
 	return ReadOption{addr: addr, apply: func(o readOptions, arg ReadOption) readOptions {
@@ -101,7 +113,7 @@ func KeysOnly() ReadOption {
 
 // ForPaging makes the timestamp of a current scan with a [Limit] current for
 // the whole span, not only for the keys returned, so that later pages read at
-// it miss no write that was acknowledged before the first. It costs a request
+// it miss no write that was acknowledged before the first. It costs requests
 // to every range of the span.
 func ForPaging() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {

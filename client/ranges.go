@@ -84,7 +84,7 @@ func (c *Client) Ranges(ctx context.Context, start, end []byte) ([]Range, error)
 		info, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: piece.Start})
 		return &seampb.Response{Replica: info, Resume: info.GetRoute().GetRange().GetEnd()}, err
 	}
-	w.take = func(resp *seampb.Response) bool {
+	w.take = func(_ keys.Span, resp *seampb.Response) bool {
 		newest.Learn(resp.Replica.Route)
 		infos[resp.Replica.Route] = resp.Replica
 		return true
@@ -131,7 +131,10 @@ func (c *Client) Digest(ctx context.Context, start, end []byte, options ...ReadO
 	if err != nil {
 		return Digest{}, err
 	}
-	resp, err := c.readSpan(ctx, span, seampb.Read_DIGEST, readOptionsOf(options), 0)
+	k := c.newCall(ctx)
+	k.setRead(span.Start, seampb.Read_DIGEST, readOptionsOf(options))
+	k.read.End = span.End
+	resp, err := k.wait()
 	if err != nil {
 		return Digest{}, err
 	}

@@ -8,9 +8,10 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
 )
 
-// A current scan must hear from every range of its span, and a count too. If each
+// A snapshot scan must hear from every range of its span, and a count too. If each
 // client did so itself, the connections would be the clients times the nodes, and
 // every node is a client. So in a large cluster the span is cut into runs of ranges,
 // and the node that answers for a run's first range asks the others.
@@ -38,19 +39,10 @@ func (c *Client) endOfRun(key, end []byte) []byte {
 	return end
 }
 
-// optionsFor asks for a piece to be relayed, if it is a run.
-func (w *walk) optionsFor(piece keys.Span, o readOptions) readOptions {
-	if w.relayed {
-		route := w.c.routes.Lookup(piece.Start)
-		o.relay = route != nil && !route.Range.Span().Covers(piece)
-	}
-	return o
-}
-
 // Relay is for a client that runs inside a node. It extends the node's answer to
 // a read over the ranges beyond, as [seampb.Read.Relay] allows.
 func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
-	rest, more, _ := remainder(keys.Span{Start: read.Key, End: read.End}, resp)
+	rest, more, _ := scan.Remainder(keys.Span{Start: read.Key, End: read.End}, resp)
 	sums := read.Shape == seampb.Read_BOUNDS || read.Shape == seampb.Read_COUNT
 	if !more || resp.Error != nil || !sums {
 		return
@@ -128,16 +120,16 @@ func (r *round) walk(c *Client, q question) {
 	defer close(r.done)
 	ctx, cancel := context.WithTimeout(c.life, relayWait)
 	defer cancel()
-	o := readOptions{mode: q.mode, timestamp: q.timestamp, confirmed: q.confirmed, target: target{leader: q.mode == seampb.Read_CURRENT}}
 	w := walk{c: c, width: maxWidth}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		resp, err := c.readSpan(ctx, piece, q.shape, o, 0)
+		read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: q.shape, Mode: q.mode, Timestamp: q.timestamp, Confirmed: q.confirmed}
+		resp, err := c.newRead(ctx, read, target{leader: q.mode == seampb.Read_CURRENT}).wait()
 		if err == nil && len(resp.Resume) == 0 {
 			resp.Resume = piece.End
 		}
 		return resp, err
 	}
-	w.take = func(resp *seampb.Response) bool {
+	w.take = func(_ keys.Span, resp *seampb.Response) bool {
 		r.timestamp, r.count, r.resume = max(r.timestamp, resp.Timestamp), r.count+resp.Count, resp.Resume
 		return true
 	}

@@ -19,7 +19,7 @@ func relaying(t *testing.T) *fake {
 func TestWideCountMeetsFewNodes(t *testing.T) {
 	f := relaying(t)
 	c := f.client(Config{Endpoints: []string{f.nodes[0].addr}})
-	count, timestamp, err := c.Count(testContext(t), nil, nil)
+	count, timestamp, err := c.Count(testContext(t), nil, nil, Snapshot())
 	if count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
 		t.Fatalf("counted %d keys at %d: %v", count, timestamp, err)
 	}
@@ -44,7 +44,7 @@ func TestRelayedScansAreCurrentWhileRangesChange(t *testing.T) {
 			for range 10 {
 				var began int64
 				f.locked(func() { began = f.put(nthKey(rnd.IntN(fakeKeys)), value) })
-				count, timestamp, err := c.Count(ctx, nil, nil)
+				count, timestamp, err := c.Count(ctx, nil, nil, Snapshot())
 				f.locked(func() {
 					if want := len(f.keysIn(keys.Span{}, timestamp)); err != nil || timestamp < began || int(count) != want {
 						t.Errorf("counted %d keys of %d at %d, after a write at %d: %v", count, want, timestamp, began, err)

@@ -106,6 +106,8 @@ func TestScansAreSnapshotsWhileRangesChange(t *testing.T) {
 			options, began = append(options, Recent()), 0
 		case 1:
 			options = append(options, At(began))
+		case 2, 3:
+			options = append(options, Snapshot())
 		}
 		var page Page
 		var err error
@@ -151,7 +153,8 @@ func TestScansAskNoMoreThanTheyNeed(t *testing.T) {
 	}{
 		{"k010", "k014", 0, 1},
 		{"k010", "", 3, 1},
-		{"k010", "k020", 0, 4},
+		{"k010", "k014", 2, 1},
+		{"k010", "k020", 0, 6},
 		{"k010", "", 8, 10},
 	} {
 		f.sightings()

@@ -3,16 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
 )
 
 const (
 	// The most requests in flight for one operation on a span.
-	maxWidth = 128
+	maxWidth = scan.MaxWidth
 	// An operation on more ranges than this first checks its routes, which costs
 	// less than asking ranges that have been merged away.
 	trustedRoutes = 16
@@ -36,8 +36,8 @@ type walk struct {
 	relayed bool
 	// ask runs on goroutines of its own, which may briefly outlive the walk.
 	ask func(context.Context, keys.Span) (*seampb.Response, error)
-	// take returns false to end the walk.
-	take func(*seampb.Response) bool
+	// take is told what was asked for, and returns false to end the walk.
+	take func(keys.Span, *seampb.Response) bool
 	// ended is set when take has returned false.
 	ended bool
 }
@@ -89,11 +89,11 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 // finishPiece takes the first response for a piece, and whatever must follow it.
 func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Response) (err error) {
 	for {
-		if w.ended = !w.take(resp); w.ended {
+		if w.ended = !w.take(piece, resp); w.ended {
 			return nil
 		}
 		var more bool
-		if piece, more, err = remainder(piece, resp); !more {
+		if piece, more, err = scan.Remainder(piece, resp); !more {
 			return err
 		}
 		if !resp.More {
@@ -105,17 +105,6 @@ func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Re
 			return err
 		}
 	}
-}
-
-// remainder returns what a response left of its piece, if anything.
-func remainder(piece keys.Span, resp *seampb.Response) (rest keys.Span, more bool, err error) {
-	switch {
-	case len(resp.Resume) == 0 || !keys.Before(resp.Resume, piece.End):
-		return keys.Span{}, false, nil
-	case bytes.Compare(resp.Resume, piece.Start) <= 0:
-		return keys.Span{}, false, fmt.Errorf("%w: a node made no progress in %v", ErrUnavailable, piece)
-	}
-	return keys.Span{Start: resp.Resume, End: piece.End}, true, nil
 }
 
 // checkRoutes brings a span's cached routes up to date, if that is quick.

@@ -308,6 +308,60 @@ func (Read_Shape) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6, 1}
 }
 
+type Fix_Step int32
+
+const (
+	// Gives the range's timestamp, with written and rest. It proves nothing alone.
+	Fix_LOOK Fix_Step = 0
+	// Optional. Holds back the range's writes, and gives its timestamp once those
+	// that were under way have been applied.
+	Fix_FENCE Fix_Step = 1
+	// Lifts the fence. Unless the response says changed, the range had applied no
+	// write after since when this arrived, and never will at or below Read.timestamp.
+	Fix_SEAL Fix_Step = 2
+)
+
+// Enum value maps for Fix_Step.
+var (
+	Fix_Step_name = map[int32]string{
+		0: "LOOK",
+		1: "FENCE",
+		2: "SEAL",
+	}
+	Fix_Step_value = map[string]int32{
+		"LOOK":  0,
+		"FENCE": 1,
+		"SEAL":  2,
+	}
+)
+
+func (x Fix_Step) Enum() *Fix_Step {
+	p := new(Fix_Step)
+	*p = x
+	return p
+}
+
+func (x Fix_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fix_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
+}
+
+func (Fix_Step) Type() protoreflect.EnumType {
+	return &file_api_seampb_kv_proto_enumTypes[5]
+}
+
+func (x Fix_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fix_Step.Descriptor instead.
+func (Fix_Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
+}
+
 type RangeOp_Kind int32
 
 const (
@@ -348,11 +402,11 @@ func (x RangeOp_Kind) String() string {
 }
 
 func (RangeOp_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[6].Descriptor()
 }
 
 func (RangeOp_Kind) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[5]
+	return &file_api_seampb_kv_proto_enumTypes[6]
 }
 
 func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
@@ -361,7 +415,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Error_Code int32
@@ -424,11 +478,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[6].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[7].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[6]
+	return &file_api_seampb_kv_proto_enumTypes[7]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -437,7 +491,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type RequestBatch struct {
@@ -913,7 +967,9 @@ type Read struct {
 	// Lets a node that answers a BOUNDS, or a COUNT at a timestamp, go on past its
 	// range by asking the ranges beyond. It then gives their largest timestamp and
 	// the sum of their counts. It may stop at the end of any of them.
-	Relay         bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Makes a current BOUNDS a step in fixing the timestamp of a scan.
+	Fix           *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1067,86 @@ func (x *Read) GetRelay() bool {
 	return false
 }
 
+func (x *Read) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
+	}
+	return nil
+}
+
+// Fix is one step in finding a timestamp that describes several ranges as they all
+// were at one instant. Each step goes to every range before the next goes to any.
+type Fix struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Fix_Step               `protobuf:"varint,1,opt,name=step,proto3,enum=seam.v1.Fix_Step" json:"step,omitempty"`
+	// Names the fence. Random, or 0 in a SEAL that follows none.
+	Fence uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// FENCE: nanoseconds after which it lifts by itself. The node has a cap of its own.
+	Hold int64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
+	// SEAL: the timestamp that the range gave at the step before.
+	Since         int64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fix) Reset() {
+	*x = Fix{}
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fix) ProtoMessage() {}
+
+func (x *Fix) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fix.ProtoReflect.Descriptor instead.
+func (*Fix) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Fix) GetStep() Fix_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Fix_LOOK
+}
+
+func (x *Fix) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Fix) GetHold() int64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *Fix) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // RangeOp asks the leader of the key's range to change or describe it. Each is
 // safe to repeat.
 type RangeOp struct {
@@ -1026,7 +1162,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1174,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1187,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1108,14 +1244,22 @@ type Response struct {
 	// The range after a RangeOp.
 	Replica *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The read was answered by a replica that did not lead its range.
-	ByFollower    bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
+	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
+	// The range holds all of the span that was asked for, even if a limit came first.
+	Whole bool `protobuf:"varint,20,opt,name=whole,proto3" json:"whole,omitempty"`
+	// LOOK: the range has had no write after this timestamp.
+	Written int64 `protobuf:"fixed64,21,opt,name=written,proto3" json:"written,omitempty"`
+	// LOOK: nanoseconds for which the range's writers should be spared a fence.
+	Rest int64 `protobuf:"varint,22,opt,name=rest,proto3" json:"rest,omitempty"`
+	// SEAL: the range may have been written to, so the scan must begin again.
+	Changed       bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1271,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1284,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1241,6 +1385,34 @@ func (x *Response) GetByFollower() bool {
 	return false
 }
 
+func (x *Response) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Response) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *Response) GetRest() int64 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
+}
+
+func (x *Response) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1257,7 +1429,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1441,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1454,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1337,7 +1509,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1521,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1534,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1415,7 +1587,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1599,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1612,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1520,7 +1692,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1704,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1717,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -1590,7 +1762,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1774,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1787,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -1663,7 +1835,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1847,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1860,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -1774,7 +1946,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1958,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1971,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -1838,7 +2010,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2022,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2035,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -1906,7 +2078,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2090,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2103,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2021,7 +2193,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +
 	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\xf4\x02\n" +
+	"\aGREATER\x10\x03\"\x94\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2031,7 +2203,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12\x14\n" +
-	"\x05relay\x18\t \x01(\bR\x05relay\"'\n" +
+	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1e\n" +
+	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +
@@ -2045,7 +2218,16 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06DIGEST\x10\x04\x12\n" +
 	"\n" +
-	"\x06BOUNDS\x10\x05\"\xb2\x01\n" +
+	"\x06BOUNDS\x10\x05\"\x93\x01\n" +
+	"\x03Fix\x12%\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x11.seam.v1.Fix.StepR\x04step\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x12\n" +
+	"\x04hold\x18\x03 \x01(\x03R\x04hold\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x10R\x05since\"%\n" +
+	"\x04Step\x12\b\n" +
+	"\x04LOOK\x10\x00\x12\t\n" +
+	"\x05FENCE\x10\x01\x12\b\n" +
+	"\x04SEAL\x10\x02\"\xb2\x01\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2055,7 +2237,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bDESCRIBE\x10\x00\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
-	"\bTRANSFER\x10\x03\"\xa4\x03\n" +
+	"\bTRANSFER\x10\x03\"\x82\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2073,7 +2255,11 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04more\x18\f \x01(\bR\x04more\x12.\n" +
 	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
-	"byFollower\"~\n" +
+	"byFollower\x12\x14\n" +
+	"\x05whole\x18\x14 \x01(\bR\x05whole\x12\x18\n" +
+	"\awritten\x18\x15 \x01(\x10R\awritten\x12\x12\n" +
+	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
+	"\achanged\x18\x17 \x01(\bR\achanged\"~\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -2165,70 +2351,74 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 	return file_api_seampb_kv_proto_rawDescData
 }
 
-var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),      // 0: seam.v1.Mutation.Kind
 	(Condition_Target)(0),   // 1: seam.v1.Condition.Target
 	(Condition_Relation)(0), // 2: seam.v1.Condition.Relation
 	(Read_Mode)(0),          // 3: seam.v1.Read.Mode
 	(Read_Shape)(0),         // 4: seam.v1.Read.Shape
-	(RangeOp_Kind)(0),       // 5: seam.v1.RangeOp.Kind
-	(Error_Code)(0),         // 6: seam.v1.Error.Code
-	(*RequestBatch)(nil),    // 7: seam.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 8: seam.v1.ResponseBatch
-	(*Request)(nil),         // 9: seam.v1.Request
-	(*Write)(nil),           // 10: seam.v1.Write
-	(*Mutation)(nil),        // 11: seam.v1.Mutation
-	(*Condition)(nil),       // 12: seam.v1.Condition
-	(*Read)(nil),            // 13: seam.v1.Read
-	(*RangeOp)(nil),         // 14: seam.v1.RangeOp
-	(*Response)(nil),        // 15: seam.v1.Response
-	(*Item)(nil),            // 16: seam.v1.Item
-	(*Error)(nil),           // 17: seam.v1.Error
-	(*Descriptor)(nil),      // 18: seam.v1.Descriptor
-	(*Member)(nil),          // 19: seam.v1.Member
-	(*Route)(nil),           // 20: seam.v1.Route
-	(*ReplicaInfo)(nil),     // 21: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),   // 22: seam.v1.RoutesRequest
-	(*RoutesResponse)(nil),  // 23: seam.v1.RoutesResponse
-	(*Address)(nil),         // 24: seam.v1.Address
+	(Fix_Step)(0),           // 5: seam.v1.Fix.Step
+	(RangeOp_Kind)(0),       // 6: seam.v1.RangeOp.Kind
+	(Error_Code)(0),         // 7: seam.v1.Error.Code
+	(*RequestBatch)(nil),    // 8: seam.v1.RequestBatch
+	(*ResponseBatch)(nil),   // 9: seam.v1.ResponseBatch
+	(*Request)(nil),         // 10: seam.v1.Request
+	(*Write)(nil),           // 11: seam.v1.Write
+	(*Mutation)(nil),        // 12: seam.v1.Mutation
+	(*Condition)(nil),       // 13: seam.v1.Condition
+	(*Read)(nil),            // 14: seam.v1.Read
+	(*Fix)(nil),             // 15: seam.v1.Fix
+	(*RangeOp)(nil),         // 16: seam.v1.RangeOp
+	(*Response)(nil),        // 17: seam.v1.Response
+	(*Item)(nil),            // 18: seam.v1.Item
+	(*Error)(nil),           // 19: seam.v1.Error
+	(*Descriptor)(nil),      // 20: seam.v1.Descriptor
+	(*Member)(nil),          // 21: seam.v1.Member
+	(*Route)(nil),           // 22: seam.v1.Route
+	(*ReplicaInfo)(nil),     // 23: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),   // 24: seam.v1.RoutesRequest
+	(*RoutesResponse)(nil),  // 25: seam.v1.RoutesResponse
+	(*Address)(nil),         // 26: seam.v1.Address
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
-	9,  // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
-	15, // 1: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	10, // 2: seam.v1.Request.write:type_name -> seam.v1.Write
-	13, // 3: seam.v1.Request.read:type_name -> seam.v1.Read
-	14, // 4: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	11, // 5: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	10, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
+	17, // 1: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	11, // 2: seam.v1.Request.write:type_name -> seam.v1.Write
+	14, // 3: seam.v1.Request.read:type_name -> seam.v1.Read
+	16, // 4: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	12, // 5: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
 	0,  // 6: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	12, // 7: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	11, // 8: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	13, // 7: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	12, // 8: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
 	1,  // 9: seam.v1.Condition.target:type_name -> seam.v1.Condition.Target
 	2,  // 10: seam.v1.Condition.relation:type_name -> seam.v1.Condition.Relation
 	3,  // 11: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
 	4,  // 12: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	5,  // 13: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	17, // 14: seam.v1.Response.error:type_name -> seam.v1.Error
-	16, // 15: seam.v1.Response.item:type_name -> seam.v1.Item
-	16, // 16: seam.v1.Response.items:type_name -> seam.v1.Item
-	21, // 17: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	6,  // 18: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	20, // 19: seam.v1.Error.route:type_name -> seam.v1.Route
-	19, // 20: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	18, // 21: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	20, // 22: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	20, // 23: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	24, // 24: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	7,  // 25: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	22, // 26: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 27: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	23, // 28: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	27, // [27:29] is the sub-list for method output_type
-	25, // [25:27] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 13: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	5,  // 14: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	6,  // 15: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	19, // 16: seam.v1.Response.error:type_name -> seam.v1.Error
+	18, // 17: seam.v1.Response.item:type_name -> seam.v1.Item
+	18, // 18: seam.v1.Response.items:type_name -> seam.v1.Item
+	23, // 19: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	7,  // 20: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	22, // 21: seam.v1.Error.route:type_name -> seam.v1.Route
+	21, // 22: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	20, // 23: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	22, // 24: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	22, // 25: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	26, // 26: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	8,  // 27: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	24, // 28: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	9,  // 29: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	25, // 30: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	29, // [29:31] is the sub-list for method output_type
+	27, // [27:29] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -2242,8 +2432,8 @@ func file_api_seampb_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   18,
+			NumEnums:      8,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

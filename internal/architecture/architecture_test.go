@@ -17,18 +17,18 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys api/seampb settings wire directory placement peers mvcc eval staging raftlog replica transfer store`)
+var core = strings.Fields(`keys api/seampb scan settings wire directory placement peers mvcc eval staging raftlog replica transfer store`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "api/seampb directory frame hedge keys socket",
+	"client":  "api/seampb directory frame hedge keys scan socket",
 	"etcdapi": "api/seampb client keys rpc",
 	"admin":   "api/seampb directory hedge keys",
 	"audit":   "api/seampb admin keys",
 	"console": "api/seampb admin keys",
 	"local":   "certs",
-	"checker": "",
+	"checker": "checker/precedence",
 }
 
 // realRuntime is the one file of the core that joins it to clocks and goroutines.

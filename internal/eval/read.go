@@ -35,6 +35,7 @@ func Get(e *mvcc.Engine, tombstones mvcc.Tombstones, at int64, read *seampb.Read
 // is of SpanOf(read).Intersect(bounds), and may be nil for BOUNDS.
 func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seampb.Response) error {
 	out.Timestamp, out.Resume = at, resumeAfter(bounds, SpanOf(read))
+	out.Whole = out.Resume == nil
 	switch read.Shape {
 	case seampb.Read_SCAN, seampb.Read_KEYS:
 		return list(v, at, read, out)

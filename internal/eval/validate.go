@@ -122,6 +122,10 @@ func validateRead(r *seampb.Read) *seampb.Error {
 		return invalid("unknown shape of read %d", r.Shape)
 	case r.Mode == seampb.Read_AT && r.Timestamp < 0:
 		return invalid("the timestamp %d is negative", r.Timestamp)
+	case r.Fix != nil && (r.Mode != seampb.Read_CURRENT || r.Shape != seampb.Read_BOUNDS || r.Relay):
+		return invalid("only a current read of bounds that is not relayed can fix a timestamp")
+	case r.Fix.GetStep() < seampb.Fix_LOOK || r.Fix.GetStep() > seampb.Fix_SEAL:
+		return invalid("unknown step of a scan %d", r.Fix.Step)
 	case r.Shape == seampb.Read_GET:
 		return validateKey(r.Key)
 	}

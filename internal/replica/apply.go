@@ -142,7 +142,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
 func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) error {
 	if len(entry.Writes) == 0 {
-		r.data.Last = max(r.data.Last, entry.Proposed)
+		r.applyAdvance(entry.Proposed, calls)
 		return nil
 	}
 	span, out, handled := r.desc().Span(), &r.outcome, r.data.Handled

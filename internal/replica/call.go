@@ -85,6 +85,8 @@ func (r *Replica) Handle(c Call) {
 		r.park(c, "this replica's data is wrong, and another is to lead")
 	case r.state == Frozen:
 		r.park(c, "it is being merged")
+	case request.Read.GetFix() != nil:
+		r.handleFix(c)
 	case request.Read != nil:
 		r.handleCurrentRead(c)
 	case request.Write != nil:

@@ -40,6 +40,7 @@ type leader struct {
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.
 	awaitsReplay bool
+	fences       fences
 
 	chores
 }

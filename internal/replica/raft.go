@@ -86,7 +86,7 @@ func (r *Replica) Advance() {
 	if g == nil {
 		return
 	}
-	if len(r.writes) > 0 && r.leads() {
+	if len(r.writes) > 0 && r.leads() && !r.fenced() {
 		r.proposeWaitingWrites()
 	}
 	if !g.node.HasReady() {

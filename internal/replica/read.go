@@ -45,6 +45,9 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed = c.index
 	}
+	if read.Fix != nil && !v.sealed(read) {
+		return Reading{}, true, nil
+	}
 	if code, why := r.check(v, read, now); why != "" {
 		return Reading{Call: c, Response: &seampb.Response{Error: &seampb.Error{Code: code, Message: why}}}, false, nil
 	}

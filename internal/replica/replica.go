@@ -25,6 +25,7 @@ type Replica struct {
 	layout  *wire.Layout
 	roster  roster
 	data    eval.State
+	lull    lull
 	applied position
 	// durable is the index up to which the applied state would survive a power cut.
 	durable uint64

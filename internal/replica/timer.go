@@ -67,7 +67,7 @@ func (r *Replica) tick() {
 	default:
 		r.tickElection()
 	}
-	if g := r.raft; g != nil && (len(g.queue) > 0 || g.node.HasReady()) {
+	if g := r.raft; g != nil && (len(g.queue) > 0 || len(r.writes) > 0 || g.node.HasReady()) {
 		r.host.Schedule(r)
 	}
 }

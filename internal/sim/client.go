@@ -16,6 +16,8 @@ type clients struct {
 	nonces uint32
 	// active counts the calls that are not done.
 	active int
+	// scanners ends the coroutine of each scan, if it still waits.
+	scanners []func()
 }
 
 func newClients() clients { return clients{routes: directory.New()} }

@@ -148,6 +148,9 @@ func (c *Cluster) addNode(d *disk.Disk) *Node {
 // Close stops every store, and returns the counts of the whole run.
 func (c *Cluster) Close() Counts {
 	defer c.catch()
+	for _, stop := range c.clients.scanners {
+		stop()
+	}
 	for _, n := range c.Nodes {
 		if n.process != nil && !c.panicked {
 			n.process.stop()

@@ -17,7 +17,9 @@ type Counts struct {
 	Rehearsals int
 	// Writes were acknowledged, Doubts were never settled, and Reads were answered.
 	Writes, Doubts, Reads int
-	Faults                map[string]int
+	// Scans of whole spans were completed, and BusyScans found no instant to read at.
+	Scans, BusyScans int
+	Faults           map[string]int
 	// Stores sums the stores' own counters, by name.
 	Stores map[string]int
 
@@ -60,6 +62,8 @@ func (c *Counts) Add(o Counts) {
 	c.Writes += o.Writes
 	c.Doubts += o.Doubts
 	c.Reads += o.Reads
+	c.Scans += o.Scans
+	c.BusyScans += o.BusyScans
 	addTo(&c.Faults, o.Faults)
 	addTo(&c.Stores, o.Stores)
 	c.PeakStaged, c.SlowestHeal = max(c.PeakStaged, o.PeakStaged), max(c.SlowestHeal, o.SlowestHeal)
@@ -85,7 +89,8 @@ func (c Counts) String() string {
 	}
 	return fmt.Sprintf("%v simulated, in %d events, with %d rehearsals\n"+
 		"%d writes acknowledged, %d left in doubt, %d reads answered\n"+
+		"%d whole scans completed, %d too busy\n"+
 		"slowest recovery %v, most staged on a store %d bytes\nsummed over the stores:\n%sfaults:\n%s",
-		c.Simulated.Round(time.Second), c.Events, c.Rehearsals, c.Writes, c.Doubts, c.Reads,
+		c.Simulated.Round(time.Second), c.Events, c.Rehearsals, c.Writes, c.Doubts, c.Reads, c.Scans, c.BusyScans,
 		c.SlowestHeal, c.PeakStaged, list(c.Stores), list(c.Faults))
 }

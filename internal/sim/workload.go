@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
 )
 
 const (
@@ -51,6 +53,7 @@ func newWorkload(c *Cluster) *workload {
 
 func (w *workload) start() {
 	w.repeat(w.reads, w.read)
+	w.repeat(pick[time.Duration](w.c, 10, 30)*w.reads, w.scanSpan)
 	w.repeat(w.writes, w.write)
 	w.repeat(w.changes, w.change)
 }
@@ -132,18 +135,57 @@ func (w *workload) scan(read *seampb.Read) {
 	})
 }
 
+// scanSpan reads a whole span as the Go client would. Meanwhile a caller may write to one
+// of its keys after another, and a bystander may push a range's time ahead of the
+// others'. Timestamps then contradict real time, which a current scan must not.
+func (w *workload) scanSpan() {
+	c := w.c
+	first := pick(c, 0, w.position())
+	width := min(2+c.rnd.IntN(pick(c, 16, 200)), len(c.config.Keys)-first)
+	s := &scan.Scan{
+		Span:  keys.Span{Start: w.keyAt(first), End: w.keyAt(first + width)},
+		Shape: pick(c, seampb.Read_SCAN, seampb.Read_SCAN, seampb.Read_KEYS, seampb.Read_COUNT), Snapshot: c.chance(0.15),
+	}
+	if c.chance(0.1) {
+		s.Mode = seampb.Read_RECENT
+	}
+	if s.Shape != seampb.Read_COUNT && c.chance(0.3) {
+		s.Want, s.Partial = 1+c.rnd.IntN(width), c.chance(0.5)
+	}
+	within := func() []byte { return w.keyAt(first + c.rnd.IntN(width)) }
+	var writeOn func(left int)
+	writeOn = func(left int) {
+		if key := within(); left > 0 {
+			w.send(&seampb.Write{Key: key, Mutation: w.mutation(w.seen[string(key)])}, func() { writeOn(left - 1) })
+		}
+	}
+	begin := func(*seampb.Response) {
+		if !w.stopped {
+			writeOn(pick(c, 0, 4, 8))
+			c.Scan(s, 3*time.Second, w.remember)
+		}
+	}
+	if c.chance(0.5) {
+		begin(nil)
+		return
+	}
+	ahead := &seampb.Read{Key: within(), Mode: seampb.Read_AT, Timestamp: c.Clock() + int64(c.between(20*time.Millisecond, 400*time.Millisecond))}
+	c.Do(&seampb.Request{Read: ahead}, w.patience(), begin)
+}
+
 func (w *workload) write() {
 	c := w.c
 	if c.chance(0.03) {
 		start, end := w.span()
-		w.send(&seampb.Write{Key: start, Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: end}})
+		w.send(&seampb.Write{Key: start, Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: end}}, nil)
 		return
 	}
 	key := w.keyAt(w.position())
-	w.send(&seampb.Write{Key: key, Mutation: w.mutation(w.seen[string(key)]), WantPrevious: c.chance(0.5)})
+	w.send(&seampb.Write{Key: key, Mutation: w.mutation(w.seen[string(key)]), WantPrevious: c.chance(0.5)}, nil)
 }
 
-func (w *workload) send(write *seampb.Write) {
+// send makes a write, unless too many are under way. Then is called after it, unless it is nil.
+func (w *workload) send(write *seampb.Write, then func()) {
 	if w.writing >= maxWriting || w.stopped {
 		return
 	}
@@ -156,7 +198,10 @@ func (w *workload) send(write *seampb.Write) {
 		w.writing--
 		w.remember(response)
 		if len(response.Resume) > 0 {
-			w.send(&seampb.Write{Key: response.Resume, Mutation: write.Mutation})
+			w.send(&seampb.Write{Key: response.Resume, Mutation: write.Mutation}, nil)
+		}
+		if then != nil {
+			then()
 		}
 	})
 }

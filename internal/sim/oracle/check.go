@@ -32,7 +32,7 @@ func (h *History) Check() error {
 			return fmt.Errorf("%s counted %d keys at %d, where there were %d to %d", c.from, c.total, c.at, least, most)
 		}
 	}
-	return nil
+	return h.checkOrder()
 }
 
 // A world is one way that a key may be, given what has been replayed so far.

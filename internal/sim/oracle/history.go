@@ -22,6 +22,9 @@ type History struct {
 	// floors holds, for each key, the newest change that a caller has been shown.
 	floors []int64
 	counts []count
+	// now counts calls and answers, and so puts them in the order of real time.
+	now       int64
+	sightings []sighting
 }
 
 // A point is what one answer says about one key.
@@ -50,7 +53,7 @@ func New(keys []string) *History {
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors)}
+	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), now: h.now}
 	for _, p := range h.points {
 		f.points = append(f.points, slices.Clip(p))
 	}
@@ -86,11 +89,17 @@ type call struct {
 	span   keys.Span
 	first  int
 	floors []int64 // of its keys, when it began
+	began  int64
 }
 
 func (h *History) begin(span keys.Span) call {
 	first, limit := h.within(span)
-	return call{h, span, first, slices.Clone(h.floors[first:limit])}
+	return call{h, span, first, slices.Clone(h.floors[first:limit]), h.tick()}
+}
+
+func (h *History) tick() int64 {
+	h.now++
+	return h.now
 }
 
 // follows checks that an answer at a timestamp reflects every change to its keys
@@ -109,14 +118,16 @@ func (c call) follows(at int64, limit int) error {
 type Read struct {
 	call
 	read *seampb.Read
+	// Snapshot marks a current scan that is not promised to be linearizable.
+	Snapshot bool
 }
 
 // BeginRead is called before a read's first attempt.
 func (h *History) BeginRead(read *seampb.Read) *Read {
 	if read.Shape == seampb.Read_GET {
-		return &Read{h.begin(single(read.Key)), read}
+		return &Read{call: h.begin(single(read.Key)), read: read}
 	}
-	return &Read{h.begin(keys.Span{Start: read.Key, End: read.End}), read}
+	return &Read{call: h.begin(keys.Span{Start: read.Key, End: read.End}), read: read}
 }
 
 // Answered records a successful answer, and checks what can be checked at once.
@@ -130,9 +141,12 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	switch {
 	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
-	case r.read.Mode == seampb.Read_CURRENT:
+	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
 		if err := r.follows(at, limit); err != nil {
 			return err
+		}
+		if !r.Snapshot {
+			h.sightings = append(h.sightings, sighting{first, limit, at, r.began, h.tick(), from})
 		}
 	}
 	switch r.read.Shape {
@@ -170,6 +184,8 @@ type Write struct {
 	// settled is set once no attempt but the one at outcome, if any, may apply.
 	settled bool
 	outcome int64
+	// answered is when a store first said that it had changed something.
+	answered int64
 }
 
 // BeginWrite is called before a write's first attempt.
@@ -246,6 +262,7 @@ func (w *Write) Answered(reply *seampb.Response, from string) error {
 		}
 	}
 	if changed {
+		w.answered = h.tick()
 		return w.settle(at)
 	}
 	return nil

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
+)
+
+// A scanner carries the requests of one scan. It is a [scan.Cluster].
+type scanner struct {
+	c      *Client
+	ctx    context.Context
+	target target
+}
+
+func (c *Client) newRead(ctx context.Context, read *seampb.Read, to target) *call {
+	k := c.newCall(ctx)
+	k.req.Read, k.target = read, to
+	return k
+}
+
+func (s scanner) Ask(reads ...*seampb.Read) (responses []*seampb.Response, first error) {
+	calls := make([]*call, len(reads))
+	for i, read := range reads {
+		calls[i] = s.c.newRead(s.ctx, read, s.target)
+		calls[i].start()
+	}
+	for _, k := range calls {
+		resp, err := k.await()
+		responses, first = append(responses, resp), cmp.Or(first, err)
+	}
+	return responses, first
+}
+
+func (s scanner) Walk(plan scan.Walk) error {
+	w := walk{c: s.c, width: plan.Width, relayed: plan.Relay && s.target.addr == "", take: plan.Take}
+	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
+		read := plan.Read(piece)
+		if w.relayed {
+			route := s.c.routes.Lookup(piece.Start)
+			read.Relay = route != nil && !route.Range.Span().Covers(piece)
+		}
+		return s.c.newRead(ctx, read, s.target).wait()
+	}
+	return w.run(s.ctx, plan.Span)
+}
+
+func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {
+	return s.c.routes.Span(span, limit)
+}
+func (s scanner) Now() int64     { return s.c.Now() }
+func (s scanner) Random() uint64 { return rand.Uint64() }
+
+// Pause leaves the scan most of the time that its caller has.
+func (s scanner) Pause(d time.Duration) error {
+	if deadline, ok := s.ctx.Deadline(); ok {
+		d = min(d, time.Until(deadline)/4)
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-s.ctx.Done():
+		return fmt.Errorf("%w (%w)", ErrUnavailable, s.ctx.Err())
+	}
+}

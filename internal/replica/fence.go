@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxHold is the longest that fences keep a write waiting, whatever they ask for.
+	maxHold   = time.Second
+	maxFences = 1 << 10
+
+	// After a fence has kept writes waiting, the range rests from fences for as long.
+	// A wait of over tolerableWait would show in the writers' 99th percentile, so the
+	// excess costs restFactor times as much, up to maxRest. The first restCredit of
+	// that is forgiven, so that one slow sync does not hold up the next scan.
+	tolerableWait = 5 * time.Millisecond
+	restFactor    = 100
+	restCredit    = time.Second
+	maxRest       = time.Second
+)
+
+// fences keep a leader's writes out of its log while scans fix their timestamps. They
+// are not replicated, and no answer depends on them: one that lifts early, or is lost
+// with the leadership, costs its scan another attempt.
+type fences struct {
+	list []fence
+	// blockedAt is when they began to keep a write waiting, or 0.
+	blockedAt time.Duration
+	// restUntil is when a scan may fence again, and paidUntil when the long waits are
+	// paid for. All scans wait for the same moment, and so share the next pause.
+	restUntil, paidUntil time.Duration
+}
+
+type fence struct {
+	id    uint64
+	until time.Duration
+}
+
+// put adds a fence that was asked for at some time, unless there are too many. It may be repeated.
+func (f *fences) put(id uint64, asked, hold, now time.Duration) bool {
+	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
+	if len(f.list) >= maxFences {
+		return false
+	}
+	f.list = append(f.list, fence{id, asked + min(hold, maxHold)})
+	return true
+}
+
+func (f *fences) lift(id uint64) {
+	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id })
+}
+
+func (f *fences) blocking() bool { return f.blockedAt != 0 }
+
+func (f *fences) rest(now time.Duration) time.Duration { return max(f.restUntil-now, 0) }
+
+// holdUntil is asked when writes are waiting. It returns the time until which they
+// must, or 0 to let them go.
+func (f *fences) holdUntil(now time.Duration) (until time.Duration) {
+	if len(f.list) == 0 && f.blockedAt == 0 {
+		return 0
+	}
+	if f.blockedAt == 0 {
+		f.blockedAt = now
+	}
+	for _, e := range f.list {
+		until = max(until, min(e.until, f.blockedAt+maxHold))
+	}
+	if until > now {
+		return until
+	}
+	waited := now - f.blockedAt
+	f.paidUntil = min(max(f.paidUntil, now-restCredit)+restFactor*max(waited-tolerableWait, 0), now+maxRest)
+	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
+	f.list, f.blockedAt = f.list[:0], 0
+	return 0
+}
+
+// fenced reports whether the leader's writes must wait, and sets the timer for them.
+func (r *Replica) fenced() bool {
+	until := r.raft.leader.fences.holdUntil(r.host.Now())
+	if until != 0 {
+		r.wakeAt(until)
+	}
+	return until != 0
+}
