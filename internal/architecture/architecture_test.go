@@ -17,7 +17,7 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys api/seampb scan settings wire directory placement peers mvcc eval staging raftlog replica transfer store`)
+var core = strings.Fields(`keys api/seampb scan settings wire directory placement peers mvcc eval staging raftlog replica transfer store salvage`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
@@ -31,8 +31,9 @@ var outside = map[string]string{
 	"checker": "checker/precedence",
 }
 
-// realRuntime is the one file of the core that joins it to clocks and goroutines.
-const realRuntime = "internal/store/run.go"
+// realRuntime lists the files of the core that may use real clocks and goroutines. The
+// first joins a store to them. The others only wait for Pebble, which has its own.
+var realRuntime = []string{"internal/store/run.go", "internal/mvcc/open.go", "internal/mvcc/stall.go"}
 
 // A file is a source file that is neither a test nor generated.
 type file struct {
@@ -93,7 +94,7 @@ func TestCoreIsDeterministic(t *testing.T) {
 		"rand":    strings.Fields("Int IntN Int32 Int32N Int64 Int64N Uint32 Uint64 Uint64N N Float64 Perm Shuffle Read Text"),
 	}
 	for _, f := range sources(t) {
-		if !slices.Contains(core, f.pkg) || f.path == realRuntime {
+		if !slices.Contains(core, f.pkg) || slices.Contains(realRuntime, f.path) {
 			continue
 		}
 		ast.Inspect(f.File, func(n ast.Node) bool {

@@ -16,12 +16,14 @@ import (
 //	'd' key 0x00 kindAttempt id ^timestamp     a record that expires with history
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
 //	'm' key                                    the caller's own metadata
+//	'r' kind step                              a receipt, by which a hole shows
 //
 // A zero byte in a user's key is followed by escaped. So everything that belongs
 // to one key is contiguous, newest first, and a span of keys is a span of Pebble.
 const (
-	dataPrefix = 'd'
-	metaPrefix = 'm'
+	dataPrefix    = 'd'
+	metaPrefix    = 'm'
+	receiptPrefix = 'r'
 
 	kindFirst   = 0x00 // sorts before all of a key's entries; never stored
 	kindVersion = 0x01

@@ -12,7 +12,6 @@ package mvcc
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,12 @@ import (
 	"github.com/seamkv/seam/internal/keys"
 )
 
-// ErrCorrupt is wrapped by errors about bytes that cannot be decoded.
-var ErrCorrupt = errors.New("mvcc: corrupt data")
+var (
+	// ErrCorrupt is wrapped by errors about bytes that cannot be decoded.
+	ErrCorrupt = errors.New("mvcc: corrupt data")
+	// ErrDamaged means that the files do not hold what was written to them.
+	ErrDamaged = errors.New("the engine is damaged")
+)
 
 // Options configure an Engine. The zero value is a small one.
 type Options struct {
@@ -41,6 +44,11 @@ type Options struct {
 	// Go runs some milliseconds of work in the background. Nobody waits for it to
 	// begin. By default the caller does the work.
 	Go func(work func())
+	// Vouched is what Durable returned in an earlier run. An engine that has not got that
+	// far is damaged, though it would look like one whose tail a crash has torn.
+	Vouched uint64
+	// Stamp gives a number to store with each step, by which the engine vouches in turn.
+	Stamp func() uint64
 }
 
 // Engine is one store's data. It is safe for concurrent use.
@@ -67,57 +75,30 @@ type Engine struct {
 	unflushed        atomic.Int64
 	// syncing counts the callers that are waiting for durability.
 	syncing atomic.Int32
-	// reshaped is set when the tree has changed since overloaded was.
-	reshaped, overloaded atomic.Bool
-}
+	// reshaped is set when the tree has changed since lastSublevels was.
+	reshaped      atomic.Bool
+	lastSublevels atomic.Int32
 
-// Open opens the engine in dir, and creates it if there is none.
-func Open(fs vfs.FS, dir string, opts Options) (*Engine, error) {
-	e := &Engine{fs: fs, dir: dir, opts: opts.withDefaults()}
-	e.shortcut, e.tuning = newShortcut(e.opts.MemTableBytes/4), e.pebbleOptions()
-	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
-	db, err := pebble.Open(dir, e.tuning)
-	if err == nil && e.err() != nil {
-		err = errors.Join(e.err(), e.closePebble(db))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w", dir, err)
-	}
-	e.db, e.cache, e.census = db, newCache(e.opts.versionCacheBytes()), newCensus(e.opts.censusBytes())
-	e.behind.buffers = []*buffer{e.newBuffer()}
-	if err := errors.Join(e.settleRecovered(), e.recount(recountAtOpen)); err != nil {
-		return nil, errors.Join(err, e.closePebble(db))
-	}
-	e.refreshShortcut() // a store that returns is busiest in its first second
-	e.janitor.start(db)
-	return e, nil
-}
-
-// settleRecovered deals with what Pebble has recovered and left in memtables. The
-// shortcut cannot tell which keys those are, and is of no use until they are flushed.
-func (e *Engine) settleRecovered() error {
-	if e.db.Metrics().MemTable.Count <= 1 {
-		return nil
-	}
-	if (roomFS{FS: e.fs, dir: e.dir, keepFree: e.opts.KeepFree + e.opts.MemTableBytes}).check() != nil {
-		return e.spanChanged(keys.Span{})
-	}
-	return errors.Join(e.db.Flush(), e.err())
+	receipts       receipts
+	failed, wedged chan struct{}
+	failedFlushes  int
+	interrupted    atomic.Bool
 }
 
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
+	e.Interrupt()
 	_ = e.drain() // an error has failed the engine
 	e.shortcut.replace(listing{}, nil)
 	e.janitor.stop()
-	err := e.closePebble(e.db)
+	err := e.closePebble()
 	return errors.Join(err, e.err())
 }
 
-func (e *Engine) closePebble(db *pebble.DB) error {
+func (e *Engine) closePebble() error {
 	e.backoff.end(true)
 	defer e.wal.settle()
-	return db.Close()
+	return e.db.Close()
 }
 
 // Sync makes durable everything that was committed before the call.
@@ -125,28 +106,37 @@ func (e *Engine) Sync() error {
 	if err := e.drain(); err != nil {
 		return err
 	}
-	b := e.db.NewBatch()
-	defer b.Close()
-	if err := b.LogData(nil, nil); err != nil {
-		return err
-	}
-	return e.commit(b, pebble.Sync)
+	return e.syncSteps()
 }
 
-func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
+// syncSteps makes durable all that Pebble has been given.
+func (e *Engine) syncSteps() error {
+	step := e.receipts.last.Load()
+	e.syncing.Add(1)
+	defer e.syncing.Add(-1)
+	e.try(func() error { return e.db.LogData(nil, pebble.Sync) })
 	if err := e.err(); err != nil {
 		return err
 	}
-	if durability.Sync {
-		e.syncing.Add(1)
-		defer e.syncing.Add(-1)
-	}
+	e.syncs.Add(1)
+	e.receipts.synced(step)
+	return nil
+}
+
+// commit is the only way in which changes reach Pebble, but for an ingest.
+func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
 	e.unflushed.Add(int64(b.Len()))
 	e.janitor.committed(int64(b.Len()), e.opts.MemTableBytes)
-	if err := b.Commit(durability); err != nil {
-		e.fail(err)
-	} else if durability.Sync {
-		e.syncs.Add(1)
+	if b.Count() == 0 {
+		e.try(func() error { return b.Commit(pebble.NoSync) })
+	} else {
+		e.awaitCompactions()
+		e.receipts.mu.Lock()
+		e.try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
+		e.receipts.mu.Unlock()
+	}
+	if durability.Sync {
+		return e.syncSteps()
 	}
 	return e.err()
 }
@@ -162,6 +152,7 @@ func (e *Engine) Syncs() uint64 { return e.syncs.Load() }
 
 func (e *Engine) fail(err error) {
 	if e.failure.CompareAndSwap(nil, &err) {
+		close(e.failed)
 		e.opts.Fatal(err)
 	}
 }

@@ -1,6 +1,9 @@
 package mvcc
 
 import (
+	"errors"
+	"io"
+	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +61,9 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 	switch {
 	case isTable(name) && category == forFlush:
 		return fs.createFlushed(name)
+	case isTable(name) && fs.e.err() != nil:
+		fs.e.backoff.wait()
+		return nil, fs.e.err()
 	case isTable(name):
 		return fs.createTable(name, category)
 	case isLog(name):
@@ -105,18 +111,28 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, err
+	} else if fs.e.failIf(err) != nil {
+		return standIn()
 	}
 	return vitalFile{dir, fs}, nil
 }
 
 func (fs *failStopFS) Rename(from, to string) error {
-	if fs.e.err() != nil {
-		return nil
-	}
-	return fs.FS.Rename(from, to)
+	fs.e.try(func() error { return fs.FS.Rename(from, to) })
+	return nil
 }
+
+// List hides its error too: an Open that fails late leaves goroutines behind, which panic.
+func (fs *failStopFS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	_ = fs.e.failIf(err)
+	return names, nil
+}
+
+// Lock excludes nobody, since a wedged Pebble would never let go.
+func (*failStopFS) Lock(string) (io.Closer, error) { return standIn() }
 
 func (fs *failStopFS) Remove(name string) error {
 	fs.mu.Lock()

@@ -66,12 +66,12 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
-	paths := []string{i.path}
-	if len(meta) > 0 {
-		if err := e.writeMetaTable(i.metaPath(), meta); err != nil {
-			return err
-		}
-		paths = append(paths, i.metaPath())
+	slip, ingested, err := e.beginIngest()
+	if err != nil {
+		return err
+	}
+	if err := e.writeMetaTable(i.metaPath(), meta, slip); err != nil {
+		return err
 	}
 	e.syncing.Add(1)
 	defer e.syncing.Add(-1)
@@ -80,15 +80,19 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		return err
 	}
 	lower, upper := storedSpan(clear)
-	if _, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
+	if _, err := e.db.IngestAndExcise(context.Background(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
 		return err
 	}
+	ingested()
 	e.shortcut.tablesChanged()
-	// Or it may go through the log.
-	return e.Sync()
+	// Or it may go through the log. Either way, a step that no longer lists it vouches for it.
+	b := e.db.NewBatch()
+	defer b.Close()
+	_ = b.Delete(appendReceiptKey(nil, kindSlip, 0), nil) // there is none, but a step must change something
+	return e.commit(b, pebble.Sync)
 }
 
-func (e *Engine) writeMetaTable(path string, meta []MetaWrite) error {
+func (e *Engine) writeMetaTable(path string, meta []MetaWrite, slip []byte) error {
 	meta = slices.Clone(meta)
 	slices.Reverse(meta)
 	slices.SortStableFunc(meta, func(a, b MetaWrite) int { return bytes.Compare(a.Key, b.Key) })
@@ -108,5 +112,5 @@ func (e *Engine) writeMetaTable(path string, meta []MetaWrite) error {
 			break
 		}
 	}
-	return errors.Join(err, table.Close())
+	return errors.Join(err, table.Delete(slip), table.Close())
 }

@@ -39,11 +39,13 @@ func (e *Engine) Metrics() Metrics {
 // Overloaded reports whether writes are about to stall. It is cheap: it asks
 // Pebble only after a flush or a compaction, and not through Metrics, which
 // waits for the manifest's fsync.
-func (e *Engine) Overloaded() bool {
+func (e *Engine) Overloaded() bool { return e.recentSublevels() >= stallSublevels/2 }
+
+func (e *Engine) recentSublevels() int {
 	if e.reshaped.Load() && e.reshaped.Swap(false) {
-		e.overloaded.Store(e.sublevels() >= stallSublevels/2)
+		e.lastSublevels.Store(int32(e.sublevels()))
 	}
-	return e.overloaded.Load()
+	return int(e.lastSublevels.Load())
 }
 
 // Backlogged reports whether an import of about that size should wait for the

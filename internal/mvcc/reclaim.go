@@ -98,7 +98,7 @@ func (e *Engine) shedLogs(written, logged int64) error {
 		return nil
 	}
 	if reused := e.wal.dropSpare(e.dir); reused || logged > memTable/32 {
-		return e.db.Flush()
+		return e.flush()
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,41 +14,6 @@ const (
 	forFlush      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	forCompaction vfs.DiskWriteCategory = "pebble-compaction"
 )
-
-// backoff holds compactions back from one's failure until the next Tidy. Pebble
-// would try again at once, thousands of times a second.
-type backoff struct {
-	mu sync.Mutex
-	// over is nil unless compactions are held back, which they never are once stopped is set.
-	over    chan struct{}
-	stopped bool
-}
-
-func (b *backoff) begin() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.over == nil && !b.stopped {
-		b.over = make(chan struct{})
-	}
-}
-
-func (b *backoff) end(forGood bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.over != nil {
-		close(b.over)
-	}
-	b.over, b.stopped = nil, b.stopped || forGood
-}
-
-func (b *backoff) wait() {
-	b.mu.Lock()
-	over := b.over
-	b.mu.Unlock()
-	if over != nil {
-		<-over
-	}
-}
 
 // roomFS fails a compaction, which Pebble tries again, once the disk is nearly full.
 // One that went on to the last block would fail whichever log wrote next, and the

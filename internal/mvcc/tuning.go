@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// Pebble stalls writes at these counts of L0 sublevels and of memtables.
+	// Writes stall at these counts of L0 sublevels and of memtables.
 	stallSublevels = 64
 	stallMemTables = 4
 )
@@ -24,6 +25,9 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
+	}
+	if o.Stamp == nil {
+		o.Stamp = func() uint64 { return 0 }
 	}
 	if o.Go == nil {
 		o.Go = func(work func()) { work() }
@@ -56,7 +60,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
-		L0StopWritesThreshold:       stallSublevels,
+		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
 		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
@@ -93,6 +97,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
 func (e *Engine) flushEnded(info pebble.FlushInfo) {
+	if info.Err != nil && info.Ingest {
+		e.ingestFlushFailed(info)
+	}
 	if info.Err == nil && !info.Ingest {
 		e.unflushed.Store(max(e.Unflushed()-int64(info.InputBytes), 0))
 		for _, table := range info.Output {

@@ -17,7 +17,6 @@ const (
 	lockFile    = "LOCK"
 	witnessFile = "WITNESS"
 	storeFolder = "store"
-	asideFolder = "store.aside" // and then store.aside.2, and so on
 )
 
 const (

@@ -116,11 +116,11 @@ func (n *Node) listen() (err error) {
 	return nil
 }
 
-// openUnlessFull leaves the store of a full disk for supervise to open.
+// openUnlessFull leaves the store of a full or failing disk for supervise to open.
 func (n *Node) openUnlessFull() error {
 	err := n.openFirst()
-	if noRoom(err) {
-		n.cfg.Logger.Error("the disk has no room for the store to open, which it will once there is", "err", err)
+	if refused(err) {
+		n.cfg.Logger.Error("the disk is full or failing, and the store will open once it has room and works", "err", err)
 		return nil
 	}
 	return err

@@ -3,15 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/salvage"
 	"github.com/seamkv/seam/internal/sleep"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/witness"
@@ -19,7 +17,7 @@ import (
 
 // A store that has failed never answers again. What comes next depends on why:
 //
-//   - If this disk is damaged or out of date, the folder is set aside and the node
+//   - If this disk is damaged, lastingly unreadable or out of date, the folder is set aside and the node
 //     joins as a new, empty store, which its peers fill.
 //   - If what it holds is intact but makes no sense, its peers may hold the same
 //     and be failing alike. The node gives up, and touches nothing.
@@ -36,12 +34,22 @@ var (
 	errLeft     = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
 )
 
-func untrustworthy(err error) bool {
-	return errors.Is(err, store.ErrCorrupt) || pebble.IsCorruptionError(err) ||
-		errors.Is(err, errNoIdentity) || errors.Is(err, errBanished)
+func (n *Node) folder() salvage.Folder {
+	return salvage.Folder{FS: n.cfg.FS, Store: n.path(storeFolder)}
 }
 
-func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// condemn returns nil unless an error shows that the store must never run again.
+func (n *Node) condemn(err error) *salvage.Verdict {
+	if errors.Is(err, errNoIdentity) || errors.Is(err, errBanished) {
+		return salvage.Disowned(err)
+	}
+	return n.folder().Diagnose(err)
+}
+
+// refused reports whether the disk turned down what it may accept later.
+func refused(err error) bool {
+	return !errors.Is(err, errNoPeers) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO))
+}
 
 // open starts an instance, on a new store if the old one cannot be trusted.
 func (n *Node) open() error {
@@ -50,8 +58,8 @@ func (n *Node) open() error {
 		return err
 	}
 	in, err := n.startInstance(saved)
-	if untrustworthy(err) {
-		if err = n.setAside(err); err == nil {
+	if verdict := n.condemn(err); verdict != nil {
+		if err = n.setAside(verdict); err == nil {
 			in, err = n.startInstance(saved)
 		}
 	}
@@ -67,42 +75,31 @@ func (n *Node) open() error {
 
 // setAside moves the store out of the way. It deletes nothing, as a damaged copy
 // may yet be the last of some key.
-func (n *Node) setAside(cause error) error {
+func (n *Node) setAside(verdict *salvage.Verdict) error {
+	cause := verdict.Cause()
 	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(saved.Peers(), func(addr string) bool { return addr != n.addr }) {
+	peers := saved.Peers()
+	if len(peers) == 0 && len(n.cfg.Join) > 1 { // the list of peers is damaged too
+		peers = n.cfg.Join
+	}
+	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	aside, err := n.unusedAsidePath()
-	if err != nil {
-		return err
-	}
-	switch err := n.cfg.FS.Rename(n.path(storeFolder), aside); {
-	case err == nil:
+	aside, err := n.folder().SetAside(verdict)
+	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
-	case !errors.Is(err, fs.ErrNotExist): // else an earlier try got this far
+	}
+	if err != nil {
 		return err
 	}
 	if old := n.instance.Load(); old != nil && n.cfg.WitnessDir != "" {
 		witness.Remove(n.cfg.WitnessDir, old.id) // if it stays, it is only litter
 	}
-	folder, err := n.cfg.FS.OpenDir(n.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
-
-func (n *Node) unusedAsidePath() (string, error) {
-	taken, err := n.cfg.FS.List(n.cfg.Dir)
-	name := asideFolder
-	for i := 2; slices.Contains(taken, name); i++ {
-		name = fmt.Sprintf("%s.%d", asideFolder, i)
-	}
-	return n.path(name), err
+	return nil
 }
 
 // supervise replaces each instance that fails, until the node closes or gives up.
@@ -129,12 +126,12 @@ func (n *Node) supervise() {
 	}
 }
 
-// awaitFirst opens the store that the disk had no room for at the start.
+// awaitFirst opens the store that the disk refused at the start.
 func (n *Node) awaitFirst() error {
 	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = min(2*pause, maxReopenPause) {
 		if err := n.openFirst(); err == nil {
 			n.cfg.Logger.Info("the store is running", "store", n.StoreID())
-		} else if !noRoom(err) {
+		} else if !refused(err) {
 			return err
 		}
 	}
@@ -162,10 +159,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
 		var err error
-		if untrustworthy(cause) {
-			err = n.setAside(cause)
-		} else {
-			forgetCachedPages(n.path(storeFolder))
+		forgetCachedPages(n.path(storeFolder))
+		if verdict := n.condemn(cause); verdict != nil {
+			err = n.setAside(verdict)
 		}
 		if err == nil {
 			cause = nil

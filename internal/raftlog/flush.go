@@ -99,6 +99,10 @@ func (l *Log) flushOnce() error {
 		return l.failure
 	}
 	l.mu.Lock()
+	if len(l.queued.bytes) > 0 && l.opts.Stamp != nil {
+		stamp, buf := l.opts.Stamp(), [32]byte{}
+		l.enqueueLocked(appendUvarints(buf[:0], kindStamp, stamp.Store, stamp.Step))
+	}
 	l.queued, l.flushing = l.flushing, l.queued
 	f := l.flushing
 	var s *segment

@@ -27,8 +27,8 @@ import (
 var (
 	// ErrCorrupt means that something which was once synced is damaged or missing.
 	ErrCorrupt = errors.New("raft log is corrupt")
-	// ErrNewerFormat means that a later version of Seam wrote the log.
-	ErrNewerFormat = errors.New("raft log is in a newer format")
+	// ErrOtherFormat means that an earlier or a later version of Seam wrote the log.
+	ErrOtherFormat = errors.New("raft log is in another format")
 )
 
 func corrupt(format string, args ...any) error {
@@ -47,7 +47,16 @@ type Options struct {
 	Seed uint64
 	// Synced runs after each sync, before that sync's callbacks.
 	Synced func(seq uint64)
+	// Stamp is called as each frame is closed, after all its records were written. It
+	// must be quick, and not use the log.
+	Stamp  func() Stamp
 	Logger *slog.Logger
+}
+
+// Stamp says what the records before it rely on. The log only stores it.
+type Stamp struct {
+	// Store is whose log it is, and Step how far that store's engine was durable.
+	Store, Step uint64
 }
 
 // Log is all of a store's Raft logs. It is safe for concurrent use.
@@ -60,7 +69,8 @@ type Log struct {
 	dir  vfs.File
 	opts Options
 
-	sequence atomic.Uint64
+	sequence  atomic.Uint64
+	recovered Stamp
 	// end is the position after the last queued byte. It changes under mu.
 	end atomic.Uint64
 	// live is roughly how many bytes it would take to write all ranges afresh.
@@ -123,6 +133,9 @@ func (l *Log) Close() error {
 
 // Sequence counts the syncs over the log's whole life.
 func (l *Log) Sequence() uint64 { return l.sequence.Load() }
+
+// RecoveredStamp is that of the last frame that Open found.
+func (l *Log) RecoveredStamp() Stamp { return l.recovered }
 
 // Bytes is the size of the log's files, spares included.
 func (l *Log) Bytes() int64 {

@@ -269,7 +269,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	file := content(t, l, disk, 4)
 	file[32]++
 	binary.LittleEndian.PutUint32(file[40:], checksum(file[:40]))
-	if _, err := Open(disk, "log", Options{}); !errors.Is(err, ErrNewerFormat) {
+	if _, err := Open(disk, "log", Options{}); !errors.Is(err, ErrOtherFormat) {
 		t.Errorf("Open returned %v", err)
 	}
 }
@@ -367,7 +367,7 @@ func FuzzOpen(f *testing.F) {
 		_, err = file.Write(append(frame, tail...))
 		must(t, err)
 		l, err := Open(disk, "/", Options{})
-		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNewerFormat) {
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrOtherFormat) {
 			return
 		}
 		must(t, err)

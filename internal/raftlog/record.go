@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A record is a kind and then unsigned varints. All but kindStart begin with a
+// A record is a kind and then unsigned varints. All but the last two begin with a
 // range's ID.
 const (
 	// kindState has the index and term before the first entry, and the Meta.
@@ -26,6 +26,8 @@ const (
 	kindDrop
 	// kindStart has the position before which nothing is needed any more.
 	kindStart
+	// kindStamp has a Stamp, and ends a frame.
+	kindStamp
 )
 
 func appendUvarints(b []byte, values ...uint64) []byte {

@@ -99,7 +99,7 @@ func (rec *recovery) read(s *segment) error {
 			break
 		}
 		if h.version != formatVersion {
-			return fmt.Errorf("%w: version %d", ErrNewerFormat, h.version)
+			return fmt.Errorf("%w: it has version %d, and this Seam reads only %d", ErrOtherFormat, h.version, formatVersion)
 		}
 		records, ok := h.payload(rest)
 		if !ok {

@@ -13,6 +13,7 @@ import (
 type replay struct {
 	ranges map[uint64]*history
 	start  uint64
+	stamp  Stamp
 }
 
 // history is what the records so far say about one range.
@@ -54,6 +55,8 @@ func (p *replay) apply(records []byte, position uint64) error {
 			delete(p.ranges, d.uvarint())
 		case kindStart:
 			p.start = d.uvarint()
+		case kindStamp:
+			p.stamp = Stamp{d.uvarint(), d.uvarint()}
 		default:
 			d.bad = true
 		}
@@ -108,6 +111,7 @@ func (h *history) survivors() []written {
 
 // install gives the log its ranges.
 func (p *replay) install(l *Log) error {
+	l.recovered = p.stamp
 	for _, id := range slices.Sorted(maps.Keys(p.ranges)) {
 		h := p.ranges[id]
 		if h.statePosition == 0 {

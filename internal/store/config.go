@@ -28,8 +28,8 @@ var (
 	// ErrSenseless means that something cannot be decoded or applied although its
 	// checksums hold. The disk is not to blame, so every replica may meet the same.
 	ErrSenseless = errors.New("the store holds data that makes no sense")
-	// ErrNewerFormat means that a later version of Seam wrote the store.
-	ErrNewerFormat = errors.New("the store is in a newer format")
+	// ErrOtherFormat means that an earlier or a later version of Seam wrote the store.
+	ErrOtherFormat = errors.New("another version of Seam wrote the store, which was left as it is; use that version, or an empty folder")
 )
 
 // Config is everything that a store depends on.

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 1
+const format = 2
 
 var identityKey = []byte("identity")
 
@@ -19,8 +19,8 @@ func (s *Store) readIdentity() (*wire.Identity, error) {
 		switch err := identity.UnmarshalVT(value); {
 		case err != nil, identity.Store == 0:
 			return fmt.Errorf("%w: its identity is unreadable", ErrCorrupt)
-		case identity.Format > format:
-			return fmt.Errorf("%w: it has format %d, and this version reads up to %d", ErrNewerFormat, identity.Format, format)
+		case identity.Format != format:
+			return fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrOtherFormat, identity.Format, format)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -31,15 +32,34 @@ func Start(cfg Config) (*Running, error) {
 // Failed delivers the error that stopped the store. Stop must still be called.
 func (r *Running) Failed() <-chan error { return r.runtime.failed }
 
-// Stop ends the loops, waits for the work in progress, and closes the store.
+// wedgedGrace is how long work has to finish once the engine is wedged.
+const wedgedGrace = 2 * time.Second
+
+// Stop ends the loops, waits for the work in progress, and closes the store. Work that
+// is stuck in a wedged engine is left behind with its memory, and writes nothing more.
 func (r *Running) Stop() error {
 	r.stopped.Store(true)
-	for r.visitors.Load() > 0 {
-		time.Sleep(time.Millisecond)
+	r.Engine().Interrupt()
+	closed := make(chan error, 1)
+	go func() {
+		for r.visitors.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		close(r.runtime.stop)
+		r.runtime.work.Wait()
+		closed <- r.Close()
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case <-r.Engine().Wedged():
 	}
-	close(r.runtime.stop)
-	r.runtime.work.Wait()
-	return r.Close()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(wedgedGrace):
+		return errors.New("some of the store's work is stuck in its failed engine")
+	}
 }
 
 // machine is the real Runtime.

@@ -55,6 +55,7 @@ type Store struct {
 	delay        delay
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
+	failure atomic.Pointer[error]
 	// visitors counts the calls of Submit that are under way.
 	visitors atomic.Int64
 
@@ -78,12 +79,18 @@ func Open(cfg Config) (*Store, error) {
 	s.confirmer.rounds, s.confirmer.voters = map[uint64]round{}, map[uint64]*voter{}
 	s.confirmer.lastRound = random.Uint64() >> 32
 
+	cfg.FS = watchedFS{cfg.FS, s.fail}
 	err := s.openFiles(cfg, random)
 	if err == nil {
 		err = s.openReplicas(cfg, random)
 	}
+	if first := s.failure.Load(); first != nil { // err is then only its consequence
+		err = *first
+	}
 	if err != nil {
-		return nil, errors.Join(classify(err), s.closeFiles())
+		s.stopped.Store(true)
+		_ = s.closeFiles() // likewise
+		return nil, classify(err)
 	}
 	return s, nil
 }
@@ -100,10 +107,19 @@ func (cfg *Config) memTableBytes() int64 {
 
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory, reserve := cfg.Settings.NodeMemory, int64(replica.Reserve(uint64(cfg.DiskBytes)))
+	// The log comes first, since it refuses another format before anything is written.
+	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
+		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
+		KeepFree: reserve, Stamp: s.stamp,
+	})
+	if err != nil {
+		return err
+	}
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
 		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
+		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence,
 	})
 	if err != nil {
 		return err
@@ -112,11 +128,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err != nil {
 		return err
 	}
-	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
-		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
-		KeepFree: reserve,
-	})
-	if err != nil {
+	if err := s.checkHalves(identity.Store); err != nil {
 		return err
 	}
 	if err := s.establishIdentity(identity, cfg.Witness, random); err != nil {
@@ -169,9 +181,9 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 // classify marks the errors of the parts that mean the same for the whole.
 func classify(err error) error {
 	switch {
-	case errors.Is(err, raftlog.ErrNewerFormat):
-		return fmt.Errorf("%w: %w", ErrNewerFormat, err)
-	case pebble.IsCorruptionError(err), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
+	case errors.Is(err, raftlog.ErrOtherFormat):
+		return fmt.Errorf("%w: %w", ErrOtherFormat, err)
+	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, replica.ErrSenseless):
 		return fmt.Errorf("%w: %w", ErrSenseless, err)
@@ -183,6 +195,7 @@ func classify(err error) error {
 // kernel may have dropped the data, and a second sync would lie.
 func (s *Store) fail(err error) {
 	if !s.stopped.Swap(true) {
+		s.failure.Store(&err)
 		s.runtime.Fail(classify(err))
 	}
 }

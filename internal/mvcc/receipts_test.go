@@ -1,0 +1,212 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// installWithMeta puts a view of ["k", "l") in place, with one key of metadata.
+func installWithMeta(t *testing.T, e *Engine, from *View, key string) {
+	i := e.NewImport(span("k", "l"), "import.sst")
+	for done := false; !done; {
+		chunk, last, err := from.Export(64 << 10)
+		check(t, errors.Join(err, i.Add(chunk)))
+		done = last
+	}
+	check(t, i.Finish())
+	check(t, e.Install(i, span("k", "l"), []MetaWrite{{[]byte(key), []byte("v")}}))
+}
+
+// history writes numbered metadata through flushes, an ingest if asked, and last a log.
+func history(t *testing.T, ingest bool) (disk *vfs.MemFS, want string, vouched uint64) {
+	disk = vfs.NewCrashableMem()
+	e := openEngine(t, disk)
+	for i := range 8 {
+		if key := fmt.Sprint("n", i); i == 5 && ingest {
+			installWithMeta(t, e, sender(t, sizes["large"]), key)
+		} else {
+			b := e.NewBatch()
+			b.SetMeta([]byte(key), []byte("v"))
+			check(t, errors.Join(b.Commit(), e.Sync()))
+		}
+		if i == 1 || i == 3 || i == 5 {
+			check(t, flush(e))
+		}
+	}
+	e.db.TestOnlyWaitForCleaning()
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 0}), metadata(t, e, "n"), e.Durable()
+}
+
+func rewrite(t *testing.T, disk vfs.FS, path string, change func([]byte) []byte) {
+	data := change(must(io.ReadAll(must(disk.Open(path)))))
+	f := must(disk.Create(path, vfs.WriteCategoryUnspecified))
+	must(f.Write(data))
+	check(t, f.Close())
+}
+
+func tables(disk vfs.FS) []string {
+	return slices.DeleteFunc(must(disk.List("db")), func(name string) bool { return !isTable(name) })
+}
+
+// eachDamage calls fn with copies of a disk, each with a file lost, or cut or flipped at some place.
+func eachDamage(t *testing.T, whole *vfs.MemFS, fn func(disk vfs.FS, how string)) {
+	for _, name := range must(whole.List("db")) {
+		path := "db/" + name
+		damage := func(how string, do func(vfs.FS)) {
+			disk := whole.CrashClone(vfs.CrashCloneCfg{})
+			do(disk)
+			fn(disk, name+" "+how)
+		}
+		damage("is lost", func(disk vfs.FS) { check(t, disk.Remove(path)) })
+		size := int(must(whole.Stat(path)).Size())
+		for at := 0; at < size; at += max(size/20, 1) {
+			damage(fmt.Sprint("is cut at ", at), func(disk vfs.FS) { rewrite(t, disk, path, func(b []byte) []byte { return b[:at] }) })
+			damage(fmt.Sprint("is flipped at ", at), func(disk vfs.FS) { rewrite(t, disk, path, func(b []byte) []byte { b[at] ^= 1; return b }) })
+		}
+	}
+}
+
+// recovered returns the numbered metadata, unless the engine finds itself damaged.
+func recovered(t *testing.T, disk vfs.FS, how string, vouched uint64) (got string, ok bool) {
+	before := tables(disk)
+	e, err := Open(disk, "db", Options{Vouched: vouched})
+	if err == nil {
+		if err = e.ScanMeta([]byte("n"), func(_, _ []byte) error { return nil }); err == nil {
+			got = metadata(t, e, "n")
+		}
+		_ = e.Close() // a flip may be met in the background
+	} else if after := tables(disk); errors.Is(err, ErrDamaged) && slices.ContainsFunc(before, func(name string) bool { return !slices.Contains(after, name) }) {
+		t.Errorf("%s: of %v, only %v are left", how, before, after)
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) && !pebble.IsCorruptionError(err) {
+		t.Errorf("%s: %v", how, err)
+	}
+	return got, err == nil
+}
+
+func TestDamageNeverLeavesAHole(t *testing.T) {
+	t.Parallel()
+	whole, want, _ := history(t, false)
+	eachDamage(t, whole, func(disk vfs.FS, how string) {
+		if got, ok := recovered(t, disk, how, 0); ok && !strings.HasPrefix(want, got) {
+			t.Errorf("%s: it holds %s", how, got)
+		}
+	})
+}
+
+func TestDamageNeverPassesForATornTail(t *testing.T) {
+	t.Parallel()
+	whole, want, vouched := history(t, true)
+	eachDamage(t, whole, func(disk vfs.FS, how string) {
+		if got, ok := recovered(t, disk, how, vouched); ok && got != want {
+			t.Errorf("%s: it holds %s", how, got)
+		}
+	})
+}
+
+// An ingest that misses the memtable is in the manifest alone, and leaves no gap in the steps.
+func TestLostIngestIsFound(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	e := openEngine(t, disk)
+	_, ingested, err := e.beginIngest()
+	check(t, errors.Join(err, e.Sync()))
+	cutShort := disk.CrashClone(vfs.CrashCloneCfg{})
+	for range 2 {
+		check(t, must(Open(cutShort, "db", Options{})).Close())
+	}
+	ingested()
+	fill(t, e, "a", 1, 1)
+	check(t, e.Sync())
+	if _, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOpenEndsWhicheverOperationFails(t *testing.T) {
+	t.Parallel()
+	whole := vfs.NewCrashableMem()
+	e := must(Open(whole, "db", Options{KeepFree: 1 << 62, MemTableBytes: 32 << 10}))
+	for ts := range int64(14) { // so that a compaction is due
+		fill(t, e, "k", 20, 1+ts)
+		check(t, flush(e))
+	}
+	fill(t, e, "k", 20, 20)
+	check(t, errors.Join(e.Sync(), e.Close()))
+	for nth := int32(1); ; nth++ {
+		var ops atomic.Int32
+		disk := whole.CrashClone(vfs.CrashCloneCfg{})
+		e, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind.ReadOrWrite() == errorfs.OpIsWrite || op.Kind == errorfs.OpList) && ops.Add(1) == nth {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "db", Options{MemTableBytes: 32 << 10})
+		if err == nil {
+			_ = e.Close()
+		} else if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("operation %d failed, and the engine said %v", nth, err)
+		}
+		if check(t, must(Open(disk, "db", Options{})).Close()); ops.Load() < nth {
+			return
+		}
+	}
+}
+
+func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
+	t.Parallel()
+	disk := &shrinkingFS{FS: vfs.NewMem()}
+	disk.full.Store(true)
+	e := must(Open(disk, "db", Options{KeepFree: 2 << 20}))
+	for ts := int64(1); e.sublevels() < stallSublevels; ts++ {
+		fill(t, e, "k", 1, ts)
+		check(t, flush(e))
+	}
+	fill(t, e, "k", 1, 1000)
+	synced := make(chan error)
+	go func() { synced <- e.Sync() }()
+	select {
+	case <-synced:
+		t.Fatal("the writer was not held back")
+	case <-time.After(100 * time.Millisecond):
+	}
+	e.Interrupt()
+	check(t, errors.Join(<-synced, e.Close()))
+}
+
+// The ingest is in the log, and its flush must cut a table that cannot be read.
+func TestOpenGivesUpOnAFlushThatCannotSucceed(t *testing.T) {
+	t.Parallel()
+	mem := vfs.NewCrashableMem()
+	var hold atomic.Bool
+	release := make(chan struct{})
+	e := openEngine(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "db/") && isTable(op.Path) && hold.Load() {
+			<-release
+		}
+		return nil
+	})))
+	defer close(release)
+	for _, prefix := range []string{"a", "k", "z"} {
+		fill(t, e, prefix, 10, 1)
+	}
+	check(t, flush(e))
+	old := "db/" + tables(mem)[0]
+	hold.Store(true)
+	installWithMeta(t, e, sender(t, sizes["large"]), "n")
+	disk := mem.CrashClone(vfs.CrashCloneCfg{})
+	rewrite(t, disk, old, func(b []byte) []byte { b[100] ^= 1; return b })
+	if _, err := Open(disk, "db", Options{}); !pebble.IsCorruptionError(err) {
+		t.Errorf("got %v", err)
+	}
+}
