@@ -34,6 +34,27 @@ type State struct {
 	LiveBytes, GarbageBytes, GarbageSince, RequestsSince int64
 	// SizeStale is set when only a sweep can tell how much is live.
 	SizeStale bool
+	// StoredBytes is never too small, since receivers of snapshots count on it. It
+	// is exact after a sweep; Divided is set until then in both halves of a split.
+	StoredBytes int64
+	Divided     bool
+	// DeletedBytes is less what new keys have brought since the last sweep.
+	DeletedBytes, DeletedSince int64
+	// VacantAt is no estimate: only a sweep sets it, and storing anything unsets it.
+	VacantAt int64
+}
+
+// SnapshotBytes is the most that a snapshot of the range would carry.
+func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() }
+
+// Vacant reports whether nothing that is stored can be of use any more.
+func (s *State) Vacant() bool { return s.VacantAt != 0 && s.VacantAt <= s.Horizon }
+
+// grow counts what a write has stored.
+func (s *State) grow(size int64) {
+	if size > 0 {
+		s.StoredBytes, s.VacantAt = s.StoredBytes+size, 0
+	}
 }
 
 // A sweep reads the whole range, so it waits until garbage is a worthwhile share
@@ -41,6 +62,8 @@ type State struct {
 const (
 	worthwhileShare = 4
 	overdueFactor   = 5
+	// deletedShare takes the place of worthwhileShare if keys were deleted.
+	deletedShare = 32
 )
 
 // OldestGarbage returns the earliest horizon at which a sweep has work, or 0.
@@ -53,6 +76,11 @@ func (s *State) WorthSweeping(horizon, keep int64) bool {
 	return since != 0 && since <= horizon && worthwhile
 }
 
+// WorthReclaiming reports whether a horizon would free enough room of deleted keys to hurry for.
+func (s *State) WorthReclaiming(horizon int64) bool {
+	return s.DeletedSince != 0 && s.DeletedSince <= horizon && s.GarbageBytes*deletedShare >= s.LiveBytes
+}
+
 // addGarbage counts data that a horizon of ts will make garbage.
 func (s *State) addGarbage(size, ts int64) {
 	s.GarbageBytes += size
@@ -63,4 +91,26 @@ func (s *State) addGarbage(size, ts int64) {
 func (s *State) retire(liveSize, ts int64) {
 	s.LiveBytes = max(s.LiveBytes-liveSize, 0)
 	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
+}
+
+// Recount takes what a sweep counted in the data as it was before, and adds what was written since.
+func (s *State) Recount(t mvcc.Tally, before *State) {
+	if s.Last > before.Last {
+		if s.GarbageBytes > before.GarbageBytes {
+			t.GarbageSince = mvcc.Earliest(t.GarbageSince, before.Last)
+		}
+		if s.RequestsSince != 0 {
+			t.RequestsSince = mvcc.Earliest(t.RequestsSince, before.Last)
+		}
+		if s.DeletedBytes > before.DeletedBytes {
+			t.DeletedSince = mvcc.Earliest(t.DeletedSince, before.Last)
+		}
+	}
+	grown := s.StoredBytes - before.StoredBytes
+	s.StoredBytes, s.Divided, s.VacantAt = t.StoredBytes, false, t.VacantAt
+	s.grow(grown)
+	s.LiveBytes = max(0, t.LiveBytes+s.LiveBytes-before.LiveBytes)
+	s.GarbageBytes = max(0, t.GarbageBytes+s.GarbageBytes-before.GarbageBytes)
+	s.DeletedBytes = max(0, t.DeletedBytes+s.DeletedBytes-before.DeletedBytes)
+	s.GarbageSince, s.RequestsSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DeletedSince
 }

@@ -16,6 +16,8 @@ const maxPointDeletes = 32
 // proposed, to which it raises s.Last. It fills in out unless that is nil. An
 // error is a failure of the disk; a refusal is in out.
 func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed int64, w *seampb.Write, out *seampb.Response) error {
+	grown := b.Grown()
+	defer func() { s.grow(b.Grown() - grown) }()
 	s.Last = max(proposed, s.Last+1)
 	a := attempt{b: b, s: s, bounds: bounds, w: w}
 	if len(w.RequestId) > 0 {
@@ -78,6 +80,8 @@ func (a *attempt) put(present mvcc.Version, value []byte) {
 	if present.Live() {
 		v.Created = present.Created
 		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
+	} else {
+		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, value), 0)
 	}
 	a.s.LiveBytes += mvcc.LiveSize(key, value)
 	a.b.Put(key, v)
@@ -86,6 +90,7 @@ func (a *attempt) put(present mvcc.Version, value []byte) {
 func (a *attempt) delete(key []byte, liveSize int64, nonce uint64) {
 	ts := a.s.Last
 	a.s.retire(liveSize, ts)
+	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
 	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
 	a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
 }

@@ -108,7 +108,7 @@ func TestEstimatesAgreeWithASweep(t *testing.T) {
 	r.do(numbered(5), deleteUpTo(""))
 	r.apply(&seampb.Write{Key: []byte("n"), Mutation: add(1), RequestId: []byte("id")})
 	tally, _ := r.sweep(1, 0)
-	if r.LiveBytes != tally.LiveBytes || math.Abs(float64(r.GarbageBytes)/float64(tally.GarbageBytes)-1) > 0.2 || r.GarbageSince != tally.GarbageSince || r.RequestsSince != tally.RequestsSince {
+	if r.LiveBytes != tally.LiveBytes || r.StoredBytes != tally.StoredBytes || r.DeletedSince != tally.DeletedSince || math.Abs(float64(r.GarbageBytes)/float64(tally.GarbageBytes)-1) > 0.2 || r.GarbageSince != tally.GarbageSince || r.RequestsSince != tally.RequestsSince {
 		t.Errorf("estimated %+v, counted %+v", r.State, tally)
 	}
 }

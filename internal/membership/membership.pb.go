@@ -272,7 +272,11 @@ type Usage struct {
 	// How long the store has lately kept a write waiting.
 	DelayMicros uint32 `protobuf:"varint,7,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	// Stores whose heartbeats have just stopped. The failure detector takes seconds longer.
-	Missed        []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
+	Missed []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
+	// The bytes of its replicas that are not garbage, and the size and free space of its disk.
+	DataBytes     int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	DiskBytes     int64 `protobuf:"varint,41,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes     int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +365,27 @@ func (x *Usage) GetMissed() []uint64 {
 		return x.Missed
 	}
 	return nil
+}
+
+func (x *Usage) GetDataBytes() int64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
 }
 
 // Mark is an operator's word about a store.
@@ -808,7 +833,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xe4\x01\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xc1\x02\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -818,7 +843,13 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"waitingFor\x12\x1b\n" +
 	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\x12!\n" +
 	"\fdelay_micros\x18\a \x01(\rR\vdelayMicros\x12\x16\n" +
-	"\x06missed\x18\b \x03(\x04R\x06missed\"|\n" +
+	"\x06missed\x18\b \x03(\x04R\x06missed\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18( \x01(\x03R\tdataBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18) \x01(\x03R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18* \x01(\x03R\tfreeBytes\"|\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\"'\n" +

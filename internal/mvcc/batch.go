@@ -24,6 +24,7 @@ type Batch struct {
 	changes
 	cleared []clearing
 	added   int64 // how many keys and records are new
+	grown   int64
 	nonces  map[string]*nonceIndex
 	// vacant is the last key that was found to have no version, as of vacantAt.
 	vacant   []byte
@@ -45,6 +46,10 @@ func (b *Batch) Empty() bool { return len(b.list) == 0 }
 
 // Large reports whether the batch had better be committed before it takes more.
 func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
+
+// Grown is the size, as an export would carry them, of all the versions and
+// records that the batch has ever been given.
+func (b *Batch) Grown() int64 { return b.grown }
 
 // Commit makes the changes visible, though not yet durable, and empties b. It is
 // cheap, unless b clears a span or the engine has fallen behind.
@@ -84,7 +89,7 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	b.e.shortcut.changed.noteKeys(&b.changes, position)
 	for _, c := range b.cleared {
 		b.e.shortcut.changed.noteSpan(c.span, position)
-		b.e.removed.add(c.removal)
+		b.e.deleted.add(c.removal)
 	}
 	return err
 }
@@ -130,6 +135,7 @@ func (b *Batch) Put(key []byte, v Version) {
 	}
 	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
 	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
+	b.grown += entrySize(len(b.stored), len(b.encoded))
 	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
 	b.vacantAt = 0
 	if v.Count == 1 {
@@ -177,8 +183,12 @@ type LiveKey struct {
 }
 
 // LiveKeys lists the keys in span that have a value now. It gives up, and ok is
-// false, if anything is stored under more than limit keys, live or not.
+// false, if anything is stored under more than limit keys, live or not. It does not
+// even look where a span was deleted before: Pebble would step over all that was swept there.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
+	if tombstones.covers(span.Start) {
+		return nil, false, nil
+	}
 	lower, upper := storedSpan(span)
 	it, err := b.e.iterateOften(lower, upper, &b.changes)
 	if err != nil {

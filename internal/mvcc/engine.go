@@ -65,7 +65,7 @@ type Engine struct {
 	failure            atomic.Pointer[error]
 	syncs              atomic.Uint64
 	lookups, shortcuts atomic.Int64
-	removed            removals
+	removed, deleted   removals
 	prefaulted         sync.Once
 	janitor            janitor
 	backoff            backoff

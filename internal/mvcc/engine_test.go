@@ -140,7 +140,7 @@ func TestRecordsExpireByTheirOwnHorizon(t *testing.T) {
 	check(t, b.Commit())
 
 	equal(t, collect(t, e, everything, Tombstones{}, SweepOptions{Horizon: 4}).GarbageSince, 5)
-	equal(t, collect(t, e, everything, Tombstones{}, SweepOptions{Horizon: 9, RequestHorizon: 5}), Tally{RequestsSince: 6})
+	equal(t, collect(t, e, everything, Tombstones{}, SweepOptions{Horizon: 9, RequestHorizon: 5}).RequestsSince, 6)
 	equal(t, lookUp(attempt, 0)+" "+lookUp(named, 0), "none named")
 
 	// The name is used again between a sweep's step and its collection.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 )
 
 // A chunk of an export is its format, whether it is the last, its number, some
@@ -17,6 +18,18 @@ const (
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// entrySize is what a stored key and its value take in a chunk.
+func entrySize(key, value int) int64 {
+	length := func(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
+	return int64(length(key) + key + length(value) + value)
+}
+
+// ChunkPayload is how much of a chunk is entries, which is what sizes count.
+func ChunkPayload(chunk []byte) int64 {
+	_, number := binary.Uvarint(chunk[min(2, len(chunk)):])
+	return int64(max(len(chunk)-2-max(number, 0)-checksumSize, 0))
+}
 
 // export is the progress of a view's export.
 type export struct {

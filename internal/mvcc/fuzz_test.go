@@ -40,7 +40,7 @@ func FuzzDecodeTombstones(f *testing.F) {
 			return
 		}
 		want := int64(never)
-		for _, ts := range tombstones.list {
+		for _, ts := range tombstones.all() {
 			if ts.span.Contains(key) && ts.timestamp > after {
 				want = min(want, ts.timestamp)
 			}

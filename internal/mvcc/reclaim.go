@@ -4,14 +4,21 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
 )
 
-// Space is reclaimed once the garbage is one part in worthCompacting of the whole
-// engine, from the spans of which it is as much.
-const worthCompacting = 8
+const (
+	// Space is reclaimed once the garbage is one part in worthCompacting of the whole
+	// engine, from the spans of which it is as much.
+	worthCompacting = 8
+	// Deleted data is worth more trouble than old versions, since its owner expects the room.
+	deletedWorthCompacting = 64
+	// deletedWaits is how many calls of Reclaim it may wait for writes to pause.
+	deletedWaits = 10
+)
 
 // removal is a span of stored keys, and how much was deleted from it.
 type removal struct {
@@ -25,6 +32,7 @@ type removals struct {
 	list    []removal // sorted, and apart from each other
 	bytes   int64
 	written int64 // to the engine, at the last call of take
+	waited  int   // the calls of take since there was enough
 }
 
 func (rs *removals) add(r removal) {
@@ -47,16 +55,19 @@ func (rs *removals) add(r removal) {
 }
 
 // take empties the list if it has reached a size, and no more than quiet bytes
-// have been written to the engine since the last call.
-func (rs *removals) take(enough, written, quiet int64) []removal {
+// have been written to the engine since the last call, or it has waited for that too often.
+func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	busy := written-rs.written > quiet
-	if rs.written = written; busy || rs.bytes < enough {
+	if rs.written = written; rs.bytes < enough {
+		return nil
+	}
+	if rs.waited++; busy && rs.waited <= waits {
 		return nil
 	}
 	list := rs.list
-	rs.list, rs.bytes = nil, 0
+	rs.list, rs.bytes, rs.waited = nil, 0, 0
 	return list
 }
 
@@ -65,8 +76,9 @@ func (rs *removals) take(enough, written, quiet int64) []removal {
 // if there is nothing to do. Call it every few seconds from the start: after Open,
 // inserts are slower until it has finished the first census.
 //
-// It compacts only while few writes are coming. Otherwise Pebble gets there by
-// itself, and at less cost, since a compaction by hand first forces a flush.
+// It compacts old versions away only while few writes are coming. Otherwise Pebble gets
+// there by itself, and at less cost, since a compaction by hand first forces a flush. But
+// nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := errors.Join(e.drain(), e.recount(recountStep)); err != nil {
 		return err
@@ -76,15 +88,26 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
 		return err
 	}
-	enough := max(m.Total().TablesSize/worthCompacting, memTable/256)
-	for _, r := range e.removed.take(enough, int64(m.WAL.BytesIn), memTable/8) {
+	compact := func(rs *removals, share int64, waits int) error {
+		enough := max(m.Total().TablesSize/share, memTable/256)
+		return e.compact(ctx, rs, rs.take(enough, int64(m.WAL.BytesIn), memTable/8, waits), share)
+	}
+	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
+}
+
+// compact puts back the removals that are less than one part in share of their spans.
+func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) error {
+	for i, r := range taken {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
-		if err != nil {
-			return err
+		if err == nil && r.bytes < int64(onDisk)/share {
+			rs.add(r)
+		} else if err == nil {
+			err = e.db.Compact(ctx, r.lower, r.upper, false)
 		}
-		if r.bytes < int64(onDisk)/worthCompacting {
-			e.removed.add(r)
-		} else if err := e.db.Compact(ctx, r.lower, r.upper, false); err != nil {
+		if err != nil {
+			for _, r := range taken[i:] {
+				rs.add(r)
+			}
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
 	b.add(opSet, b.e.censusHash(b.stored), b.stored, data)
+	b.grown += entrySize(len(b.stored), len(data))
 	b.added++
 }
 

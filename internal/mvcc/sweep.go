@@ -27,13 +27,24 @@ type Tally struct {
 	GarbageBytes, GarbageSince int64
 	// RequestsSince is the timestamp of the oldest named record, or 0.
 	RequestsSince int64
+	// StoredBytes is all that an export would carry.
+	StoredBytes int64
+	// DeletedBytes is the last values of the keys that have none now, and
+	// DeletedSince the earliest horizon at which a pass could remove one, or 0.
+	DeletedBytes, DeletedSince int64
+	// VacantAt is a horizon at which everything is garbage, or 0 if there is none.
+	VacantAt int64
 }
 
 // Garbage is what one step of a sweep found, for Engine.Collect.
 type Garbage struct {
 	stored []byte // the stored keys, each after its length
 	sizes  []uint32
-	extent removal
+	// exported is what the entries would take in an export.
+	exported int64
+	extent   removal
+	// deleted is set if it has the last value of a key.
+	deleted bool
 	// The keys with a version that only a tombstone hides. The cache must forget
 	// them before that is dropped; any other garbage is hidden there by a newer version.
 	uncovered []byte
@@ -46,6 +57,7 @@ func (g *Garbage) add(stored []byte, valueSize int) {
 	g.stored = appendBytes(g.stored, stored)
 	g.sizes = append(g.sizes, uint32(valueSize))
 	g.extent.bytes += int64(len(stored) + valueSize)
+	g.exported += entrySize(len(stored), valueSize)
 }
 
 // sweep is the state of a pass.
@@ -53,6 +65,8 @@ type sweep struct {
 	next  []byte // the stored key to go on from
 	done  bool
 	tally Tally
+	// lastToGo is the latest horizon at which an entry that is left will be garbage.
+	lastToGo int64
 
 	// The rest is about the key that the pass has reached.
 	owner, key []byte
@@ -60,6 +74,8 @@ type sweep struct {
 	// A deletion at or before the horizon hides the versions after it, so it is
 	// held back until they have all been listed.
 	held []byte
+	// valued is set once one of its versions has had a value.
+	valued bool
 }
 
 // Sweep takes the next step of a pass over the view, and returns the versions
@@ -77,6 +93,7 @@ func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error)
 		}
 	}
 	g.extent.lower, g.extent.upper = storedSpan(v.span)
+	defer func() { s.tally.StoredBytes -= g.exported }()
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
 		if err := s.visit(v.it.Iterator, v.tombstones, opts, g); err != nil {
@@ -97,7 +114,13 @@ func (v *View) Sweep(opts SweepOptions) (garbage *Garbage, done bool, err error)
 }
 
 // Tally is complete once Sweep is done.
-func (v *View) Tally() Tally { return v.sweep.tally }
+func (v *View) Tally() Tally {
+	t := v.sweep.tally
+	if t.GarbageBytes == t.StoredBytes {
+		t.VacantAt = max(v.sweep.lastToGo, 1)
+	}
+	return t
+}
 
 // visit reads the value only of a live version. Pebble keeps the others' values
 // in blocks of their own, which a sweep then need not load.
@@ -112,8 +135,9 @@ func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts SweepOpti
 		s.release(g)
 		s.owner = append(s.owner[:0], e.owner...)
 		s.key = appendUserKey(s.key[:0], e.owner)
-		s.newer = never
+		s.newer, s.valued = never, false
 	}
+	s.tally.StoredBytes += entrySize(len(stored), size)
 	switch {
 	case e.kind == kindVersion:
 		if end := s.visitVersion(stored, size, tombstones, opts.Horizon, g); e.timestamp <= opts.Last && opts.Last < end {
@@ -122,7 +146,7 @@ func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts SweepOpti
 			return err
 		}
 	case e.kind == kindAttempt && e.timestamp > opts.Horizon:
-		s.leave(size, e.timestamp)
+		s.leave(stored, size, e.timestamp)
 	case e.kind == kindRequest && e.timestamp > opts.RequestHorizon:
 		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
 	default:
@@ -138,11 +162,14 @@ func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, hor
 	s.newer, end = ts, min(replaced, deleted)
 	if isDeletion {
 		end = ts
+	} else if !s.valued {
+		s.valued = true
+		s.noteLastValue(size, end, horizon, g)
 	}
 	switch {
 	case end == never:
 	case end > horizon:
-		s.leave(size, end)
+		s.leave(stored, size, end)
 	case isDeletion && replaced > horizon:
 		s.held = append(s.held, stored...)
 	default:
@@ -154,9 +181,20 @@ func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, hor
 	return end
 }
 
+func (s *sweep) noteLastValue(size int, end, horizon int64, g *Garbage) {
+	switch {
+	case end <= horizon:
+		g.deleted = true
+	case end != never:
+		s.tally.DeletedBytes += int64(len(s.key) + size - nonceSize)
+		s.tally.DeletedSince = Earliest(s.tally.DeletedSince, end)
+	}
+}
+
 // leave counts an entry that a later horizon will make garbage.
-func (s *sweep) leave(size int, horizon int64) {
-	s.tally.GarbageBytes += int64(len(s.owner) + timestampSize + size)
+func (s *sweep) leave(stored []byte, size int, horizon int64) {
+	s.lastToGo = max(s.lastToGo, horizon)
+	s.tally.GarbageBytes += entrySize(len(stored), size)
 	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, horizon)
 }
 
@@ -198,6 +236,10 @@ func (e *Engine) Collect(g *Garbage) error {
 		e.shortcut.changed.noteKey(hash, at) // first, or a fill could bring the version back
 		e.cache.forget(hash, key)
 	}
-	e.removed.add(g.extent)
+	if g.deleted {
+		e.deleted.add(g.extent)
+	} else {
+		e.removed.add(g.extent)
+	}
 	return err
 }

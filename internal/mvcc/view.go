@@ -70,6 +70,29 @@ func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err erro
 	return key, actual, err
 }
 
+// StoredSplitKey is SplitKey by all that is stored, live or not. If one key holds the
+// middle and all the rest, it returns that key. It finds none if there is only one.
+func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
+	var owner []byte
+	var left int64
+	for ok := v.it.First(); ok; ok = v.it.Next() {
+		e, err := parseEntry(v.it.Key())
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(e.owner, owner) {
+			if owner = append(owner[:0], e.owner...); left > 0 {
+				if key = appendUserKey(key[:0], owner); left >= leftBytes {
+					break
+				}
+			}
+		}
+		value := v.it.LazyValue()
+		left += entrySize(len(v.it.Key()), value.Len())
+	}
+	return key, v.it.Error()
+}
+
 // cursor walks an iterator key by key.
 type cursor struct {
 	it          iterator

@@ -75,7 +75,7 @@ func (p *plan) balance() Step {
 }
 
 func (p *plan) mayMove() bool {
-	return len(p.c.track) > Replication && p.r.Backlog < busyBacklog && !slices.ContainsFunc(p.voters, p.unsteady)
+	return len(p.c.track) > Replication && !p.r.Dying && p.r.Backlog < busyBacklog && !slices.ContainsFunc(p.voters, p.unsteady)
 }
 
 // unsteady voters are waited for before anything moves. One that lags because it
@@ -207,7 +207,7 @@ func (p *plan) runLength() float64 { return min(max(p.leader.share/5, 1), longes
 // parts then begin, and multiply, elsewhere: so a young cluster spreads as fast
 // as it splits, rather than as fast as its founders can send.
 func (p *plan) escape() Step {
-	if !p.crowded() || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
+	if !p.crowded() || p.r.Dying || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
 		return Step{}
 	}
 	for range 8 {

@@ -67,6 +67,9 @@ type Range struct {
 	// Members are in the order in which they were added.
 	Members []Member
 	Load    float64
+	// Bytes is the size of its snapshot. Dying is as Size has it.
+	Bytes int64
+	Dying bool
 	// Left and Right are the stores that the neighbors are on or heading for, where known.
 	Left, Right []uint64
 	// Align is the stores that the range must move to in order to merge.

@@ -50,23 +50,48 @@ func (c *Cluster) SplitLoad(s *settings.Settings) int64 {
 	return min(s.RangeSplitLoad, max(int64(c.meanLoad/2), s.RangeSplitLoad/10, 4*s.RangeColdLoad))
 }
 
+// Size is how much a range holds.
+type Size struct {
+	// Live is its keys and their present values, and Deleted the last values of
+	// the keys that are kept only as history.
+	Live, Deleted int64
+	// Stored is all that a snapshot of it would carry.
+	Stored int64
+}
+
+// MaxStored is the most that a range should store. It leaves room for as much history
+// as live data, and a range may still double before its snapshot outgrows the budget.
+func MaxStored(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, s.SnapshotBudget/2) }
+
+// Dying reports whether most of a range is deleted, and will soon be dropped. Such
+// a range is moved only to repair it.
+func (z Size) Dying(s *settings.Settings) bool {
+	return z.Deleted > max(z.Live, min(s.RangeMaxBytes/16, 256<<10))
+}
+
 // TooLarge says why two ranges are too large to merge, or "". The result must
 // have room to grow, or it would soon split again.
-func TooLarge(s *settings.Settings, left, right int64) string {
-	limit := s.RangeMaxBytes / 4 * 3
-	if left == 0 || right == 0 {
-		limit = s.RangeMaxBytes
+func TooLarge(s *settings.Settings, left, right Size) string {
+	maxLive, maxStored := s.RangeMaxBytes, MaxStored(s)
+	if left.Live > 0 && right.Live > 0 {
+		maxLive = maxLive / 4 * 3
 	}
-	if left+right > limit {
-		return fmt.Sprintf("together they hold %d bytes, too near range.max-bytes", left+right)
+	if left.Live+right.Live > 0 && min(left.Stored, right.Stored) > 0 {
+		maxStored = maxStored / 4 * 3
+	}
+	switch live, stored := left.Live+right.Live, left.Stored+right.Stored; {
+	case live > maxLive:
+		return fmt.Sprintf("together they hold %d bytes, too near range.max-bytes", live)
+	case stored > maxStored:
+		return fmt.Sprintf("with their history and request records they hold %d bytes, and the limit is %d", stored, maxStored)
 	}
 	return ""
 }
 
 // Side is one range of a merge.
 type Side struct {
-	Stores    []uint64
-	LiveBytes int64
+	Stores []uint64
+	Stored int64
 }
 
 // Mover says which range must move before two can merge.
@@ -90,7 +115,7 @@ func ChooseMover(c *Cluster, left, right Side) Mover {
 	switch {
 	case leftMissing+rightMissing == 0:
 		return Neither
-	case leftCan && (!rightCan || left.LiveBytes < right.LiveBytes):
+	case leftCan && (!rightCan || left.Stored < right.Stored):
 		return LeftMoves
 	case rightCan:
 		return RightMoves

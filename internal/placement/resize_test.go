@@ -30,13 +30,33 @@ func TestWhoWantsToMerge(t *testing.T) {
 }
 
 func TestMergedRangeHasRoomToGrow(t *testing.T) {
-	s := settings.Settings{RangeMaxBytes: 1000}
+	s := settings.Settings{RangeMaxBytes: 1000, SnapshotBudget: 1 << 20}
 	for _, c := range []struct {
 		left, right int64
 		fits        bool
 	}{{400, 350, true}, {400, 351, false}, {1000, 0, true}, {0, 1000, true}, {0, 1001, false}, {999, 1, false}} {
-		if why := TooLarge(&s, c.left, c.right); (why == "") != c.fits {
+		if why := TooLarge(&s, Size{Live: c.left, Stored: c.left}, Size{Live: c.right, Stored: c.right}); (why == "") != c.fits {
 			t.Errorf("%d and %d: %q", c.left, c.right, why)
+		}
+	}
+}
+
+func TestHistoryCapsAMerge(t *testing.T) {
+	for _, c := range []struct {
+		budget      int64
+		left, right Size
+		fits        bool
+	}{
+		{1 << 20, Size{Stored: 1000}, Size{Stored: 1000}, true},
+		{1 << 20, Size{Stored: 1000}, Size{Stored: 1001}, false},
+		{1 << 20, Size{Live: 1, Stored: 1000}, Size{Stored: 500}, true},
+		{1 << 20, Size{Live: 1, Stored: 1000}, Size{Stored: 501}, false},
+		{1 << 20, Size{Live: 1, Stored: 2000}, Size{}, true},
+		{1000, Size{Stored: 250}, Size{Stored: 251}, false},
+	} {
+		s := settings.Settings{RangeMaxBytes: 1000, SnapshotBudget: c.budget}
+		if why := TooLarge(&s, c.left, c.right); (why == "") != c.fits {
+			t.Errorf("%+v: %q", c, why)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		r.saveLayout(b)
 	}
 	if r.data.Tombstones.Len() != tombstones {
-		r.saveTombstones(b)
+		r.tombstones.update(b, r.rangeID, r.data.Tombstones)
 	}
 	r.finishEntries(n)
 	r.saveProgress(b)

@@ -11,6 +11,8 @@ const (
 	// voterGrace is how long a voter that lacks the log gets to apply a split or a
 	// freeze by itself, before it is sent a snapshot.
 	voterGrace = 150 * time.Millisecond
+	// splitGrace is how long it waits for a range that is over the budget to split.
+	splitGrace = 10 * time.Second
 	// The log is held for a snapshot in flight, and a little after (R17).
 	holdInFlight = 5 * time.Minute
 	holdAfter    = 2 * time.Second
@@ -51,6 +53,9 @@ func (r *Replica) considerSnapshot(f *follower) {
 		return
 	}
 	since := r.needsSnapshotSince(f)
+	if since != 0 && r.splitsBeforeSnapshot() && r.host.Now() < since+splitGrace {
+		return
+	}
 	if since != 0 && (r.desc().Replica(f.replica).Learner || r.host.Now() >= since+voterGrace) {
 		f.offered = true
 		r.host.OfferSnapshot(r, f.store)

@@ -136,7 +136,7 @@ func (r *Replica) answerDigest(store uint64, q *wire.Digest) {
 		return
 	}
 	r.upkeep.digesting = true
-	r.host.Background(false, func() Job {
+	r.host.Background(Idle, func() Job {
 		if r.upkeep.digesting = able(); !r.upkeep.digesting {
 			return nil
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/seamkv/seam/internal/eval"
 	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -15,6 +16,12 @@ const (
 	// recognized by the version that it left (R3).
 	minHistory    = 10 * time.Second
 	sweepStepKeys = 2048
+	// reclaimEvery is how often the horizon may rise for deleted data, however long the history is.
+	reclaimEvery = 30 * time.Second
+	// A range that has span deletes all day is being counted for one part in
+	// recountShare of the time, and at least once in longestRecountPause.
+	recountShare        = 20
+	longestRecountPause = 10 * time.Second
 )
 
 // upkeep is the background work that a replica has under way.
@@ -23,7 +30,9 @@ type upkeep struct {
 	// counting is set while a sweep has taken over data.SizeStale.
 	counting bool
 	// swept is the horizon of the last whole sweep.
-	swept         int64
+	swept int64
+	// recountAt is when a span delete may next cause a sweep.
+	recountAt     time.Duration
 	checkpointing bool
 	// compareAt is when the replicas are next compared, if this one leads then.
 	compareAt time.Duration
@@ -40,7 +49,8 @@ func (r *Replica) raiseHorizons() bool {
 	h := &wire.Horizons{History: ago(time.Duration(keep)), Requests: ago(time.Duration(keepRequests))}
 	history := d.WorthSweeping(h.History, keep)
 	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
-	if !history && !requests || h.History < d.Horizon+keep/2 {
+	deleted := d.WorthReclaiming(h.History) && h.History >= d.Horizon+min(keep/2, int64(reclaimEvery))
+	if !deleted && (!history && !requests || h.History < d.Horizon+keep/2) {
 		return false
 	}
 	if r.env.Peers.Ahead() {
@@ -64,13 +74,39 @@ func (r *Replica) maybeSweep() {
 	}
 	since := d.OldestGarbage()
 	expired := since != 0 && since <= d.Horizon || d.RequestsSince != 0 && d.RequestsSince <= d.RequestHorizon
-	if d.SizeStale || expired && u.swept < d.Horizon {
-		u.sweepQueued = true
-		r.host.Background(d.SizeStale, r.startSweep)
+	urgency := Idle
+	switch {
+	case d.Divided, d.SizeStale && r.due(u.recountAt):
+		urgency = Urgent
+	case !expired || u.swept >= d.Horizon:
+		return
+	case d.Vacant():
+		urgency = Urgent // it takes no time
+	case d.WorthReclaiming(d.Horizon):
+		urgency = Reclaiming
 	}
+	u.sweepQueued = true
+	r.host.Background(urgency, r.startSweep)
+}
+
+// vacate clears a range in which all is garbage, without visiting its keys. The
+// sweep that follows finds nothing, and puts the sizes right.
+func (r *Replica) vacate() error {
+	if !r.state.HasData() || !r.data.Vacant() {
+		return nil
+	}
+	b := r.env.Engine.NewBatch()
+	if err := b.Clear(r.desc().Span()); err != nil {
+		return err
+	}
+	return b.Commit()
 }
 
 func (r *Replica) startSweep() Job {
+	if err := r.vacate(); err != nil {
+		r.host.Fail(err)
+		return nil
+	}
 	data, ok := r.pin()
 	if !ok {
 		r.upkeep.sweepQueued = false
@@ -79,7 +115,7 @@ func (r *Replica) startSweep() Job {
 	d := &r.data
 	r.upkeep.counting, d.SizeStale = d.SizeStale, false
 	return &sweepJob{
-		View: data, replica: r, epoch: r.View().epoch, live: d.LiveBytes, garbage: d.GarbageBytes,
+		View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d,
 		options: mvcc.SweepOptions{Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, MaxKeys: sweepStepKeys},
 	}
 }
@@ -89,8 +125,9 @@ type sweepJob struct {
 	replica *Replica
 	options mvcc.SweepOptions
 	// These are as they were when the data was pinned.
-	epoch         uint64
-	live, garbage int64
+	epoch  uint64
+	began  time.Duration
+	before eval.State
 }
 
 func (j *sweepJob) Step() (bool, error) {
@@ -118,22 +155,13 @@ func (r *Replica) finishSweep(j *sweepJob, tally mvcc.Tally) {
 		r.maybeSweep()
 		return
 	}
-	if d.Last > j.options.Last {
-		if d.GarbageBytes > j.garbage {
-			tally.GarbageSince = mvcc.Earliest(tally.GarbageSince, j.options.Last)
-		}
-		if d.RequestsSince != 0 {
-			tally.RequestsSince = mvcc.Earliest(tally.RequestsSince, j.options.Last)
-		}
-	}
-	d.LiveBytes = max(0, tally.LiveBytes+d.LiveBytes-j.live)
-	d.GarbageBytes = max(0, tally.GarbageBytes+d.GarbageBytes-j.garbage)
-	d.GarbageSince, d.RequestsSince = tally.GarbageSince, tally.RequestsSince
+	d.Recount(tally, &j.before)
+	u.recountAt = r.host.Now() + min(recountShare*(r.host.Now()-j.began), longestRecountPause)
 	d.Tombstones, u.swept = d.Tombstones.DropThrough(j.options.Horizon), j.options.Horizon
 
 	b := r.env.Engine.NewBatch()
 	r.saveProgress(b)
-	r.saveTombstones(b)
+	r.tombstones.update(b, r.rangeID, d.Tombstones)
 	if err := b.Commit(); err != nil {
 		r.host.Fail(err)
 		return

@@ -92,7 +92,7 @@ type Host interface {
 
 	// Background queues a scan of the replica's data. When its turn comes, start
 	// pins the data and returns the job, or nil.
-	Background(urgent bool, start func() Job)
+	Background(urgency Urgency, start func() Job)
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
@@ -115,6 +115,18 @@ type Scratch struct {
 	message raftpb.Message
 	record  []byte
 }
+
+// Urgency says who is waiting for a job.
+type Urgency int
+
+const (
+	// Idle jobs keep nobody waiting.
+	Idle Urgency = iota
+	// Reclaiming jobs give back the room of deleted data.
+	Reclaiming
+	// Urgent jobs hold up a split or a merge.
+	Urgent
+)
 
 // Job is blocking work, done off the worker one bounded step at a time.
 type Job interface {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/raftlog"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -62,19 +61,14 @@ func loadInitialized(env *Env, host Host, layout *wire.Layout) (*Replica, error)
 	r.id, r.layout = r.meta.Replica, layout
 
 	var progress wire.Progress
-	var tombstones mvcc.Tombstones
 	if err := env.readRecord(progressRecord, desc.Id, progress.UnmarshalVT); err != nil {
 		return nil, err
 	}
-	err := env.readRecord(tombstonesRecord, desc.Id, func(value []byte) (err error) {
-		tombstones, err = mvcc.DecodeTombstones(value)
-		return err
-	})
-	if err != nil {
+	if err := r.tombstones.load(env, desc.Id); err != nil {
 		return nil, err
 	}
 	r.applied, r.durable = position{progress.Index, progress.Term}, progress.Index
-	r.data, r.state = dataFrom(&progress, tombstones), r.settledState()
+	r.data, r.state = dataFrom(&progress, r.tombstones.saved), r.settledState()
 	if r.id == 0 || r.applied.index == 0 || r.applied.index+1 < r.log.FirstIndex() {
 		return nil, fmt.Errorf("%w: range %d has applied %d, but its log starts at %d", ErrCorrupt, desc.Id, r.applied.index, r.log.FirstIndex())
 	}

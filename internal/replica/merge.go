@@ -142,5 +142,13 @@ func (r *Replica) joinData(right *Replica) {
 	d.GarbageSince = mvcc.Earliest(d.GarbageSince, o.GarbageSince)
 	d.RequestsSince = mvcc.Earliest(d.RequestsSince, o.RequestsSince)
 	d.SizeStale = r.sizeStale() || right.sizeStale()
+	d.StoredBytes, d.Divided = d.StoredBytes+o.StoredBytes, d.Divided || o.Divided
+	d.DeletedBytes, d.DeletedSince = d.DeletedBytes+o.DeletedBytes, mvcc.Earliest(d.DeletedSince, o.DeletedSince)
+	if d.VacantAt == 0 || o.VacantAt == 0 {
+		d.VacantAt = 0
+	} else {
+		d.VacantAt = max(d.VacantAt, o.VacantAt)
+	}
+	r.upkeep.swept = min(r.upkeep.swept, right.upkeep.swept)
 	r.meter.busyAt = max(r.meter.busyAt, right.meter.busyAt)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/settings"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (r *Replica) seekMerge() {
 	if eager && (len(r.desc().End) == 0 || t.refusal != "") {
 		r.inviteLeft()
 	}
-	if wanted := eager || byHand || now < t.invitedUntil && r.unwilling() == ""; !wanted || len(r.desc().End) == 0 {
+	if wanted := eager || byHand || now < t.invitedUntil && !r.sizeStale() && r.unwilling() == ""; !wanted || len(r.desc().End) == 0 {
 		return
 	}
 	if now < t.askAt {
@@ -105,7 +106,28 @@ func (r *Replica) askIn(d time.Duration) {
 func (r *Replica) paceTime() time.Time { return time.Unix(0, int64(r.host.Now())) }
 
 func (r *Replica) terms(byHand bool) *wire.MergeTerms {
-	return &wire.MergeTerms{Route: r.View().Route(), LiveBytes: r.data.LiveBytes, ByHand: byHand}
+	size := r.size()
+	return &wire.MergeTerms{Route: r.View().Route(), LiveBytes: size.Live, SnapshotBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand}
+}
+
+func sizeIn(t *wire.MergeTerms) placement.Size {
+	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.SnapshotBytes}
+}
+
+// unfitToMerge says what about two ranges' sizes keeps them apart, or "". An operator
+// may merge any whose snapshot would fit in the budget.
+func unfitToMerge(s *settings.Settings, left, right *wire.MergeTerms, mover placement.Mover) string {
+	l, r := sizeIn(left), sizeIn(right)
+	switch why := placement.TooLarge(s, l, r); {
+	case left.ByHand && l.Stored+r.Stored > s.SnapshotBudget:
+		return "is too large: together they hold more than snapshot.max-staged-bytes"
+	case left.ByHand:
+	case why != "":
+		return "is too large: " + why
+	case mover == placement.LeftMoves && l.Dying(s), mover == placement.RightMoves && r.Dying(s):
+		return "is on other stores, and deleted data is not moved"
+	}
+	return ""
 }
 
 // inviteLeft gets a left neighbor that is not small itself to ask.
@@ -136,14 +158,13 @@ func (r *Replica) answerMergeQuestion(from uint64, question *wire.MergeTerms) {
 	case mover == placement.Blocked:
 		answer.Refusal = "is on other stores, and neither range can move"
 	case question.ByHand:
+		answer.Refusal = unfitToMerge(r.env.Settings, question, answer, mover)
 	case r.sizeStale():
 		answer.Refusal, answer.Passing = "is being measured", true
 	case r.unwilling() != "":
 		answer.Refusal = r.unwilling()
 	default:
-		if why := placement.TooLarge(r.env.Settings, question.LiveBytes, answer.LiveBytes); why != "" {
-			answer.Refusal = "is too large: " + why
-		}
+		answer.Refusal = unfitToMerge(r.env.Settings, question, answer, mover)
 	}
 	r.tell(from, left.Id, &wire.Control{MergeAnswer: answer})
 	switch {
@@ -158,7 +179,7 @@ func (r *Replica) answerMergeQuestion(from uint64, question *wire.MergeTerms) {
 
 func chooseMover(c *placement.Cluster, left, right *wire.MergeTerms) placement.Mover {
 	side := func(t *wire.MergeTerms) placement.Side {
-		return placement.Side{Stores: Voters(t.Route.Range), LiveBytes: t.LiveBytes}
+		return placement.Side{Stores: Voters(t.Route.Range), Stored: t.SnapshotBytes}
 	}
 	return placement.ChooseMover(c, side(left), side(right))
 }

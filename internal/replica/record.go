@@ -45,7 +45,7 @@ func (l *metaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 func (r *Replica) saveAll(w metaWriter) {
 	r.saveLayout(w)
 	r.saveProgress(w)
-	r.saveTombstones(w)
+	r.tombstones.replace(w, r.rangeID, r.data.Tombstones)
 }
 
 func (r *Replica) saveLayout(w metaWriter) {
@@ -61,14 +61,6 @@ func (r *Replica) saveProgress(w metaWriter) {
 	w.SetMeta(key, value)
 }
 
-func (r *Replica) saveTombstones(w metaWriter) {
-	if key := recordKey(tombstonesRecord, r.rangeID); r.data.Tombstones.Len() == 0 {
-		w.DeleteMeta(key)
-	} else {
-		w.SetMeta(key, r.data.Tombstones.Encode())
-	}
-}
-
 func (r *Replica) progress() *wire.Progress {
 	d := &r.data
 	return &wire.Progress{
@@ -76,6 +68,7 @@ func (r *Replica) progress() *wire.Progress {
 		Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		RequestsSince: d.RequestsSince, SizeStale: r.sizeStale(),
+		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
 }
 
@@ -84,10 +77,11 @@ func dataFrom(p *wire.Progress, tombstones mvcc.Tombstones) eval.State {
 		Last: p.Last, Horizon: p.Horizon, RequestHorizon: p.RequestHorizon, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
 		RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: tombstones,
+		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}
 }
 
-// readRecord passes a record to decode, if it exists.
+// readRecord passes a record to decode, if it exists; or each of them, if there are many.
 func (e *Env) readRecord(kind byte, rangeID uint64, decode func([]byte) error) error {
 	return e.Engine.ScanMeta(recordKey(kind, rangeID), func(_, value []byte) error {
 		if err := decode(value); err != nil {

@@ -29,6 +29,8 @@ type Replica struct {
 	applied position
 	// durable is the index up to which the applied state would survive a power cut.
 	durable uint64
+	// tombstones is how much of data.Tombstones the engine has.
+	tombstones tombstoneRecords
 
 	log  *raftlog.Range
 	meta raftlog.Meta
@@ -87,7 +89,7 @@ func (r *Replica) Info() *seampb.ReplicaInfo {
 	v := r.View()
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Last: v.Last, Horizon: v.horizon,
-		LiveBytes: v.LiveBytes, Load: r.meter.load(), WaitingFor: v.WaitingFor, Snapshots: v.snapshots,
+		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: v.WaitingFor, Snapshots: v.snapshots,
 	}
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}

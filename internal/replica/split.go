@@ -85,8 +85,10 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 // last and the horizons (R1); the sizes are guesses until a sweep has counted.
 func (r *Replica) divideData(leftBytes int64, right *seampb.Descriptor) eval.State {
 	left := &r.data
-	left.SizeStale = r.sizeStale() || left.LiveBytes > 0
+	left.Divided = left.StoredBytes > 0 // either half may have all of it
+	left.SizeStale = r.sizeStale() || left.Divided
 	left.GarbageBytes /= 2
+	left.DeletedBytes /= 2
 	other := *left
 	left.LiveBytes = min(leftBytes, left.LiveBytes)
 	other.LiveBytes -= left.LiveBytes

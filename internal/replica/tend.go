@@ -106,6 +106,8 @@ func (r *Replica) doChores() (idle bool) {
 	}
 	step := r.nextPlacement()
 	switch {
+	case step.Action == placement.AddLearner && r.splitsBeforeSnapshot():
+		r.tendSplit()
 	case (step.Repair || step.BeforeSplit) && r.takeStep(step):
 	case step.Repair && r.reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && r.splitCanWait():

@@ -57,6 +57,7 @@ func (r *Replica) tick() {
 	}
 	r.meter.sample(r.host.Now(), r.env)
 	r.expireCalls()
+	r.maybeSweep()
 	switch {
 	case r.recovery != nil:
 		r.tickRecovery()

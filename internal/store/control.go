@@ -155,8 +155,9 @@ func (c *control) lost(store uint64) {
 func (c *control) close() {
 	c.sender.Close()
 	c.receiver.Close()
-	c.store.urgentJobs.close()
-	c.store.idleJobs.close()
+	for i := range c.store.jobs {
+		c.store.jobs[i].close()
+	}
 }
 
 func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
@@ -180,7 +181,7 @@ func (c *control) Send(store uint64, t *wire.Transfer) {
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	c := w.store.control
 	offer := transfer.Offer{
-		To: store, Bytes: r.View().LiveBytes,
+		To: store, Bytes: r.View().StoredBytes,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},

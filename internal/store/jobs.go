@@ -23,11 +23,8 @@ type queuedJob struct {
 	start  func() replica.Job
 }
 
-func (w *worker) Background(urgent bool, start func() replica.Job) {
-	q := &w.store.idleJobs
-	if urgent {
-		q = &w.store.urgentJobs
-	}
+func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
+	q := &w.store.jobs[urgency]
 	q.mu.Lock()
 	q.waiting = append(q.waiting, queuedJob{w, start})
 	q.mu.Unlock()

@@ -27,7 +27,9 @@ var (
 	snapshotPace = pace{5 * time.Millisecond, 16, 250 * time.Millisecond}
 	// A split or a merge is waiting for an urgent job.
 	urgentPace = pace{5 * time.Millisecond, 3, 250 * time.Millisecond}
-	idlePace   = pace{1500 * time.Microsecond, 16, 5 * time.Second}
+	// The room of deleted data is promised within minutes.
+	reclaimPace = pace{3 * time.Millisecond, 4, time.Second}
+	idlePace    = pace{1500 * time.Microsecond, 16, 5 * time.Second}
 )
 
 func (p pace) rest(worked, pressure time.Duration) time.Duration {

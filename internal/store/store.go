@@ -47,8 +47,8 @@ type Store struct {
 	scans     scanQueue
 	syncer    syncer
 	ids       idPool
-	// Scans of whole ranges are queued, the ones that a decision awaits apart.
-	urgentJobs, idleJobs jobQueue
+	// Scans of whole ranges are queued by their urgency.
+	jobs [replica.Urgent + 1]jobQueue
 
 	// logBusySince is when the log's current sync began, or 0.
 	logBusySince atomic.Int64
@@ -72,7 +72,9 @@ func Open(cfg Config) (*Store, error) {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
 	s.env.MergePace = rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)
-	s.urgentJobs, s.idleJobs = jobQueue{pace: urgentPace, slots: 2}, jobQueue{pace: idlePace, slots: 1}
+	s.jobs = [...]jobQueue{
+		replica.Idle: {pace: idlePace, slots: 1}, replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
+	}
 	s.confirmer.limit = max(cfg.Settings.NodeMemory/32, 16<<20)
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1

@@ -91,7 +91,7 @@ func (r *Receiver) consider(t *incoming) {
 }
 
 func (t *incoming) bytes() int64 {
-	return max(0, t.header.Progress.LiveBytes+t.header.Progress.GarbageBytes)
+	return max(0, t.header.Progress.StoredBytes)
 }
 
 func (r *Receiver) askForMore(t *incoming, err error) {

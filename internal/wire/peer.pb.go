@@ -93,6 +93,8 @@ const (
 	Transfer_NEXT      Transfer_Kind = 3
 	Transfer_INSTALLED Transfer_Kind = 4
 	Transfer_REFUSED   Transfer_Kind = 5
+	// The receiver is still there.
+	Transfer_WAIT Transfer_Kind = 6
 )
 
 // Enum value maps for Transfer_Kind.
@@ -104,6 +106,7 @@ var (
 		3: "NEXT",
 		4: "INSTALLED",
 		5: "REFUSED",
+		6: "WAIT",
 	}
 	Transfer_Kind_value = map[string]int32{
 		"OFFER":     0,
@@ -112,6 +115,7 @@ var (
 		"NEXT":      3,
 		"INSTALLED": 4,
 		"REFUSED":   5,
+		"WAIT":      6,
 	}
 )
 
@@ -878,7 +882,10 @@ type MergeTerms struct {
 	// In an answer: why not.
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The refusal will not last long.
-	Passing       bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
+	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
+	// What a snapshot would carry, and how much of the data is deleted.
+	SnapshotBytes int64 `protobuf:"varint,40,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	DeletedBytes  int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +953,20 @@ func (x *MergeTerms) GetPassing() bool {
 		return x.Passing
 	}
 	return false
+}
+
+func (x *MergeTerms) GetSnapshotBytes() int64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *MergeTerms) GetDeletedBytes() int64 {
+	if x != nil {
+		return x.DeletedBytes
+	}
+	return 0
 }
 
 // RecoveryQuestion comes from a replica whose disk may be old (R19).
@@ -1211,12 +1232,14 @@ type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Transfer_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.wire.v1.Transfer_Kind" json:"kind,omitempty"`
 	// Chosen by the sender.
-	Id            uint64          `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Header        *SnapshotHeader `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
-	Sequence      uint64          `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Chunk         []byte          `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Last          bool            `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
-	Reason        string          `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Id       uint64          `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Header   *SnapshotHeader `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	Sequence uint64          `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Chunk    []byte          `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Last     bool            `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Reason   string          `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In an offer, the most that the snapshot holds. In a NEXT, about how large a chunk may be.
+	Bytes         int64 `protobuf:"varint,40,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1321,13 @@ func (x *Transfer) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Transfer) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type SnapshotHeader struct {
@@ -1532,7 +1562,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x9e\x01\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xea\x01\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -1540,7 +1570,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12\x17\n" +
 	"\aby_hand\x18\x03 \x01(\bR\x06byHand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
-	"\apassing\x18\x05 \x01(\bR\apassing\"X\n" +
+	"\apassing\x18\x05 \x01(\bR\apassing\x12%\n" +
+	"\x0esnapshot_bytes\x18( \x01(\x03R\rsnapshotBytes\x12#\n" +
+	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\"X\n" +
 	"\x10RecoveryQuestion\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
@@ -1557,7 +1589,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"9\n" +
 	"\tConfirmed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xaf\x02\n" +
+	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xcf\x02\n" +
 	"\bTransfer\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.seam.wire.v1.Transfer.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x124\n" +
@@ -1565,7 +1597,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"N\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
+	"\x05bytes\x18( \x01(\x03R\x05bytes\"X\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\t\n" +
 	"\x05CHUNK\x10\x01\x12\n" +
@@ -1573,7 +1606,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06CANCEL\x10\x02\x12\b\n" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
-	"\aREFUSED\x10\x05\"\xca\x01\n" +
+	"\aREFUSED\x10\x05\x12\b\n" +
+	"\x04WAIT\x10\x06\"\xca\x01\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +

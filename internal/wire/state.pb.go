@@ -303,6 +303,11 @@ type Progress struct {
 	GarbageSince   int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
 	RequestsSince  int64                  `protobuf:"fixed64,10,opt,name=requests_since,json=requestsSince,proto3" json:"requests_since,omitempty"`
 	SizeStale      bool                   `protobuf:"varint,11,opt,name=size_stale,json=sizeStale,proto3" json:"size_stale,omitempty"`
+	StoredBytes    int64                  `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Divided        bool                   `protobuf:"varint,41,opt,name=divided,proto3" json:"divided,omitempty"`
+	DeletedBytes   int64                  `protobuf:"varint,42,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	DeletedSince   int64                  `protobuf:"fixed64,43,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
+	VacantAt       int64                  `protobuf:"fixed64,44,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -412,6 +417,41 @@ func (x *Progress) GetSizeStale() bool {
 		return x.SizeStale
 	}
 	return false
+}
+
+func (x *Progress) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetDivided() bool {
+	if x != nil {
+		return x.Divided
+	}
+	return false
+}
+
+func (x *Progress) GetDeletedBytes() int64 {
+	if x != nil {
+		return x.DeletedBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetDeletedSince() int64 {
+	if x != nil {
+		return x.DeletedSince
+	}
+	return 0
+}
+
+func (x *Progress) GetVacantAt() int64 {
+	if x != nil {
+		return x.VacantAt
+	}
+	return 0
 }
 
 // Grave outlives a replica (R6).
@@ -1226,7 +1266,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
-	"\boutvoted\x18\a \x01(\x04R\boutvoted\"\xdf\x02\n" +
+	"\boutvoted\x18\a \x01(\x04R\boutvoted\"\x83\x04\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1241,7 +1281,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0erequests_since\x18\n" +
 	" \x01(\x10R\rrequestsSince\x12\x1d\n" +
 	"\n" +
-	"size_stale\x18\v \x01(\bR\tsizeStale\"L\n" +
+	"size_stale\x18\v \x01(\bR\tsizeStale\x12!\n" +
+	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12\x18\n" +
+	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
+	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
+	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"L\n" +
 	"\x05Grave\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12)\n" +
 	"\x05proof\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05proof\"x\n" +
