@@ -1828,7 +1828,9 @@ type ReplicaInfo struct {
 	// Stores that must answer before this restarted replica takes part again.
 	WaitingFor []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Snapshots that the replica has installed since its node started.
-	Snapshots     uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The most that a snapshot would carry: live data, history, tombstones and request records.
+	StoredBytes   int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1931,13 @@ func (x *ReplicaInfo) GetWaitingFor() []uint64 {
 func (x *ReplicaInfo) GetSnapshots() uint32 {
 	if x != nil {
 		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
 	}
 	return 0
 }
@@ -2306,7 +2315,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa6\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc9\x02\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2320,7 +2329,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vwaiting_for\x18\t \x03(\x04R\n" +
 	"waitingFor\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
-	" \x01(\rR\tsnapshots\"M\n" +
+	" \x01(\rR\tsnapshots\x12!\n" +
+	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -457,6 +457,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Load = m.Load
 	r.MergeStatus = m.MergeStatus
 	r.Snapshots = m.Snapshots
+	r.StoredBytes = m.StoredBytes
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1172,6 +1173,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		}
 	}
 	if this.Snapshots != that.Snapshots {
+		return false
+	}
+	if this.StoredBytes != that.StoredBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2472,6 +2476,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Snapshots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshots))
 		i--
@@ -3237,6 +3248,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.Snapshots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Snapshots))
+	}
+	if m.StoredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6507,6 +6521,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Snapshots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
+			}
+			m.StoredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10160,6 +10193,25 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Snapshots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
+			}
+			m.StoredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/mvcc"
 )
 
 func asReplay(w *seampb.Write) *seampb.Write {

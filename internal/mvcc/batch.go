@@ -105,6 +105,7 @@ func (b *Batch) announce() {
 		}
 		b.e.census.add(c.hash)
 		if stored[at] == kindVersion {
+			b.e.gaps.written(stored, at)
 			b.stored = appendUserKey(b.stored[:0], stored[:at])
 			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
 		}
@@ -195,7 +196,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 		return nil, false, err
 	}
 	c := cursor{it: it}
-	err = c.eachKey(never, func(key []byte, v Version) bool {
+	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
 			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
 		}

@@ -123,5 +123,6 @@ func (e *Engine) spanChanged(span keys.Span) error {
 	position, err := e.position()
 	e.shortcut.changed.noteSpan(span, position)
 	e.cache.void(span)
+	e.gaps.forget(storedSpan(span))
 	return err
 }

@@ -65,6 +65,7 @@ type Engine struct {
 	failure            atomic.Pointer[error]
 	syncs              atomic.Uint64
 	lookups, shortcuts atomic.Int64
+	gaps               gaps
 	removed, deleted   removals
 	prefaulted         sync.Once
 	janitor            janitor

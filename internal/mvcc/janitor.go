@@ -73,4 +73,5 @@ func (e *Engine) Tidy() {
 	e.backoff.end(false)
 	e.refreshShortcut()
 	e.janitor.tidy()
+	e.gaps.tidy()
 }

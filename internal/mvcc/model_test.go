@@ -152,7 +152,7 @@ func (w *world) deleteSpan(s keys.Span) {
 	live, ok, err := w.b.LiveKeys(s, w.tombstones, len(awkwardKeys))
 	check(w, err)
 	want, _ := w.model.scan(s, w.last)
-	equal(w, ok && len(live) == len(want), true)
+	equal(w, ok && len(live) == len(want), !w.tombstones.covers(s.Start))
 
 	w.tombstones = w.tombstones.Add(s, w.last)
 	for key := range w.model {

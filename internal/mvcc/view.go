@@ -20,18 +20,21 @@ type View struct {
 	cursor
 	span       keys.Span
 	tombstones Tombstones
-	export     export
-	sweep      sweep
+	// gap is the one that the span began in just before it was pinned, or nil.
+	gap    *gap
+	export export
+	sweep  sweep
 }
 
 // Pin opens a view, which must be closed.
 func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
 	lower, upper := storedSpan(span)
+	gap := e.gaps.at(lower)
 	it, err := e.iterateOften(lower, upper, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones}, nil
+	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones, gap: gap}, nil
 }
 
 // Close releases the view. It may be called again.
@@ -46,15 +49,35 @@ func (v *View) Close() {
 // it returns false. The item and its bytes are valid only during the call.
 func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	item := new(seampb.Item)
-	return v.eachKey(at, func(key []byte, version Version) bool {
-		if !v.tombstones.visible(key, version, at).Live() {
+	lower, upper := storedSpan(v.span)
+	from, _ := v.gap.skip(lower, at)
+	if v.gap != nil {
+		v.gap.used.Store(v.e.gaps.ticks.Load())
+	}
+	v.it.ResetStats()
+	inGap := true
+	err := v.eachKey(from, at, func(key []byte, version Version) bool {
+		live := v.tombstones.visible(key, version, at).Live()
+		if inGap && (live || v.newer) {
+			if inGap = false; v.steppedOverGap() {
+				v.e.gaps.learn(v.gap, lower, appendKey(nil, key, kindFirst), at)
+			}
+		}
+		if !live {
 			return true
 		}
 		item.Key, item.Value = key, version.Value
 		item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
 		return fn(item)
 	})
+	if err == nil && inGap && v.steppedOverGap() {
+		v.e.gaps.learn(v.gap, lower, upper, at)
+	}
+	return err
 }
+
+// steppedOverGap asks Pebble, which also steps over what was swept until that is compacted.
+func (v *View) steppedOverGap() bool { return v.it.Stats().InternalStats.PointCount >= minGap }
 
 // SplitKey returns the first live key with at least leftBytes of live data, and
 // at least one live key, before it, and how much there is. It may find none.
@@ -97,12 +120,14 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 type cursor struct {
 	it          iterator
 	key, target []byte // scratch
+	// newer is set if the present key has a version later than the time asked for.
+	newer bool
 }
 
 // eachKey calls fn for each key under which anything is stored, with its newest
-// version at a timestamp, or the zero Version.
-func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) error {
-	for ok := c.it.First(); ok; {
+// version at a timestamp, or the zero Version. It begins as resume does.
+func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (more bool)) error {
+	for ok := c.resume(from); ok; {
 		e, err := parseEntry(c.it.Key())
 		if err != nil {
 			return err
@@ -111,7 +136,7 @@ func (c *cursor) eachKey(at int64, fn func(key []byte, v Version) (more bool)) e
 		c.target = append(append(c.target[:0], e.owner...), kindVersion)
 		prefix := len(c.target)
 
-		if e.kind == kindVersion && e.timestamp > at {
+		if c.newer = e.kind == kindVersion && e.timestamp > at; c.newer {
 			c.target = appendTimestamp(c.target, at)
 			if ok = c.advance(); !ok && c.it.Error() != nil {
 				break

@@ -107,11 +107,11 @@ func (r *Replica) paceTime() time.Time { return time.Unix(0, int64(r.host.Now())
 
 func (r *Replica) terms(byHand bool) *wire.MergeTerms {
 	size := r.size()
-	return &wire.MergeTerms{Route: r.View().Route(), LiveBytes: size.Live, SnapshotBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand}
+	return &wire.MergeTerms{Route: r.View().Route(), LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand}
 }
 
 func sizeIn(t *wire.MergeTerms) placement.Size {
-	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.SnapshotBytes}
+	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.StoredBytes}
 }
 
 // unfitToMerge says what about two ranges' sizes keeps them apart, or "". An operator
@@ -179,7 +179,7 @@ func (r *Replica) answerMergeQuestion(from uint64, question *wire.MergeTerms) {
 
 func chooseMover(c *placement.Cluster, left, right *wire.MergeTerms) placement.Mover {
 	side := func(t *wire.MergeTerms) placement.Side {
-		return placement.Side{Stores: Voters(t.Route.Range), Stored: t.SnapshotBytes}
+		return placement.Side{Stores: Voters(t.Route.Range), Stored: t.StoredBytes}
 	}
 	return placement.ChooseMover(c, side(left), side(right))
 }

@@ -884,7 +884,7 @@ type MergeTerms struct {
 	// The refusal will not last long.
 	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
 	// What a snapshot would carry, and how much of the data is deleted.
-	SnapshotBytes int64 `protobuf:"varint,40,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	StoredBytes   int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	DeletedBytes  int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -955,9 +955,9 @@ func (x *MergeTerms) GetPassing() bool {
 	return false
 }
 
-func (x *MergeTerms) GetSnapshotBytes() int64 {
+func (x *MergeTerms) GetStoredBytes() int64 {
 	if x != nil {
-		return x.SnapshotBytes
+		return x.StoredBytes
 	}
 	return 0
 }
@@ -1562,7 +1562,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xea\x01\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xe6\x01\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -1570,8 +1570,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12\x17\n" +
 	"\aby_hand\x18\x03 \x01(\bR\x06byHand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
-	"\apassing\x18\x05 \x01(\bR\apassing\x12%\n" +
-	"\x0esnapshot_bytes\x18( \x01(\x03R\rsnapshotBytes\x12#\n" +
+	"\apassing\x18\x05 \x01(\bR\apassing\x12!\n" +
+	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\"X\n" +
 	"\x10RecoveryQuestion\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +

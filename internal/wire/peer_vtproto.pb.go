@@ -217,7 +217,7 @@ func (m *MergeTerms) CloneVT() *MergeTerms {
 	r.ByHand = m.ByHand
 	r.Refusal = m.Refusal
 	r.Passing = m.Passing
-	r.SnapshotBytes = m.SnapshotBytes
+	r.StoredBytes = m.StoredBytes
 	r.DeletedBytes = m.DeletedBytes
 	if rhs := m.Route; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Route }); ok {
@@ -742,7 +742,7 @@ func (this *MergeTerms) EqualVT(that *MergeTerms) bool {
 	if this.Passing != that.Passing {
 		return false
 	}
-	if this.SnapshotBytes != that.SnapshotBytes {
+	if this.StoredBytes != that.StoredBytes {
 		return false
 	}
 	if this.DeletedBytes != that.DeletedBytes {
@@ -1698,8 +1698,8 @@ func (m *MergeTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.SnapshotBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
+	if m.StoredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2550,8 +2550,8 @@ func (m *MergeTerms) SizeVT() (n int) {
 	if m.Passing {
 		n += 2
 	}
-	if m.SnapshotBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
+	if m.StoredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
 	if m.DeletedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedBytes))
@@ -4684,9 +4684,9 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 			m.Passing = bool(v != 0)
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
 			}
-			m.SnapshotBytes = 0
+			m.StoredBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4696,7 +4696,7 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SnapshotBytes |= int64(b&0x7F) << shift
+				m.StoredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7913,9 +7913,9 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Passing = bool(v != 0)
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
 			}
-			m.SnapshotBytes = 0
+			m.StoredBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7925,7 +7925,7 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SnapshotBytes |= int64(b&0x7F) << shift
+				m.StoredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
