@@ -67,6 +67,9 @@ type Config struct {
 	MaxPending int
 	// Local is for a client that runs inside a node, and stands in for Endpoints.
 	Local Local
+	// Detour is for such a client too. It returns a way to a node that cannot be
+	// reached directly, or nil.
+	Detour func(addr string) Dialer
 }
 
 // Local is a shortcut to the node that a client runs in.

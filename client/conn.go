@@ -128,7 +128,7 @@ func (cn *conn) handshake() error {
 	c := cn.n.c
 	timeout := time.AfterFunc(dialTimeout, func() { cn.cancel(errSilent) })
 	defer timeout.Stop()
-	link, err := c.dial(cn.ctx, cn.n.addr)
+	link, err := c.dial(cn.ctx, cn.n.addr, cn.dialer())
 	if err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ type link struct {
 }
 
 // dial returns a link that ends with ctx.
-func (c *Client) dial(ctx context.Context, addr string) (*link, error) {
-	raw, err := c.connect(ctx, addr)
+func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, error) {
+	raw, err := connect(ctx)
 	if err != nil {
 		return nil, err
 	}

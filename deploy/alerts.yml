@@ -126,3 +126,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load its certificate's files. It uses the last good ones, and could not restart."
           action: Its log says why. Copy the certificate and its key together.
+
+      - alert: SeamLinkCut
+        expr: seam_peers_relayed > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} of its peers only through another node."
+          action: Requests are served, but the loss of that other node may stop them. Look at the network and the firewalls.

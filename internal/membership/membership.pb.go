@@ -271,7 +271,7 @@ type Usage struct {
 	NeedsTcp bool `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
 	// How long the store has lately kept a write waiting.
 	DelayMicros uint32 `protobuf:"varint,7,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
-	// Stores whose heartbeats have just stopped. The failure detector takes seconds longer.
+	// Stores that this one cannot use. The failure detector takes seconds longer, or never knows.
 	Missed []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	// The bytes of its replicas that are not garbage, and the size and free space of its disk.
 	DataBytes     int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`

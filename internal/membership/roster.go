@@ -138,6 +138,8 @@ type Member struct {
 	Facts   *Facts
 	Status  placement.Status
 	Leaving bool
+	// Unusable is set if the failure detector hears the store, and its peers miss it.
+	Unusable bool
 }
 
 // Address says where clients find the store.
@@ -167,7 +169,7 @@ func (r *roster) live(e *entry) bool {
 	return e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}]
 }
 
-// missed returns the stores whose heartbeats have stopped, by this store's own
+// missed returns the stores that cannot be used, by this store's own
 // account or by that of two witnesses. One alone may itself be the one cut off.
 func (r *roster) missed(witness func(*entry) bool) map[uint64]bool {
 	once, missed := map[uint64]bool{}, map[uint64]bool{}
@@ -203,8 +205,8 @@ func (v *View) expireBy(at time.Time) {
 	}
 }
 
-// view judges every store as of now. Being missed makes a store silent and starts
-// its clock, but only one that the failure detector has lost too is ever dead.
+// view judges every store as of now. One that is missed is silent, and in time dead,
+// whatever the failure detector says.
 //
 // Being replaced at an address is worked out afresh each time, never recorded:
 // only a running store raises its version, so it wins in the end, even when it is
@@ -222,6 +224,7 @@ func (r *roster) view(now time.Time) *View {
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
+		m.Unusable = r.live(e) && missed[e.Store]
 		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}
 		} else if e.silentSince.IsZero() {
@@ -236,8 +239,6 @@ func (r *roster) view(now time.Time) *View {
 		case e.rumored:
 			m.Status = placement.Live
 			v.expireBy(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
-		case r.live(e):
-			m.Status = placement.Silent
 		case now.Before(death):
 			m.Status = placement.Silent
 			v.expireBy(death)
@@ -253,7 +254,7 @@ func (r *roster) view(now time.Time) *View {
 		stores[i] = placement.Store{
 			ID: m.Store, Life: f.GetLife(), Zone: f.GetZone(), Machine: f.GetMachine(),
 			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
-			Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
+			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
 			Delay: time.Duration(u.GetDelayMicros()) * time.Microsecond,
 		}
 	}

@@ -59,9 +59,10 @@ func TestMissedHeartbeatsStartTheClock(t *testing.T) {
 	expectStatus(t, report(2), 4, placement.Live)
 	expectStatus(t, report(1, 4), 4, placement.Silent)
 
-	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Silent)
-	delete(r.alive, place{4, "d"})
-	expectStatus(t, r.view(start.Add(time.Minute)), 4, placement.Dead)
+	expectStatus(t, r.view(start.Add(time.Minute-1)), 4, placement.Silent)
+	if m, _ := r.view(start.Add(time.Minute)).Member(4); m.Status != placement.Dead || !m.Unusable {
+		t.Errorf("a store that answers only gossip is %+v", m)
+	}
 }
 
 func TestStoresThatWereCutOffAreNotBelievedAtOnce(t *testing.T) {

@@ -21,7 +21,9 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 // serveClients adds the etcd API to the node's services, and opens them.
 func (n *Node) serveClients() (err error) {
-	n.client, err = client.New(client.Config{Local: local{n.server}, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
+	n.client, err = client.New(client.Config{
+		Local: local{n.server}, Detour: n.detour, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
+	})
 	if err != nil {
 		return err
 	}

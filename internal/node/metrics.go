@@ -78,6 +78,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.server(c.n.server)
 	s.strangers(c.n)
 	s.network(in.traffic())
+	s.gauge("peers_relayed", "Stores that this one reaches only through a third.", float64(stats.Relayed))
 	status, _ := c.n.server.Status(c.n.ctx, nil)
 	s.cluster(status)
 }

@@ -75,9 +75,12 @@ func (t *Table) Refused(store uint64) *Change {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(store)
+	if p.directEcho < p.refusedAt {
+		return nil // it is no news, and a relay may have got through since
+	}
 	if p.refusedAt = now; p.health == Silent {
 		return nil
 	}
-	p.health, p.missed = Silent, true
+	t.fallSilent(p)
 	return &Change{Store: store}
 }

@@ -68,8 +68,9 @@ type peer struct {
 	adoptedAt time.Duration
 	health    Health
 	lagging   bool
-	// missed is whether it was being watched when it last fell silent.
-	missed bool
+	// uselessTicks is how long it has been watched, and silent or sick.
+	uselessTicks int
+	path
 	// heard is the latest reading of its clock, and echo the latest of ours that
 	// it has returned.
 	heard int64
@@ -167,6 +168,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
 	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	b.Delay = int64(t.delay.Duration)
+	p.describePath(b)
 	if !b.Bulk {
 		p.sentAt = now
 	}
@@ -191,12 +193,18 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		if b.Greeting {
 			return false, nil, nil
 		}
-		return false, t.stamp(&wire.Batch{Greeting: true}, &peer{id: b.From, boot: b.FromBoot, heard: b.Sent}, now), nil
+		caller := &peer{id: b.From, boot: b.FromBoot, heard: b.Sent}
+		caller.notePath(&wire.Batch{Via: b.Via, Sent: b.Sent})
+		reply = t.stamp(&wire.Batch{Greeting: true}, caller, now)
+		reply.Via = b.Via
+		return false, reply, nil
 	}
 	restarted := newBoot && p.boot != 0
 	if newBoot {
 		p.boot, p.adoptedAt, p.heard, p.steady = b.FromBoot, now, 0, steadiness{}
+		p.heardDirectly = 0
 	}
+	p.notePath(b)
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
 	}
@@ -238,19 +246,25 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 	t.delay.fade()
 	var votes []vote
 	anySick := false
-	for _, p := range t.sorted() {
+	all := t.sorted()
+	for _, p := range all {
 		p.delay.fade()
 		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {
-			p.health, p.missed = Silent, now < p.watchUntil
+			t.fallSilent(p)
 			changes = append(changes, Change{Store: p.id})
 		}
 		anySick = anySick || p.health == Sick
 		if p.health != Silent {
 			votes = append(votes, vote{p.wallOffset, now < p.steady.doubtedUntil})
 		}
-		if now < max(p.watchUntil, p.watchedUntil) && now-p.sentAt >= Interval/2 {
+		if t.countUseless(p); now >= max(p.watchUntil, p.watchedUntil) {
+			p.unechoed = 0
+			continue
+		}
+		if p.unechoed++; now-p.sentAt >= Interval/2 {
 			heartbeats = append(heartbeats, t.stamp(&wire.Batch{}, p, now))
 		}
+		heartbeats = append(heartbeats, t.probes(p, all, now)...)
 	}
 	t.anySick.Store(anySick)
 	t.clock.agree(votes, now)

@@ -47,7 +47,7 @@ func (w *world) boot(id, boot uint64, skew time.Duration) *store {
 
 // send reports whether the batch was admitted.
 func (w *world) send(b *wire.Batch) bool {
-	if b == nil || w.lost(b) || w.stores[b.To-1].paused {
+	if b == nil || w.lost(b) || w.stores[b.To-1].paused || b.Via != 0 && w.stores[b.Via-1].paused {
 		return false
 	}
 	to := w.stores[b.To-1]

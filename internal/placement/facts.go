@@ -31,6 +31,9 @@ type Store struct {
 	Life          uint64
 	Zone, Machine string
 	Status        Status
+	// Unusable stores answer gossip, but not their peers' data: behind a firewall, say,
+	// or with a hung disk. They are Silent, and then Dead, like any other.
+	Unusable bool
 	// Draining stores take no leaders and no new replicas.
 	Draining bool
 	// Leaving stores are being decommissioned, and shed their replicas too.

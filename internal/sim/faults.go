@@ -24,6 +24,7 @@ var faults = []fault{
 	{"partition", 4, (*storm).partition},
 	{"one-way partition", 3, (*storm).oneWay},
 	{"cut link", 2, (*storm).cutLink},
+	{"firewall", 1, (*storm).firewall},
 	{"slow network", 3, (*storm).slowNetwork},
 	{"lossy network", 2, (*storm).lossyNetwork},
 	{"deaf to some ranges", 6, (*storm).deaf},
@@ -103,7 +104,7 @@ func (s *storm) partition(n *Node) func() {
 		side = append(side, pick(s.c, s.members()...))
 	}
 	rest := slices.DeleteFunc(s.members(), func(n *Node) bool { return slices.Contains(side, n) })
-	out, in := s.c.Cut(side, rest), s.c.Cut(rest, side)
+	out, in := s.c.Partition(side, rest), s.c.Partition(rest, side)
 	return func() { out(); in() }
 }
 
@@ -116,8 +117,10 @@ func (s *storm) oneWay(n *Node) func() {
 
 func (s *storm) cutLink(n *Node) func() {
 	pair := []*Node{n, pick(s.c, s.members()...)}
-	return s.c.Cut(pair, pair)
+	return pick(s.c, s.c.Cut, s.c.Partition)(pair, pair[:1+s.c.rnd.IntN(2)])
 }
+
+func (s *storm) firewall(n *Node) func() { return s.c.Firewall(n) }
 
 func (s *storm) slowness() Delay {
 	return Delay{Usual: s.c.between(2*time.Millisecond, 200*time.Millisecond), Odds: 0.05, Worst: time.Second}

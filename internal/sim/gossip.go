@@ -76,7 +76,9 @@ type view struct {
 type rumor struct {
 	facts  *placement.Store // nil if it has not heard of the store
 	status placement.Status
-	heard  time.Duration
+	// heard is when the store was last both heard of and usable.
+	heard    time.Duration
+	unusable bool
 }
 
 func newView() view {
@@ -123,6 +125,10 @@ func (n *Node) Hush(rangeID uint64) {
 func (p *process) hearGossip(joining bool) {
 	c, v := p.c, &p.view
 	v.rumors = append(v.rumors, make([]rumor, len(c.stores)-len(v.rumors))...)
+	var missed []uint64
+	if !joining {
+		missed = p.store.Missed()
+	}
 	for i, s := range c.stores {
 		own := s == p.node.identity
 		r, lucky := &v.rumors[i], own || !joining && c.chance(gossipOdds)
@@ -132,11 +138,13 @@ func (p *process) hearGossip(joining bool) {
 		if r.facts == nil {
 			*r = rumor{facts: s.facts, heard: c.now}
 		}
+		answers := s.node.responsive() && s.node.reaches(p.node)
+		r.unusable = answers && slices.Contains(missed, s.id)
 		switch quiet := c.now - r.heard; {
 		case lucky && s.gone:
 			r.status = placement.Gone
 		case r.status == placement.Gone:
-		case lucky && s.node.responsive() && !s.node.cutFrom(p.node):
+		case lucky && answers && !r.unusable:
 			*r = rumor{facts: s.facts, heard: c.now}
 		case quiet >= max(silentAfter, c.config.Settings.NodeDeadAfter):
 			r.status = placement.Dead
@@ -154,7 +162,7 @@ func (v *view) renew(now time.Duration) {
 	for _, r := range v.rumors {
 		if r.facts != nil {
 			stores = append(stores, *r.facts)
-			stores[len(stores)-1].Status = r.status
+			stores[len(stores)-1].Status, stores[len(stores)-1].Unusable = r.status, r.unusable
 		}
 	}
 	v.cluster, v.renewAt = placement.NewCluster(stores), now+time.Duration(len(stores)/fewNodes*fewNodes)*viewPause

@@ -48,8 +48,9 @@ func (n *Node) heal() {
 		n.holds[0].Release()
 	}
 	for _, l := range n.links {
-		l.cuts = 0
+		l.cuts, l.bars = 0, 0
 	}
+	n.firewalls = 0
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start
 	n.Disarm()
 	n.Hush(0)

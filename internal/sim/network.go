@@ -12,6 +12,8 @@ import (
 type link struct {
 	// cuts counts the partitions that cross it.
 	cuts int
+	// bars counts those of them that stop relayed batches too.
+	bars int
 	// clear is when all that was sent will have arrived, on each of its two lanes.
 	clear, bulkClear time.Duration
 }
@@ -28,15 +30,37 @@ func (n *Node) linkTo(to *Node) *link {
 // cutFrom reports whether what the node sends to another is lost to a partition.
 func (n *Node) cutFrom(to *Node) bool { return n.everCut && n.linkTo(to).cuts > 0 }
 
-// Cut loses all that the first nodes send to the second, gossip too, until the
-// returned function is called. Clients still reach everyone.
+// reaches reports whether the node's gossip gets to another, if need be through a third.
+func (n *Node) reaches(to *Node) bool {
+	return !n.cutFrom(to) || n.linkTo(to).bars == 0 && slices.ContainsFunc(n.c.Nodes, func(third *Node) bool {
+		return third != n && third != to && third.responsive() && !n.cutFrom(third) && !third.cutFrom(to)
+	})
+}
+
+// Cut loses all that the first nodes send straight to the second, gossip too, until the
+// returned function is called. Other nodes may relay it. Clients still reach everyone.
 func (c *Cluster) Cut(from, to []*Node) (mend func()) {
+	return impair(from, to, func(l *link, by int) { l.cuts += by })
+}
+
+// Partition is Cut, with no way around.
+func (c *Cluster) Partition(from, to []*Node) (mend func()) {
+	return impair(from, to, func(l *link, by int) { l.cuts, l.bars = l.cuts+by, l.bars+by })
+}
+
+// Firewall keeps every batch from a node, and lets gossip through.
+func (c *Cluster) Firewall(n *Node) (mend func()) {
+	n.firewalls++
+	return func() { n.firewalls-- }
+}
+
+func impair(from, to []*Node, count func(l *link, by int)) (mend func()) {
 	change := func(by int) {
 		for _, a := range from {
 			a.everCut = true
 			for _, b := range to {
 				if a != b {
-					a.linkTo(b).cuts += by
+					count(a.linkTo(b), by)
 				}
 			}
 		}
@@ -109,6 +133,10 @@ func (p *process) Send(b *wire.Batch) {
 		return
 	}
 	packet := Packet{p.node, to.node, b}
+	if b.Via == p.node.identity.id { // the rules have seen it already
+		c.carry(packet)
+		return
+	}
 	if c.spy != nil {
 		c.spy(packet)
 	}
@@ -171,8 +199,19 @@ func (p Packet) parts() (parts []Packet) {
 	return parts
 }
 
-// transmit encodes a batch, and leaves the bytes to chance.
+// transmit starts a batch on its way, which may lead through a relay.
 func (c *Cluster) transmit(p Packet) {
+	if relay := c.byID[p.Batch.Via]; relay != nil {
+		if p.From.linkTo(p.To).bars > 0 {
+			return
+		}
+		p.To = relay.node
+	}
+	c.carry(p)
+}
+
+// carry encodes a batch for one link, and leaves the bytes to chance.
+func (c *Cluster) carry(p Packet) {
 	data, err := p.Batch.MarshalVT()
 	if err != nil {
 		c.Failf("encoding a batch: %w", err)
@@ -180,7 +219,7 @@ func (c *Cluster) transmit(p Packet) {
 	}
 	c.trace.record(c.now, data)
 	l := p.From.linkTo(p.To)
-	if l.cuts > 0 || c.chance(c.Pace.Loss) {
+	if l.cuts > 0 || p.To.firewalls > 0 || c.chance(c.Pace.Loss) {
 		c.logPacket("lost", p)
 		return
 	}

@@ -21,14 +21,15 @@ type Node struct {
 	// Draining and Leaving are what the operator has asked of it.
 	Draining, Leaving bool
 
-	c        *Cluster
-	zone     string
-	disk     *disk.Disk
-	witness  witness
-	identity *identity // of the store that it ran last
-	process  *process  // nil while it is down
-	links    map[*Node]*link
-	everCut  bool
+	c         *Cluster
+	zone      string
+	disk      *disk.Disk
+	witness   witness
+	identity  *identity // of the store that it ran last
+	process   *process  // nil while it is down
+	links     map[*Node]*link
+	everCut   bool
+	firewalls int
 	// retired nodes are never started again.
 	retired bool
 

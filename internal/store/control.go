@@ -93,6 +93,7 @@ func (c *control) tick() {
 	for _, change := range changes {
 		s.announce(change)
 	}
+	c.watchUnusable()
 	wasCalm := c.calm
 	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
 		s.visitAll((*replica.Replica).Rouse)
@@ -111,6 +112,17 @@ func (c *control) tick() {
 		// Until it is tidied the engine keeps every table and memtable that it has
 		// replaced, so this must not wait for the log.
 		c.unlessRunning(&c.tidying, s.env.Engine.Tidy)
+	}
+}
+
+// watchUnusable keeps trying the stores that this one misses though gossip hears them. If it
+// forgot them along with their last replica, they would pass for live and be given new ones.
+func (c *control) watchUnusable() {
+	env := &c.store.env
+	for _, id := range env.Peers.Missed() {
+		if store, _ := env.Cluster().Store(id); store.Unusable {
+			env.Peers.Health(id)
+		}
 	}
 }
 

@@ -24,8 +24,11 @@ func (s *Store) Now() int64 { return s.env.Peers.Now() }
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 
-// Missed returns the stores whose heartbeats have just stopped.
+// Missed returns the stores that this one needs and cannot use.
 func (s *Store) Missed() []uint64 { return s.env.Peers.Missed() }
+
+// Via returns the third store through which a store answers, or 0. Asking begins the search for one.
+func (s *Store) Via(store uint64) uint64 { return s.env.Peers.Via(store) }
 
 // Engine is for metrics and for reclaiming space. Its data is the replicas'.
 func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
@@ -67,6 +70,8 @@ type Stats struct {
 	StagedBytes, LogBytes int64
 	// Waiting replicas have restarted, and not yet heard from all their peers.
 	Replicas, Leaders, Waiting int
+	// Relayed counts the peers that answer only through a third store.
+	Relayed int
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64
 	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
@@ -84,7 +89,7 @@ func (s *Store) Stats() Stats {
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
-		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(),
+		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}
 	for _, r := range s.index.unordered() {
 		v := r.View()

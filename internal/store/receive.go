@@ -19,9 +19,13 @@ type delivery struct {
 	store, boot uint64
 }
 
-// Receive takes a batch from another store, and keeps it.
+// Receive takes a batch from another store, and keeps it. One for a third store is passed on.
 func (s *Store) Receive(b *wire.Batch) {
 	if s.stopped.Load() {
+		return
+	}
+	if b.Via == s.env.Store {
+		s.network.Send(b)
 		return
 	}
 	ok, reply, change := s.env.Peers.Admit(b)

@@ -39,6 +39,8 @@ const (
 	Lane_GOSSIP_STREAM Lane = 4
 	// Routes and facts about stores, between neighbors.
 	Lane_NEWS Lane = 5
+	// A second hello names a store, and the bytes after it are copied to that store's port.
+	Lane_TUNNEL Lane = 6
 )
 
 // Enum value maps for Lane.
@@ -50,6 +52,7 @@ var (
 		3: "GOSSIP_PACKETS",
 		4: "GOSSIP_STREAM",
 		5: "NEWS",
+		6: "TUNNEL",
 	}
 	Lane_value = map[string]int32{
 		"GREETING":       0,
@@ -58,6 +61,7 @@ var (
 		"GOSSIP_PACKETS": 3,
 		"GOSSIP_STREAM":  4,
 		"NEWS":           5,
+		"TUNNEL":         6,
 	}
 )
 
@@ -187,14 +191,16 @@ const file_internal_transport_hello_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal*Z\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal*f\n" +
 	"\x04Lane\x12\f\n" +
 	"\bGREETING\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
 	"\x04BULK\x10\x02\x12\x12\n" +
 	"\x0eGOSSIP_PACKETS\x10\x03\x12\x11\n" +
 	"\rGOSSIP_STREAM\x10\x04\x12\b\n" +
-	"\x04NEWS\x10\x05B+Z)github.com/seamkv/seam/internal/transportb\x06proto3"
+	"\x04NEWS\x10\x05\x12\n" +
+	"\n" +
+	"\x06TUNNEL\x10\x06B+Z)github.com/seamkv/seam/internal/transportb\x06proto3"
 
 var (
 	file_internal_transport_hello_proto_rawDescOnce sync.Once

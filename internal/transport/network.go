@@ -13,6 +13,7 @@ const storeIdle = 30 * time.Second
 // Network carries a store's batches. Snapshot data has connections of its own,
 // so that nothing else queues behind it.
 type Network struct {
+	Endpoint    *Endpoint
 	Store, Bulk *Links
 }
 
@@ -30,23 +31,33 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 		if err := b.UnmarshalVT(frame); err != nil {
 			return err
 		}
-		if b.From != from || b.To != e.store {
+		if !travels(b, from, e.store) {
 			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
+		}
+		if b.Via == from && e.isBanned(b.From) {
+			return nil
 		}
 		st.Receive(b)
 		return nil
 	}
+	e.Handle(Lane_TUNNEL, e.serveTunnel)
 	return &Network{
-		Store: (&Links{e: e, lane: Lane_STORE, idle: storeIdle, judge: st}).listen(deliver),
-		Bulk:  (&Links{e: e, lane: Lane_BULK, idle: storeIdle, judge: st}).listen(deliver),
+		Endpoint: e,
+		Store:    (&Links{e: e, lane: Lane_STORE, idle: storeIdle, judge: st}).listen(deliver),
+		Bulk:     (&Links{e: e, lane: Lane_BULK, idle: storeIdle, judge: st}).listen(deliver),
 	}
 }
 
-// Send queues a batch for the store b.To. It never blocks, and may drop.
+// travels reports whether a link is on a batch's way.
+func travels(b *wire.Batch, from, to uint64) bool {
+	return (from == b.From || from == b.Via) && b.NextHop(from) == to
+}
+
+// Send queues a batch for the next store on its way. It never blocks, and may drop.
 func (n *Network) Send(b *wire.Batch) {
-	if b.Bulk {
-		n.Bulk.Send(b.To, b)
+	if to := b.NextHop(n.Endpoint.store); b.Bulk {
+		n.Bulk.Send(to, b)
 	} else {
-		n.Store.Send(b.To, b)
+		n.Store.Send(to, b)
 	}
 }

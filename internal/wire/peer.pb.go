@@ -172,7 +172,13 @@ type Batch struct {
 	// The sender depends on the receiver, which should keep sending heartbeats.
 	Watching bool `protobuf:"varint,10,opt,name=watching,proto3" json:"watching,omitempty"`
 	// This answers a batch that was dropped, and is not to be answered in turn.
-	Greeting      bool       `protobuf:"varint,11,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Greeting bool `protobuf:"varint,11,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	// The third store that passes the batch on, if the direct link is cut or being doubted.
+	Via uint64 `protobuf:"varint,70,opt,name=via,proto3" json:"via,omitempty"`
+	// How much older than echo the latest reading is that reached the sender directly,
+	// and if it is older, the store through which the latest came.
+	DirectLag     int64      `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
+	HeardVia      uint64     `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
 	Messages      []*Message `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	Confirm       *Confirm   `protobuf:"bytes,13,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	Confirmed     *Confirmed `protobuf:"bytes,14,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -301,6 +307,27 @@ func (x *Batch) GetGreeting() bool {
 		return x.Greeting
 	}
 	return false
+}
+
+func (x *Batch) GetVia() uint64 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
+func (x *Batch) GetDirectLag() int64 {
+	if x != nil {
+		return x.DirectLag
+	}
+	return 0
+}
+
+func (x *Batch) GetHeardVia() uint64 {
+	if x != nil {
+		return x.HeardVia
+	}
+	return 0
 }
 
 func (x *Batch) GetMessages() []*Message {
@@ -1480,7 +1507,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xae\x04\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xfc\x04\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1495,7 +1522,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05delay\x18\x12 \x01(\x03R\x05delay\x12\x1a\n" +
 	"\bwatching\x18\n" +
 	" \x01(\bR\bwatching\x12\x1a\n" +
-	"\bgreeting\x18\v \x01(\bR\bgreeting\x121\n" +
+	"\bgreeting\x18\v \x01(\bR\bgreeting\x12\x10\n" +
+	"\x03via\x18F \x01(\x04R\x03via\x12\x1d\n" +
+	"\n" +
+	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
+	"\theard_via\x18H \x01(\x04R\bheardVia\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12/\n" +
 	"\aconfirm\x18\r \x01(\v2\x15.seam.wire.v1.ConfirmR\aconfirm\x125\n" +
 	"\tconfirmed\x18\x0e \x01(\v2\x17.seam.wire.v1.ConfirmedR\tconfirmed\x122\n" +

@@ -40,6 +40,9 @@ func (m *Batch) CloneVT() *Batch {
 	r.Delay = m.Delay
 	r.Watching = m.Watching
 	r.Greeting = m.Greeting
+	r.Via = m.Via
+	r.DirectLag = m.DirectLag
+	r.HeardVia = m.HeardVia
 	r.Confirm = m.Confirm.CloneVT()
 	r.Confirmed = m.Confirmed.CloneVT()
 	r.Transfer = m.Transfer.CloneVT()
@@ -481,6 +484,15 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.Delay != that.Delay {
+		return false
+	}
+	if this.Via != that.Via {
+		return false
+	}
+	if this.DirectLag != that.DirectLag {
+		return false
+	}
+	if this.HeardVia != that.HeardVia {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1011,6 +1023,27 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardVia != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardVia))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.DirectLag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectLag))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Via != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Via))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Delay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
@@ -2315,6 +2348,15 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Delay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Delay))
 	}
+	if m.Via != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Via))
+	}
+	if m.DirectLag != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectLag))
+	}
+	if m.HeardVia != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardVia))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3176,6 +3218,63 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			m.Via = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Via |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectLag", wireType)
+			}
+			m.DirectLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectLag |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardVia", wireType)
+			}
+			m.HeardVia = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardVia |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6410,6 +6509,63 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			m.Via = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Via |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectLag", wireType)
+			}
+			m.DirectLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectLag |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardVia", wireType)
+			}
+			m.HeardVia = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardVia |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,7 +37,7 @@ func (a *args) packets() *hold {
 
 func (s *Script) holdCommand(verb string, a *args) bool {
 	switch verb {
-	case "hold", "drop", "watch", "stall", "pause", "hush", "cut":
+	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall":
 		name := a.word()
 		require(s.holds[name] == nil, "%q is in use", name)
 		s.holds[name] = s.newHold(verb, a)
@@ -103,11 +103,16 @@ func (s *Script) newHold(verb string, a *args) *hold {
 		n := a.node()
 		n.Hush(uint64(a.number()))
 		h.release = func() { n.Hush(0) }
-	case "cut":
-		from, oneWay, to := a.nodes(), a.skip(">"), a.nodes()
-		h.release = s.Cut(from, to)
+	case "firewall":
+		h.release = s.Firewall(a.node())
+	case "cut", "partition":
+		from, oneWay, to, cut := a.nodes(), a.skip(">"), a.nodes(), s.Cut
+		if verb == "partition" {
+			cut = s.Partition
+		}
+		h.release = cut(from, to)
 		if !oneWay {
-			there, back := h.release, s.Cut(to, from)
+			there, back := h.release, cut(to, from)
 			h.release = func() { there(); back() }
 		}
 	}

@@ -27,7 +27,9 @@
 //	stall NAME NODE TASK   keeps back one kind of store.Task, or "loop0", "loop1"...
 //	pause NAME NODE
 //	hush NAME NODE N       keeps gossip about range N from it
-//	cut NAME A,B C         partitions both ways; "A,B > C" loses only that direction
+//	cut NAME A,B C         cuts those links both ways; "A,B > C" loses only that direction
+//	partition NAME A,B C   the same, and no other node can relay between them
+//	firewall NAME NODE     keeps all but gossip from it
 //
 // Meanwhile:
 //
