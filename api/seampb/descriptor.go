@@ -2,7 +2,11 @@
 // client package instead.
 package seampb
 
-import "github.com/seamkv/seam/internal/keys"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/keys"
+)
 
 // Span returns the keys that the range holds.
 func (d *Descriptor) Span() keys.Span { return keys.Span{Start: d.Start, End: d.End} }
@@ -25,6 +29,36 @@ func (d *Descriptor) Replica(id uint64) *Member {
 		}
 	}
 	return nil
+}
+
+// VotedBefore reports whether the member is a voter, and not one that is only joining.
+func (m *Member) VotedBefore() bool { return !m.Learner && !m.Joining }
+
+// VotesAfter reports whether the member is a voter, and not one that is leaving.
+func (m *Member) VotesAfter() bool { return !m.Learner && !m.Leaving }
+
+// Joint reports whether the range is in the midst of changing its voters.
+func (d *Descriptor) Joint() bool {
+	return slices.ContainsFunc(d.GetMembers(), func(m *Member) bool { return m.VotedBefore() != m.VotesAfter() })
+}
+
+// HasMajority reports whether the members that match are a majority of the voters,
+// both before and after any change that is under way.
+func (d *Descriptor) HasMajority(match func(*Member) bool) bool {
+	for _, votes := range []func(*Member) bool{(*Member).VotedBefore, (*Member).VotesAfter} {
+		lead := 0
+		for _, m := range d.GetMembers() {
+			if votes(m) && match(m) {
+				lead++
+			} else if votes(m) {
+				lead--
+			}
+		}
+		if lead <= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Key returns the key that decides which range a request goes to.

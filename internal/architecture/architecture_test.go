@@ -17,7 +17,7 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys api/seampb scan settings wire directory placement peers mvcc eval staging raftlog replica transfer store salvage`)
+var core = strings.Fields(`keys api/seampb scan settings wire quorum directory placement peers mvcc eval staging raftlog replica transfer store salvage`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.

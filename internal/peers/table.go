@@ -48,8 +48,8 @@ type Change struct {
 
 // Table is safe for concurrent use.
 type Table struct {
-	self, boot uint64
-	clock      clock
+	self, incarnation, boot uint64
+	clock                   clock
 	// lagUntil is a reading of the monotonic clock.
 	lagUntil atomic.Int64
 	anySick  atomic.Bool
@@ -64,10 +64,10 @@ type Table struct {
 }
 
 type peer struct {
-	id, boot  uint64
-	adoptedAt time.Duration
-	health    Health
-	lagging   bool
+	id, incarnation, boot uint64
+	adoptedAt             time.Duration
+	health                Health
+	lagging               bool
 	// uselessTicks is how long it has been watched, and silent or sick.
 	uselessTicks int
 	path
@@ -89,8 +89,8 @@ type peer struct {
 }
 
 // NewTable returns the table of one boot of one store.
-func NewTable(self, boot uint64, source Source) *Table {
-	t := &Table{self: self, boot: boot, peers: map[uint64]*peer{}, lastTick: source.Mono()}
+func NewTable(self, incarnation, boot uint64, source Source) *Table {
+	t := &Table{self: self, incarnation: incarnation, boot: boot, peers: map[uint64]*peer{}, lastTick: source.Mono()}
 	t.clock.start(source)
 	return t
 }
@@ -108,6 +108,21 @@ func (t *Table) Health(store uint64) Health {
 		return Sick
 	}
 	return Healthy
+}
+
+// Incarnation returns that of a store's current boot, or 0 if it is Silent. Like
+// Health, it keeps the store watched.
+func (t *Table) Incarnation(store uint64) uint64 {
+	if store == t.self {
+		return t.incarnation
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(store)
+	if p.watchUntil = t.lastTick + idleAfter; p.health == Silent {
+		return 0
+	}
+	return p.incarnation
 }
 
 // AnySick is a cheap way to learn that no peer is Sick.
@@ -164,7 +179,7 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 }
 
 func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
-	b.From, b.To, b.FromBoot, b.ToBoot = t.self, p.id, t.boot, p.boot
+	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
 	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	b.Delay = int64(t.delay.Duration)
@@ -201,7 +216,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	}
 	restarted := newBoot && p.boot != 0
 	if newBoot {
-		p.boot, p.adoptedAt, p.heard, p.steady = b.FromBoot, now, 0, steadiness{}
+		p.incarnation, p.boot, p.adoptedAt, p.heard, p.steady = b.FromIncarnation, b.FromBoot, now, 0, steadiness{}
 		p.heardDirectly = 0
 	}
 	p.notePath(b)

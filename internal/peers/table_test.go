@@ -41,7 +41,7 @@ func newWorld(skews ...time.Duration) *world {
 
 func (w *world) boot(id, boot uint64, skew time.Duration) *store {
 	s := &store{w: w, born: w.now, skew: skew}
-	s.Table, w.stores[id-1] = NewTable(id, boot, s), s
+	s.Table, w.stores[id-1] = NewTable(id, id, boot, s), s
 	return s
 }
 

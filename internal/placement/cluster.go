@@ -49,6 +49,7 @@ type Cluster struct {
 	// surplus is the greatest excess of any open store.
 	surplus float64
 	calm    bool
+	roster  uint64
 }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
@@ -68,6 +69,9 @@ func NewCluster(facts []Store) *Cluster {
 			s.numberAfter(&stores[i-1])
 		}
 		c.byID[s.ID] = s
+		if s.Status != Gone {
+			c.roster += mix(s.ID, 0)
+		}
 		if s.staying() {
 			staying = append(staying, s)
 		}
@@ -140,6 +144,9 @@ func (c *Cluster) Len() int { return len(c.byID) }
 
 // IDs returns those of all the stores, in order.
 func (c *Cluster) IDs() []uint64 { return slices.Sorted(maps.Keys(c.byID)) }
+
+// Roster is a hash of the stores that are not gone, by which two nodes can tell that they know of the same.
+func (c *Cluster) Roster() uint64 { return c.roster }
 
 func zoneOf(s *store) int    { return s.zone }
 func machineOf(s *store) int { return s.machine }

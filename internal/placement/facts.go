@@ -50,8 +50,10 @@ type Store struct {
 
 // Member is a replica as its leader sees it.
 type Member struct {
-	Store   uint64
-	Learner bool
+	Store uint64
+	// Joining and Leaving mark the voters that a joint configuration adds and takes
+	// away. A Learner that is Leaving has been taken away, and only waits to be removed.
+	Learner, Joining, Leaving bool
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
@@ -101,9 +103,12 @@ const (
 	Stay Action = iota
 	// AddLearner starts a new replica on the store.
 	AddLearner
-	// Promote makes the store's learner a voter.
-	Promote
-	// Remove drops the store's replica, which is never the leader.
+	// EnterJoint begins to make the store's learner a voter, and Outgoing's voter a
+	// learner. Either may be 0.
+	EnterJoint
+	// LeaveJoint finishes that.
+	LeaveJoint
+	// Remove drops the store's learner.
 	Remove
 	// Transfer hands leadership to the store.
 	Transfer
@@ -111,8 +116,8 @@ const (
 
 // Step is the next single change to a range.
 type Step struct {
-	Action Action
-	Store  uint64
+	Action          Action
+	Store, Outgoing uint64
 	// Repair marks a step that restores safety, and so goes before any merge.
 	Repair bool
 	// BeforeSplit marks a step of a move that a split should wait for, or with Stay,

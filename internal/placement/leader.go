@@ -64,7 +64,7 @@ func (c *Cluster) leadersApart(from, to *store) bool {
 // ready reports whether s, a voter, could take over at once.
 func (p *plan) ready(s *store) bool {
 	m, _ := p.member(s)
-	return s != p.leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
+	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
 }
 
 // unfitToLead says why the leader should hand over at once, or "".
@@ -74,7 +74,7 @@ func (p *plan) unfitToLead() string {
 		return "the leader's data is wrong"
 	case p.leader.Draining, p.leader.Leaving:
 		return "the store is draining"
-	case p.leader.Full && len(p.voters) <= Replication && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
+	case p.leader.Full && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
 		return "the store is full"
 	}
 	return ""

@@ -288,8 +288,11 @@ func (m *model) String() string {
 // apply takes a step as a range would, and refuses an unsafe one.
 func apply(r *Range, step Step) error {
 	i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Store == step.Store })
-	if (i < 0) != (step.Action == AddLearner) || step.Reason == "" {
+	if step.Reason == "" || step.Store != 0 && (i < 0) != (step.Action == AddLearner) {
 		return fmt.Errorf("the step is malformed")
+	}
+	if joint := slices.ContainsFunc(r.Members, Member.joint); step.Action != Transfer && joint != (step.Action == LeaveJoint) {
+		return fmt.Errorf("the step does not suit a range that is joint=%v", joint)
 	}
 	before, _ := tally(r)
 	if step.Action != Transfer {
@@ -298,19 +301,31 @@ func apply(r *Range, step Step) error {
 	switch step.Action {
 	case AddLearner:
 		r.Members = append(r.Members, Member{Store: step.Store, Learner: true, Reachable: true})
-	case Promote:
-		if m := r.Members[i]; !m.Learner || !m.Reachable || !m.CaughtUp {
-			return fmt.Errorf("the member is not ready to vote")
+	case EnterJoint:
+		if i >= 0 {
+			if m := r.Members[i]; !m.Learner || m.Leaving || !m.Reachable || !m.CaughtUp {
+				return fmt.Errorf("the member is not ready to vote")
+			}
+			r.Members[i].Learner, r.Members[i].Joining = false, true
 		}
-		r.Members[i].Learner = false
+		if out := slices.IndexFunc(r.Members, func(m Member) bool { return m.Store == step.Outgoing }); out >= 0 {
+			before -= oneIf(r.Members[out].Outvoted && before == Replication) // it was no copy
+			r.Members[out].Leaving = true
+		}
+	case LeaveJoint:
+		for i, m := range r.Members {
+			r.Members[i].Learner, r.Members[i].Joining = m.Learner || m.Leaving, false
+			if m.Leaving && m.Store == r.Leader { // it steps down
+				r.Leader = r.Members[slices.IndexFunc(r.Members, func(m Member) bool { return !m.Learner && !m.Leaving && m.Reachable })].Store
+			}
+		}
 	case Remove:
-		if step.Store == r.Leader {
-			return fmt.Errorf("the leader is removed")
+		if !r.Members[i].Learner {
+			return fmt.Errorf("a voter is removed")
 		}
-		before -= oneIf(r.Members[i].Outvoted && before == Replication) // it was no copy
 		r.Members = slices.Delete(r.Members, i, i+1)
 	case Transfer:
-		if m := r.Members[i]; m.Learner || !m.Reachable || !m.CaughtUp || m.Store == r.Leader {
+		if m := r.Members[i]; m.Learner || m.Leaving || !m.Reachable || !m.CaughtUp || m.Store == r.Leader {
 			return fmt.Errorf("the member is not ready to lead")
 		}
 		r.Leader = step.Store
@@ -323,7 +338,7 @@ func apply(r *Range, step Step) error {
 
 func tally(r *Range) (voters, reachable int) {
 	for _, m := range r.Members {
-		if !m.Learner {
+		if !m.Learner && !m.Leaving {
 			voters++
 			reachable += oneIf(m.Reachable || m.Store == r.Leader)
 		}

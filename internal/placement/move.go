@@ -13,10 +13,21 @@ const (
 	repairPatience  = 4 * time.Second
 )
 
-// finishMove takes a range with a learner or too many voters towards three voters.
+func (m Member) joint() bool { return m.Joining || m.Leaving && !m.Learner }
+
+// finishMove takes a range with a learner, or a joint one, towards three plain voters.
+// Once the voters have begun to change, each step is as urgent as a repair: until
+// the last, the range can neither split nor merge.
 func (p *plan) finishMove(needsRepair bool) Step {
-	if len(p.voters) > Replication {
-		return p.trim()
+	if slices.ContainsFunc(p.r.Members, Member.joint) {
+		step := Step{Action: LeaveJoint, Reason: "both sets of voters have agreed"}
+		if m, _ := p.member(p.leader); m.Leaving {
+			if transfer := p.handOver("the leader's replica is moving"); transfer.Action != Stay {
+				step = transfer
+			}
+		}
+		step.Repair = true
+		return step
 	}
 	var step Step
 	for _, m := range p.r.Members {
@@ -25,6 +36,8 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		}
 		s := p.store(m.Store)
 		switch {
+		case m.Leaving:
+			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
 		case p.doomed(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case m.StalledFor >= learnerPatience, m.StalledFor >= repairPatience && needsRepair:
@@ -32,21 +45,38 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}
 		case m.Reachable && m.CaughtUp:
-			// One more reachable voter cannot cost a reachable quorum.
-			step = Step{Action: Promote, Store: s.ID, Reason: "the learner has caught up"}
+			step = p.promote(s)
 		}
 	}
 	return step
 }
 
-// trim removes the voter that the range can best do without.
-func (p *plan) trim() Step {
+// promote makes a learner a voter. If there are enough, it takes the place of the one
+// that the range can best do without, unless that would be the learner itself.
+func (p *plan) promote(learner *store) Step {
+	step := Step{Action: EnterJoint, Store: learner.ID, Reason: "the learner has caught up"}
+	if len(p.voters) < Replication {
+		return step // one more reachable voter cannot cost a reachable quorum
+	}
+	with := *p
+	with.voters = append(slices.Clone(p.voters), learner)
+	spare := with.spare()
+	if spare == learner {
+		return Step{Action: Remove, Store: learner.ID, Reason: "the range is better off without it"}
+	}
+	step.Outgoing = spare.ID
+	return step
+}
+
+// spare returns the voter that the range can best do without. There is always one,
+// since a majority is reachable without the newest.
+func (p *plan) spare() *store {
 	least := slices.MinFunc(p.voters, func(a, b *store) int { return cmp.Compare(a.excess(), b.excess()) }).excess()
 	var draw lottery
 	var best [6]int
 	for i, s := range p.voters {
 		rest := slices.Delete(slices.Clone(p.voters), i, i+1)
-		if !p.quorum(rest) || s == p.leader && p.healthy() == 0 { // the leader would find no successor
+		if !p.quorum(rest) {
 			continue
 		}
 		rank := p.dispensable(s, rest)
@@ -64,10 +94,7 @@ func (p *plan) trim() Step {
 		weight := gap * affinity(-p.neighborsOn(s))
 		draw.enter(s, weight, fraction(mix(mix(p.r.ID, p.newest().ID), s.ID)))
 	}
-	if draw.winner == p.leader {
-		return p.handOver("the leader's replica is moving")
-	}
-	return draw.step(Remove, "the range has a voter to spare")
+	return draw.winner
 }
 
 // dispensable ranks the removal of s, which would leave the rest. The earlier
@@ -152,7 +179,7 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 func (p *plan) dropOutvoted() Step {
 	for _, m := range p.r.Members {
 		if m.Outvoted && m.Store != p.r.Leader && count(p.voters, p.reachable) == Replication {
-			return Step{Action: Remove, Store: m.Store, Repair: true, Reason: "its data is wrong"}
+			return Step{Action: EnterJoint, Outgoing: m.Store, Repair: true, Reason: "its data is wrong"}
 		}
 	}
 	return Step{}

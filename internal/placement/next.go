@@ -8,20 +8,20 @@ import (
 // Next returns the next step for a range, to be asked again once that is done
 // and otherwise about once a second.
 //
-// Every move is AddLearner, Promote, Remove, once for each store that changes. The
-// leader may change meanwhile, so Next works from what the range itself records: a
-// learner is a move to finish, a fourth voter means that the least useful one goes,
+// Every move is AddLearner, EnterJoint, LeaveJoint, Remove, once for each store that
+// changes. The leader may change meanwhile, so Next works from what the range itself
+// records: a learner is a move to finish, in place of the least useful voter,
 // and Heading says where it ends. So a policy only ever picks the stores to add,
 // in this order of urgency: repair, Align, Heading, spread, balance.
 func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 	var room [Replication + 1]*store
 	p := plan{c: c, r: &r, rnd: rnd, voters: room[:0]}
 	for _, m := range r.Members {
-		if !m.Learner {
+		if !m.Learner && !m.Leaving {
 			p.voters = append(p.voters, p.store(m.Store))
-			if m.Store == r.Leader {
-				p.leader = p.voters[len(p.voters)-1]
-			}
+		}
+		if !m.Learner && m.Store == r.Leader {
+			p.leader = p.store(m.Store)
 		}
 	}
 	if p.leader == nil || !p.quorum(p.voters) {
@@ -45,9 +45,9 @@ func (p *plan) next() Step {
 	r := p.r
 	healthy := p.healthy()
 	needsRepair := healthy < Replication
-	if len(p.voters) < len(r.Members) || len(p.voters) > Replication {
+	if len(p.voters) < len(r.Members) || slices.ContainsFunc(r.Members, Member.joint) {
 		step := p.finishMove(needsRepair)
-		step.Repair = step.Action != Stay && (needsRepair || healthy < len(p.voters))
+		step.Repair = step.Action != Stay && (needsRepair || step.Repair)
 		return step
 	}
 	switch {
@@ -80,7 +80,7 @@ type plan struct {
 	r      *Range
 	rnd    *rand.Rand
 	leader *store
-	// voters are oldest first.
+	// voters are oldest first, and leave out one that is leaving.
 	voters []*store
 	// goal is the stores that the range is moving to, if it can reach them: Align,
 	// or if heading is set, those of a move for balance.

@@ -43,14 +43,16 @@ func parseRange(text string) (r Range) {
 }
 
 // converge takes steps until there is none, with learners catching up at once.
-// A step is shown as its action's initial and its store, and ! if a repair.
+// A step is shown as a letter for its action (J enters a joint configuration, and L leaves
+// it), its store, any outgoing store after a slash, and ! if a repair.
 func converge(c *Cluster, r *Range, rnd *rand.Rand) (steps []string, err error) {
 	for len(steps) < 40 {
 		step := Next(c, *r, rnd)
 		if step.Action == Stay {
 			return steps, nil
 		}
-		steps = append(steps, fmt.Sprintf("%c%d%s", " APRT"[step.Action], step.Store, "!"[:oneIf(step.Repair)]))
+		text := fmt.Sprintf("%c%d/%d%s", " AJLRT"[step.Action], step.Store, step.Outgoing, "!"[:oneIf(step.Repair)])
+		steps = append(steps, strings.NewReplacer("L0/0", "L", "J0", "J", "/0", "").Replace(text))
 		if err := apply(r, step); err != nil {
 			return steps, err
 		}
@@ -68,54 +70,53 @@ func TestNext(t *testing.T) {
 		want                  string
 	}{
 		{"alone", "a1", "1", nil, ""},
-		{"two stores", "a1 a1", "1", nil, "A2! P2!"},
-		{"grows over zones first", "a1 a2 b3", "1", nil, "A3! P3! A2! P2!"},
-		{"then over machines", "a1 a1 a2 a2:full", "1", nil, "A3! P3! A2! P2!"},
+		{"two stores", "a1 a1", "1", nil, "A2! J2! L!"},
+		{"grows over zones first", "a1 a2 b3", "1", nil, "A3! J3! L! A2! J2! L!"},
+		{"then over machines", "a1 a1 a2 a2:full", "1", nil, "A3! J3! L! A2! J2! L!"},
 		{"healthy", "a1 b2 c3 a4", "1 2 3", nil, ""},
-		{"spreads to a new zone", "a1 b2 b3:silent c4", "1 2 3?", nil, "A4! P4 R3"},
-		{"spreads to a new machine", "a1 a2 a2 a3", "1 2 3?", nil, "A4! P4 R3"},
+		{"spreads to a new zone", "a1 b2 b3:silent c4", "1 2 3?", nil, "A4! J4/3 L! R3!"},
+		{"spreads to a new machine", "a1 a2 a2 a3", "1 2 3?", nil, "A4! J4/3 L! R3!"},
 
 		{"waits for a slow learner", "a1 b2 c3 c4", "1 2 3 4L.", nil, ""},
 		{"but not for ever", "a1 b2 c3 c4", "1 2 3 4L....", nil, "R4"},
-		{"nor long in a repair", "a1 b2 c3:dead c4", "1 2 3? 4L.", nil, "R4! A4! P4! R3!"},
-		{"outvoted is replaced", "a1 b2 c3 c4", "1 2 3X", nil, "A4! P4! R3!"},
-		{"outvoted is rebuilt in place", "a1 b2 c3", "1 2 3X", nil, "R3! A3! P3!"},
+		{"nor long in a repair", "a1 b2 c3:dead c4", "1 2 3? 4L.", nil, "R4! A4! J4/3! L! R3!"},
+		{"outvoted is replaced", "a1 b2 c3 c4", "1 2 3X", nil, "A4! J4/3! L! R3!"},
+		{"outvoted is rebuilt in place", "a1 b2 c3", "1 2 3X", nil, "J/3! L! R3! A3! J3! L!"},
 		{"but not at the cost of a majority", "a1 b2 c3", "1 2? 3X", nil, ""},
 		{"outvoted leader", "a1 b2 c3", "1X 2 3?", nil, "T2!"},
-		{"all four are leaving", "a1:leaving a1:leaving b2:leaving c3:leaving a4:silent", "1 3 4 2", nil, "R2!"},
+		{"all four are leaving", "a1:leaving a1:leaving b2:leaving c3:leaving a4:silent", "1 3 4 2L", nil, "R2!"},
 		{"full leader", "a1:full b2:full c3", "1 2 3", nil, "T3!"},
 		{"all full", "a1:full b2:full c3:full", "1 2 3", nil, ""},
 		{"full keeps its replica", "a1 b2 c3:full c4", "1 2 3", nil, ""},
-		{"unless it falls behind", "a1 b2 c3:full c4", "1 2 3?", nil, "A4! P4! R3!"},
+		{"unless it falls behind", "a1 b2 c3:full c4", "1 2 3?", nil, "A4! J4/3! L! R3!"},
 
 		{"silent keeps its replica", "a1 b2 c3:silent c4", "1 2 3?", nil, ""},
 		{"so does one not heard of", "a1 b2 c3", "1 2 9?", nil, ""},
-		{"dead is replaced in its zone", "a1 b2 c3:dead a4 c5", "1 2 3?", nil, "A5! P5! R3!"},
-		{"or else anywhere", "a1 b2 c3:dead a1", "1 2 3?", nil, "A4! P4! R3!"},
+		{"dead is replaced in its zone", "a1 b2 c3:dead a4 c5", "1 2 3?", nil, "A5! J5/3! L! R3!"},
+		{"or else anywhere", "a1 b2 c3:dead a1", "1 2 3?", nil, "A4! J4/3! L! R3!"},
 		{"dead with no replacement", "a1 b2 c3:dead c4:full c5:draining c6:silent", "1 2 3?", nil, ""},
 		{"dead to gossip but heard from", "a1 b2 c3:dead c4", "1 2 3", nil, ""},
-		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "A4! P4! R3!"},
+		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "A4! J4/3! L! R3!"},
 		{"no quorum", "a1 b2:silent c3:dead c4", "1 2? 3?", nil, ""},
-		{"leaving", "a1:leaving b2 c3 a4", "1 2 3<", nil, "T2! A4! P4! R1!"},
-		{"leaving while another is silent", "a1 b2:leaving c3:silent b4", "1 2 3?", nil, "A4! P4! R2!"},
-		{"the only voter leaves", "a1:leaving a2", "1", nil, "A2! P2! T2!"},
+		{"leaving", "a1:leaving b2 c3 a4", "1 2 3<", nil, "T2! A4! J4/1! L! R1!"},
+		{"leaving while another is silent", "a1 b2:leaving c3:silent b4", "1 2 3?", nil, "A4! J4/2! L! R2!"},
+		{"the only voter leaves", "a1:leaving a2", "1", nil, "A2! J2! T2! L!"},
 		{"draining keeps its replica", "a1:draining b2:draining c3 a4", "1 2 3", nil, "T3!"},
 		{"draining with nobody ready", "a1:draining b2 c3", "1 2< 3?", nil, ""},
 
 		{"waits for a learner", "a1 b2 c3:dead c4 c5", "1 2 3? 4L<", nil, ""},
 		{"also one not heard from yet", "a1 b2 c3:dead c4 c5", "1 2 3? 4L?", nil, ""},
-		{"gives up on a silent learner", "a1 b2 c3:dead c4:silent c5", "1 2 3? 4L?", nil, "R4! A5! P5! R3!"},
-		{"a move for balance serves as repair", "a1 b2 c3:dead c4", "1 2 3? 4L", nil, "P4! R3!"},
-		{"the leader's replica goes", "a1 b2 c3 a4", "1 2< 3< 4", nil, "T4 R1"},
-		{"five voters keep their quorum", "a1 b2:leaving c3 a4:silent b5:silent", "1 2 3 4? 5?", nil, "R4! R2!"},
+		{"gives up on a silent learner", "a1 b2 c3:dead c4:silent c5", "1 2 3? 4L?", nil, "R4! A5! J5/3! L! R3!"},
+		{"a move for balance serves as repair", "a1 b2 c3:dead c4", "1 2 3? 4L", nil, "J4/3! L! R3!"},
+		{"the leader's replica goes", "a1 b2 c3 a4", "1 2< 3< 4L", nil, "J4/1 T4! L! R1!"},
 
 		{"aligned", "a1 b2 c3 a4", "1 2 3", []uint64{3, 2, 1}, ""},
-		{"aligns", "a1 b2 c3 a4 b5", "1 2< 3<", []uint64{4, 5, 3}, "A4 P4 T4 R1 A5 P5 R2"},
-		{"aligns from four voters", "a1 b2 c3 a4", "1 2 3 4", []uint64{1, 2, 3}, "R4"},
-		{"aligns past a learner", "a1 b2 c3 b4 c5", "1 2 3 4L<", []uint64{1, 2, 5}, "R4 A5 P5 R3"},
-		{"aligns at the cost of spread", "a1 b2 c3 a4", "1 2 3", []uint64{1, 2, 4}, "A4 P4 R3"},
-		{"repairs by aligning", "a1 b2 c3:dead c4 a5", "1 2 3?", []uint64{1, 2, 5}, "A5! P5! R3!"},
-		{"repairs rather than stay aligned", "a1 b2 c3:dead c4", "1 2 3?", []uint64{1, 2, 3}, "A4! P4! R3!"},
+		{"aligns", "a1 b2 c3 a4 b5", "1 2< 3<", []uint64{4, 5, 3}, "A4 J4/1 T4! L! R1! A5 J5/2 L! R2!"},
+		{"aligns without its learner", "a1 b2 c3 a4", "1 2 3 4L", []uint64{1, 2, 3}, "R4"},
+		{"aligns past a learner", "a1 b2 c3 b4 c5", "1 2 3 4L<", []uint64{1, 2, 5}, "R4 A5 J5/3 L! R3!"},
+		{"aligns at the cost of spread", "a1 b2 c3 a4", "1 2 3", []uint64{1, 2, 4}, "A4 J4/3 L! R3!"},
+		{"repairs by aligning", "a1 b2 c3:dead c4 a5", "1 2 3?", []uint64{1, 2, 5}, "A5! J5/3! L! R3!"},
+		{"repairs rather than stay aligned", "a1 b2 c3:dead c4", "1 2 3?", []uint64{1, 2, 3}, "A4! J4/3! L! R3!"},
 		{"does not align to a silent store", "a1 b2 c3 b4 c5:silent", "1 2 3", []uint64{1, 4, 5}, ""},
 	} {
 		for seed := range uint64(20) {
@@ -139,9 +140,9 @@ func randomCase(rnd *rand.Rand) (stores []Store, r Range) {
 			Replicas: rnd.IntN(100), Leaders: rnd.IntN(30),
 		})
 	}
-	for n, i := range rnd.Perm(len(stores))[:1+rnd.IntN(min(len(stores), 5))] {
+	for n, i := range rnd.Perm(len(stores))[:1+rnd.IntN(min(len(stores), 4))] {
 		up := n == 0 || stores[i].Status == Live
-		r.Members = append(r.Members, Member{Store: stores[i].ID, Learner: n > 0 && rare(), Reachable: up, CaughtUp: up})
+		r.Members = append(r.Members, Member{Store: stores[i].ID, Learner: n == Replication || n > 0 && rare(), Reachable: up, CaughtUp: up})
 	}
 	r.ID, r.Leader = rnd.Uint64(), r.Members[0].Store
 	for _, i := range rnd.Perm(len(stores))[:min(len(stores), Replication)*rnd.IntN(2)] {

@@ -47,9 +47,7 @@ func (b *Batch) enlist(r *Range) {
 func (b *Batch) SetMeta(r *Range, m Meta) {
 	old := &r.meta
 	sameStart := bytes.Equal(m.Start, old.Start)
-	onlyCommit := sameStart && m.Replica == old.Replica && m.Term == old.Term && m.Vote == old.Vote &&
-		m.Life == old.Life && m.FloorTerm == old.FloorTerm && m.FloorIndex == old.FloorIndex &&
-		m.Generation == old.Generation
+	onlyCommit := sameStart && m.Replica == old.Replica && m.Term == old.Term && m.Vote == old.Vote && m.Generation == old.Generation
 	if onlyCommit && m.Commit == old.Commit && r.phase == stored {
 		return
 	}

@@ -115,7 +115,7 @@ func TestCallbacksRunInOrderWithoutNeedlessSyncs(t *testing.T) {
 func TestCommitAloneCostsAFewBytes(t *testing.T) {
 	l := open(t, vfs.NewMem(), "log", 0)
 	defer l.Close()
-	b, meta := l.NewBatch(), Meta{Term: 9, Life: math.MaxUint64, Start: []byte("accounts/")}
+	b, meta := l.NewBatch(), Meta{Term: 9, Generation: math.MaxUint64, Start: []byte("accounts/")}
 	b.SetMeta(l.Range(8000), meta)
 	l.Write(b, nil)
 	meta.Commit = 1_000_000

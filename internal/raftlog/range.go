@@ -11,8 +11,7 @@ import (
 
 // Meta is what a replica keeps beside its entries. The log does not interpret it.
 type Meta struct {
-	Replica, Term, Vote, Commit             uint64
-	Life, FloorTerm, FloorIndex, Generation uint64
+	Replica, Term, Vote, Commit, Generation uint64
 	Start                                   []byte
 }
 

@@ -49,7 +49,7 @@ type entryID struct{ index, term uint64 }
 func appendState(b []byte, kind, id uint64, s state) []byte {
 	m := &s.meta
 	b = appendUvarints(b, kind, id, s.base.index, s.base.term, m.Replica, m.Term, m.Vote, m.Commit,
-		m.Life, m.FloorTerm, m.FloorIndex, m.Generation, uint64(len(m.Start)))
+		m.Generation, uint64(len(m.Start)))
 	return append(b, m.Start...)
 }
 
@@ -94,8 +94,7 @@ func (d *decoder) state() state {
 		base: entryID{index: d.uvarint(), term: d.uvarint()},
 		meta: Meta{
 			Replica: d.uvarint(), Term: d.uvarint(), Vote: d.uvarint(), Commit: d.uvarint(),
-			Life: d.uvarint(), FloorTerm: d.uvarint(), FloorIndex: d.uvarint(), Generation: d.uvarint(),
-			Start: append([]byte(nil), d.bytes()...),
+			Generation: d.uvarint(), Start: append([]byte(nil), d.bytes()...),
 		},
 	}
 }

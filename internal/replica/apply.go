@@ -194,6 +194,8 @@ func (r *Replica) putOff(calls []Call) {
 // no longer hold does nothing, on every replica alike.
 func (r *Replica) applyChange(c *wire.Change) {
 	switch {
+	case c.Record != nil:
+		r.applyRecord(c.Record)
 	case c.Thaw != nil:
 		r.applyThaw(c.Thaw)
 	case r.layout.Frozen != nil:
@@ -220,6 +222,15 @@ func (r *Replica) applyChange(c *wire.Change) {
 func (r *Replica) editLayout() *wire.Layout {
 	r.layout = r.layout.CloneVT()
 	return r.layout
+}
+
+// nextGeneration is editLayout for a change to the descriptor, which comes to name the
+// entry being applied. Whoever holds that entry can thus tell that it is committed.
+func (r *Replica) nextGeneration() *wire.Layout {
+	layout := r.editLayout()
+	layout.Range.Generation++
+	layout.Range.ChangeIndex, layout.Range.ChangeTerm = r.applied.index, r.applied.term
+	return layout
 }
 
 // Publish makes what Apply did visible, and answers the writes. Call it on the worker.
@@ -273,6 +284,9 @@ func (r *Replica) afterApply(before *View) {
 	}
 	r.unpark()
 	r.takeOver()
+	if changed {
+		r.recount()
+	}
 	if r.serving() && (changed || !before.serving || r.wantsSplit()) {
 		r.tendNow()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/peers"
 )
 
 const (
@@ -65,13 +66,14 @@ func (r *Replica) Handle(c Call) {
 	if c.since == 0 {
 		c.since = r.host.Now()
 	}
-	request := c.Request
+	request, v := c.Request, r.View()
+	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	switch {
 	case r.state >= Destroyed, r.state.HasData() && !r.desc().Span().Contains(request.Key()):
 		r.host.Resubmit(c)
-	case r.recovery != nil:
+	case v.Unrecorded && (followerRead || len(r.WaitingFor()) > 0):
 		r.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
-	case request.Read != nil && request.Read.Mode != seampb.Read_CURRENT:
+	case followerRead:
 		r.handleFollowerRead(c)
 	case !r.state.HasData() || r.raft == nil:
 		r.park(c, "this replica is being installed")
@@ -130,7 +132,7 @@ func (r *Replica) cutOff() bool {
 	if r.leads() {
 		return !r.raft.leader.quorum
 	}
-	return r.raft != nil && r.layout != nil && r.raft.lead == 0 && len(r.reachableVoters()) < r.majority()
+	return r.raft != nil && r.layout != nil && r.raft.lead == 0 && !r.members().Majority(r.membersAtLeast(peers.Sick))
 }
 
 // unpark gives every waiting call another try.

@@ -10,10 +10,8 @@ func (r *Replica) control(c *wire.Control) {
 	switch {
 	case c.News != nil: // the store has put it in the directory
 		r.Wake()
-	case c.RecoveryQuestion != nil:
-		r.answerRecovery(c.Origin, c.RecoveryQuestion)
-	case c.RecoveryAnswer != nil:
-		r.takeRecoveryAnswer(c.Origin, c.RecoveryAnswer)
+	case c.SurveyAnswer != nil:
+		r.takeSurveyAnswer(c.Origin, c.SurveyAnswer)
 	case c.FrozenQuestion != nil:
 		r.reportFrozen(c.Origin)
 	case c.Frozen != nil:

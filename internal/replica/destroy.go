@@ -60,7 +60,7 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *seampb.Descriptor) (removed bool,
 func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 	r.stopRaft()
 	r.become(Destroyed)
-	r.recovery, r.early = nil, nil
+	r.early = nil
 	r.gate.promised.Store(noPromise)
 	r.restrict()
 

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -38,8 +37,7 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
-	// floorReview is set while the replica asks whether its floor still stands.
-	floorReview *recovery
+	ballot     ballot
 }
 
 func (r *Replica) tickElection() {
@@ -71,11 +69,14 @@ func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) == pee
 
 func (r *Replica) watchLeader() {
 	g, quiet := r.raft, commitOverdue
-	if r.log.LastIndex() <= r.meta.Commit && r.state != Uninitialized {
+	if r.log.LastIndex() <= r.meta.Commit && r.recorded() {
 		quiet = max(auditInterval, auditPatrols*r.patrolInterval())
 	}
 	if g.probedAt != 0 || r.due(g.heardAt+quiet) {
 		r.reachableVoters() // keeps the heartbeats going that an election would need
+		if r.View().Unrecorded {
+			r.quorumReachable()
+		}
 		r.collectIfObsolete()
 		r.probeLeader()
 	}
@@ -105,7 +106,7 @@ func (r *Replica) forgetLeader() {
 	g.election = election{campaignAt: r.host.Now() + r.stagger()}
 	r.wakeAt(g.campaignAt)
 	if deferred != nil {
-		r.stepVoteRequest(deferred)
+		r.stepPreVoteRequest(deferred)
 	}
 }
 
@@ -131,7 +132,17 @@ func (r *Replica) reachableVoters() []uint64 {
 	return slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) == peers.Silent })
 }
 
-func (r *Replica) majority() int { return len(Voters(r.desc()))/2 + 1 }
+// membersAtLeast returns the members whose stores are in that health, or better.
+func (r *Replica) membersAtLeast(health peers.Health) quorum.Set {
+	return r.members().Where(func(m quorum.Member) bool { return r.env.Peers.Health(m.Store) >= health })
+}
+
+// votes reports whether the replica is a voter.
+func (r *Replica) votes() bool {
+	c := r.members()
+	position := c.Position(r.id)
+	return position >= 0 && c.Voters().Has(position)
+}
 
 // campaign starts with a pre-vote, which disturbs nobody if there is a leader,
 // and draws a heartbeat from it. A replica that cannot win only asks for that.
@@ -142,13 +153,10 @@ func (r *Replica) campaign() {
 	r.wakeAt(g.campaignAt)
 	r.collectIfObsolete()
 	r.learnChange()
-	switch voters := r.reachableVoters(); {
-	case r.behindFloor():
-		r.pokeMembers()
-		r.reviewFloor()
-	case slices.Contains(voters, r.env.Store) && len(voters) >= r.majority():
+	if r.votes() && r.quorumReachable() {
+		g.ballot = ballot{}
 		_ = g.node.Campaign()
-	default:
+	} else {
 		r.pokeMembers()
 	}
 }
@@ -156,39 +164,47 @@ func (r *Replica) campaign() {
 func (r *Replica) pokeMembers() {
 	for _, m := range r.desc().GetMembers() {
 		if m.Replica != r.id {
-			r.send(&wire.Message{Kind: wire.Message_POKE, To: m.Replica})
+			poke := &wire.Message{Kind: wire.Message_POKE, To: m.Replica}
+			r.tellCommitted(poke)
+			r.send(poke)
 		}
 	}
 }
 
-func (r *Replica) stepVoteRequest(m *wire.Message) {
-	g, theirs := r.raft, &wire.Position{Index: m.Index, Term: m.LogTerm}
-	if theirs.Before(r.floor()) {
-		return
+// stepVoteRequest grants one vote in a term, and not even that one twice: the candidate
+// may be a restored disk that has led in this term, and would fill it with other entries.
+// The vote names the incarnation whose log it was given for.
+func (r *Replica) stepVoteRequest(from Sender, m *wire.Message) {
+	if m.Term != r.meta.Term || m.From != r.meta.Vote {
+		r.stepWire(m)
+		r.raft.candidate = from.Incarnation
+		r.Advance()
 	}
-	if m.RaftType() == raftpb.MsgPreVote {
-		switch {
-		case g.lead != 0 && m.Term > r.meta.Term+1:
-			// The sender has seen a later term, and may be too new a member to be told of this one.
-		case g.leader != nil && g.leader.quorum && r.healthy():
-			r.heartbeat(m.From)
-			return
-		case g.leader != nil:
-		case g.lead == m.From && m.Term > r.meta.Term:
-			g.deferred = m
-			r.forgetLeader() // it no longer thinks that it leads
-			return
-		case g.lead != 0:
-			g.deferred = m
-			r.env.Peers.Doubt(r.storeOf(g.lead))
-			r.probeLeader()
-			return
-		case !theirs.Before(r.lastEntry()):
-			g.campaignAt = max(g.campaignAt, r.host.Now()+campaignStagger) // let it win
-		case g.campaigns == 0:
-			g.campaignAt = r.host.Now() // it cannot win without this replica's log
-			r.wakeIn(0)
-		}
+}
+
+func (r *Replica) stepPreVoteRequest(m *wire.Message) {
+	g, theirs := r.raft, &wire.Position{Index: m.Index, Term: m.LogTerm}
+	switch {
+	case g.lead != 0 && m.Term > r.meta.Term+1:
+		// The sender has seen a later term, and may be too new a member to be told of this one.
+	case g.leader != nil && g.leader.quorum && r.healthy():
+		r.heartbeat(m.From)
+		return
+	case g.leader != nil:
+	case g.lead == m.From && m.Term > r.meta.Term:
+		g.deferred = m
+		r.forgetLeader() // it no longer thinks that it leads
+		return
+	case g.lead != 0:
+		g.deferred = m
+		r.env.Peers.Doubt(r.storeOf(g.lead))
+		r.probeLeader()
+		return
+	case !theirs.Before(r.lastEntry()):
+		g.campaignAt = max(g.campaignAt, r.host.Now()+campaignStagger) // let it win
+	case g.campaigns == 0:
+		g.campaignAt = r.host.Now() // it cannot win without this replica's log
+		r.wakeIn(0)
 	}
 	r.stepWire(m)
 }

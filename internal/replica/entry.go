@@ -71,6 +71,13 @@ type loggedChange struct {
 // noteAppended keeps r.changes in step with the log, whose tail entries replace.
 func (r *Replica) noteAppended(entries []*raftpb.Entry) error {
 	first := entries[0].GetIndex()
+	isRecord := func(c loggedChange) bool { return c.index >= first && c.Record != nil }
+	replaced := slices.ContainsFunc(r.changes, isRecord)
+	defer func() {
+		if replaced || slices.ContainsFunc(r.changes, isRecord) {
+			r.config = nil
+		}
+	}()
 	r.changes = slices.DeleteFunc(r.changes, func(c loggedChange) bool { return c.index >= first })
 	for _, e := range entries {
 		change, err := DecodeChange(e.GetType(), e.Data)

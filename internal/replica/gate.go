@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -45,8 +46,11 @@ type View struct {
 	StoredBytes, GarbageBytes int64
 	// Leader is a store, or 0.
 	Leader, Term uint64
-	// WaitingFor lists the stores that have yet to vouch for the disk (R19).
-	WaitingFor []uint64
+	// Members is the configuration by which the replica counts words.
+	Members *quorum.Config
+	// Unrecorded is set on a voter that has yet to apply the record of its store's
+	// incarnation (R19).
+	Unrecorded bool
 
 	// fresh is last, but no later than the clock was when last got there. A last that
 	// was pushed ahead says nothing of how long ago the replica had news.
@@ -130,16 +134,13 @@ func (r *Replica) newView() *View {
 	} else if now := r.env.Peers.Now(); old != nil || v.Last <= now {
 		v.fresh = min(v.Last, now)
 	}
-	if r.recovery != nil {
-		v.WaitingFor = r.recovery.missing
-	}
+	v.Members = r.members()
+	recorded := r.recorded()
+	v.Unrecorded = !recorded && r.votes()
 	if g := r.raft; g != nil {
 		v.Leader = r.storeOf(g.lead)
-		v.trusted = !r.behindFloor() && !r.outvoted()
+		v.trusted = recorded && !r.outvoted()
 		v.serving = r.serving()
-		if g.floorReview != nil {
-			v.WaitingFor = g.floorReview.missing
-		}
 	}
 	return v
 }

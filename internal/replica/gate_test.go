@@ -49,7 +49,7 @@ func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	fs, host, defaults := vfs.NewMem(), &idleHost{onPost: func() {}}, settings.Default()
 	env := &Env{
 		Store: 1, Life: 1, Settings: &defaults, Logger: slog.New(slog.DiscardHandler),
-		Peers: peers.NewTable(1, 1, host), Directory: directory.New(),
+		Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(),
 	}
 	var err error
 	if env.Engine, err = mvcc.Open(fs, "state", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: env.Logger}); err != nil {
@@ -61,7 +61,7 @@ func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	}
 	t.Cleanup(func() { _ = env.Log.Close() })
 	host.batch = env.Log.NewBatch()
-	r := New(env, host, FirstRange, 1, &wire.Introduction{Life: 1})
+	r := New(env, host, FirstRange, 1, &wire.Introduction{})
 	r.Bootstrap(env.Engine.NewBatch())
 	r.finishInstall(time.Hour)
 	return r, host

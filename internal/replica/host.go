@@ -113,6 +113,7 @@ type Host interface {
 type Scratch struct {
 	decoder wire.WritesDecoder
 	message raftpb.Message
+	ack     wire.Message
 	record  []byte
 }
 

@@ -82,16 +82,11 @@ func (r *Replica) beginInstall(w metaWriter, layout *wire.Layout, at position, d
 // finishInstall runs once the state is durable. Only now may the old log go, and
 // with it the pins that it held (R18).
 func (r *Replica) finishInstall(campaignDelay time.Duration) {
-	r.durable, r.changes = r.applied.index, nil
+	r.durable, r.changes, r.config = r.applied.index, nil, nil
 	r.alignLog()
 	r.host.AfterLog(func() {
 		r.become(r.settledState())
 		r.meter.weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
-		if r.needsRecovery() {
-			r.beginRecovery()
-			return
-		}
-		r.recovery = nil
 		r.startRaft(campaignDelay)
 		r.reportFrozen(r.env.Store)
 		if campaignDelay > 0 && r.raft.lead == 0 {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -25,14 +26,18 @@ const (
 type leader struct {
 	term  uint64
 	since time.Duration
-	// lastIndex includes entries proposed since the last Advance.
-	lastIndex uint64
+	// firstIndex is the term's first entry. lastIndex includes those proposed since the last Advance.
+	firstIndex, lastIndex uint64
 	// The newest entry of writes is at newestIndex, and would raise last to newestProposed.
 	newestIndex    uint64
 	newestProposed int64
-	// quorum is whether a majority of the voters' stores answer.
-	quorum    bool
-	followers []*follower
+	// quorum is whether enough of the voters' stores answer.
+	quorum bool
+	// withholding is set while Raft has not been shown some acknowledgement, and
+	// reviewing until the next Advance has looked for incarnations to record.
+	withholding, reviewing bool
+	self                   acknowledger
+	followers              []*follower
 	// checkAt is the next look at the followers; 0 while the range sleeps.
 	checkAt   time.Duration
 	doubtedAt time.Duration
@@ -46,8 +51,8 @@ type leader struct {
 }
 
 type follower struct {
-	replica, store uint64
-	match          uint64
+	acknowledger
+	store uint64
 	// advancedAt is when it was last seen to get anywhere.
 	advancedAt time.Duration
 	// told and toldKept are the commit index and the log's floor, as last sent.
@@ -66,7 +71,8 @@ type follower struct {
 
 func (r *Replica) beginLeading() {
 	// Raft appended an entry on winning, and the log has it by now.
-	r.raft.leader = &leader{term: r.meta.Term, since: r.host.Now(), lastIndex: r.log.LastIndex()}
+	r.raft.leader = &leader{term: r.meta.Term, since: r.host.Now(), firstIndex: r.log.LastIndex(), lastIndex: r.log.LastIndex()}
+	r.raft.leader.self = acknowledger{replica: r.id, incarnation: r.env.Life}
 	r.raft.leader.hurry, r.raft.leader.settledAt = r.log.LastIndex(), r.host.Now()+tendInterval/2
 	r.env.Counters.Elections.Add(1)
 	r.logger().Debug("leading", "term", r.meta.Term)
@@ -79,14 +85,15 @@ func (r *Replica) trackMembers() {
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != r.id && l.follower(m.Replica) == nil {
-			l.followers = append(l.followers, &follower{replica: m.Replica, store: m.Store, advancedAt: r.host.Now()})
+			l.followers = append(l.followers, &follower{acknowledger: acknowledger{replica: m.Replica}, store: m.Store, advancedAt: r.host.Now()})
 		}
 	}
 	r.countQuorum()
+	r.reviewIncarnations()
 	r.watchFollowers()
 }
 
-func (r *Replica) countQuorum() { r.raft.leader.quorum = len(r.reachableVoters()) >= r.majority() }
+func (r *Replica) countQuorum() { r.raft.leader.quorum = r.quorumReachable() }
 
 func (l *leader) follower(replica uint64) *follower {
 	for _, f := range l.followers {
@@ -109,6 +116,7 @@ func (r *Replica) followerChanged(c peers.Change) {
 	}
 	if c.Health != peers.Silent {
 		f.unanswered = 0
+		r.reviewIncarnations()
 		r.heartbeat(f.replica)
 		r.watchFollowers()
 	}
@@ -169,8 +177,10 @@ func (r *Replica) leavesBehind(f *follower) bool {
 	if health := r.env.Peers.Health(f.store); health != peers.Sick {
 		return health == peers.Silent
 	}
-	healthy := slices.DeleteFunc(Voters(r.desc()), func(store uint64) bool { return r.env.Peers.Health(store) != peers.Healthy })
-	return len(healthy) >= r.majority()
+	healthy := r.membersAtLeast(peers.Healthy)
+	return r.members().Majority(healthy & r.members().Where(func(m quorum.Member) bool {
+		return m.Incarnation == r.env.Peers.Incarnation(m.Store)
+	}))
 }
 
 func (r *Replica) heartbeat(replica uint64) {
@@ -192,6 +202,7 @@ func (r *Replica) commitNotice(f *follower) *wire.Message {
 	f.told, f.toldKept = min(f.match, r.meta.Commit), r.raft.kept
 	m := wire.NewMessage()
 	m.Kind, m.To, m.Term, m.Commit, m.Kept = wire.Message_NOTICE, f.replica, r.meta.Term, f.told, f.toldKept
+	m.ToIncarnation = f.incarnation
 	return m
 }
 
@@ -236,7 +247,7 @@ func (r *Replica) annotateAppend(m *wire.Message) {
 	f.told, f.toldKept = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries)))), m.Kept
 }
 
-func (r *Replica) stepFromFollower(m *wire.Message) {
+func (r *Replica) stepFromFollower(from Sender, m *wire.Message) {
 	l := r.raft.leader
 	if l == nil || m.Term != l.term {
 		r.stepWire(m)
@@ -246,17 +257,26 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 	if f == nil || m.Index > l.lastIndex {
 		return
 	}
+	if f.incarnation != from.Incarnation {
+		r.followIncarnation(f, from.Incarnation)
+	}
 	f.unanswered = 0
 	r.noteStuck(f, m.Stuck)
 	m.Context = nil
-	r.stepWire(m)
 	switch {
 	case m.RaftType() == raftpb.MsgHeartbeatResp:
+		r.stepWire(m)
 		f.asked = f.match < l.lastIndex || !f.flowing
 		if f.asked && r.logTooShort(f) {
 			r.probeLogStart(f)
 		}
+	case m.Reject && f.match < m.Index && m.Index <= f.counted:
+		// Raft forgets what a follower has matched only between terms.
+		r.logger().Warn("a follower's disk is an old copy: it lacks entries that it acknowledged", "store", f.store)
+		r.abdicate(0)
+		return
 	case m.Reject:
+		r.stepWire(m)
 		f.flowing = f.flowing && m.Index <= f.match // Raft ignores a late one too
 		if f.neededAt == 0 && r.logTooShort(f) {
 			f.neededAt = r.host.Now()
@@ -269,8 +289,21 @@ func (r *Replica) stepFromFollower(m *wire.Message) {
 		if f.match+1 >= r.log.FirstIndex() {
 			f.neededAt = 0
 		}
+		r.takeAck(&f.acknowledger, m.Index)
 	}
 	r.watchFollowers()
+}
+
+// followIncarnation stops counting on what an earlier incarnation acknowledged.
+func (r *Replica) followIncarnation(f *follower, incarnation uint64) {
+	if f.incarnation != 0 {
+		f.match, f.told, f.flowing = 0, 0, false
+		r.raft.node.ReportUnreachable(f.replica)
+	}
+	f.incarnation = incarnation
+	if !r.members().Full(f.replica, incarnation) {
+		r.reviewIncarnations()
+	}
 }
 
 // logTooShort reports whether the next entry for a follower has been truncated.

@@ -44,7 +44,7 @@ func (r *Replica) nextPlacement() placement.Step {
 		facts.Heading, facts.Splitting = desc.Heading, (l.movedAt == 0 || now >= l.movedAt+unsettledFor) && r.steady() && r.dueToSplit()
 	}
 	for _, m := range desc.Members {
-		member := placement.Member{Store: m.Store, Learner: m.Learner, Reachable: true, CaughtUp: true, Outvoted: m.Replica == r.layout.Outvoted}
+		member := placement.Member{Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving, Reachable: true, CaughtUp: true, Outvoted: m.Replica == r.layout.Outvoted}
 		if f := l.follower(m.Replica); f != nil {
 			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
 			member.CaughtUp = member.Reachable && r.caughtUp(f)
@@ -64,7 +64,7 @@ func boundFor(desc *seampb.Descriptor) []uint64 {
 	if heading := desc.GetHeading(); len(heading) > 0 {
 		return heading
 	}
-	return Voters(desc)
+	return slices.DeleteFunc(Voters(desc), func(store uint64) bool { return desc.OnStore(store).Leaving })
 }
 
 // learnerStore returns 0 if the range has no learner.
@@ -89,7 +89,7 @@ func (r *Replica) stalledFor(f *follower) time.Duration {
 
 func (r *Replica) caughtUp(f *follower) bool {
 	fresh := f.match+caughtUpWithin >= r.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
-	return f.flowing && f.stuck == 0 && f.match+1 >= r.log.FirstIndex() && fresh
+	return f.flowing && f.stuck == 0 && f.match+1 >= r.log.FirstIndex() && fresh && r.members().Full(f.replica, f.incarnation)
 }
 
 // takeStep reports whether it set a step going.
@@ -100,10 +100,7 @@ func (r *Replica) takeStep(step placement.Step) bool {
 	if step.Action == placement.Transfer {
 		return r.handOver(r.desc().OnStore(step.Store).Replica)
 	}
-	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Heading: step.Heading}
-	if store, ok := r.env.Cluster().Store(step.Store); ok {
-		change.Life = store.Life
-	}
+	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Outgoing: step.Outgoing, Heading: step.Heading}
 	conf := r.confChange(change)
 	if conf == nil {
 		return false
@@ -119,37 +116,56 @@ func (r *Replica) takeStep(step placement.Step) bool {
 	r.changeProposed(r.noteProposed())
 	l := r.raft.leader
 	l.movedAt, l.settledAt = r.host.Now(), r.host.Now()+unsettledFor
-	if step.Action == placement.Remove && r.desc().OnStore(step.Store).Learner {
+	if step.Action == placement.Remove && !r.desc().OnStore(step.Store).Leaving {
 		l.failed = append(l.failed[max(0, len(l.failed)+1-maxFailed):], step.Store)
 	}
-	r.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "reason", step.Reason)
+	r.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "outgoing", step.Outgoing, "reason", step.Reason)
 	return true
 }
 
 var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
 	placement.AddLearner: wire.MemberChange_ADD_LEARNER,
-	placement.Promote:    wire.MemberChange_PROMOTE,
-	placement.Remove:     wire.MemberChange_REMOVE,
+	placement.EnterJoint: wire.MemberChange_ENTER_JOINT,
+	placement.LeaveJoint: wire.MemberChange_LEAVE_JOINT,
+	placement.Remove:     wire.MemberChange_REMOVE_LEARNER,
 }
 
 // confChange puts a change in Raft's terms. It returns nil if the layout does not allow it.
+//
+// Even one voter is added or removed through a joint configuration. Otherwise a replica
+// could be two configurations behind, and take a restored disk for part of a wide quorum (R19).
 func (r *Replica) confChange(c *wire.MemberChange) *raftpb.ConfChangeV2 {
-	var kind raftpb.ConfChangeType
-	m := r.desc().OnStore(c.Store)
-	id := m.GetReplica()
-	switch {
-	case r.reshaping():
+	desc, conf := r.desc(), &raftpb.ConfChangeV2{}
+	add := func(kind raftpb.ConfChangeType, replica uint64) {
+		conf.Changes = append(conf.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: &replica})
+	}
+	switch m, outgoing := desc.OnStore(c.Store), desc.OnStore(c.Outgoing); {
+	case r.reshaping(), desc.Joint() != (c.Kind == wire.MemberChange_LEAVE_JOINT):
 		return nil
+	case c.Kind == wire.MemberChange_LEAVE_JOINT:
 	case c.Kind == wire.MemberChange_ADD_LEARNER && m == nil:
-		kind, id = raftpb.ConfChangeAddLearnerNode, r.desc().NextReplica
-	case c.Kind == wire.MemberChange_PROMOTE && m.GetLearner():
-		kind = raftpb.ConfChangeAddNode
-	case c.Kind == wire.MemberChange_REMOVE && m != nil && (m.Learner || len(Voters(r.desc())) > 1):
-		kind = raftpb.ConfChangeRemoveNode
+		add(raftpb.ConfChangeAddLearnerNode, desc.NextReplica)
+	case c.Kind == wire.MemberChange_REMOVE_LEARNER && m.GetLearner():
+		add(raftpb.ConfChangeRemoveNode, m.Replica)
+	case c.Kind == wire.MemberChange_ENTER_JOINT && maySwap(desc, c):
+		conf.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		if m != nil {
+			add(raftpb.ConfChangeAddNode, m.Replica)
+		}
+		if outgoing != nil {
+			add(raftpb.ConfChangeAddLearnerNode, outgoing.Replica)
+		}
 	default:
 		return nil
 	}
-	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &id}}}
+	return conf
+}
+
+// maySwap reports whether the change names a new learner, a voter or both, and leaves a voter.
+func maySwap(desc *seampb.Descriptor, c *wire.MemberChange) bool {
+	incoming, outgoing := desc.OnStore(c.Store), desc.OnStore(c.Outgoing)
+	joins, leaves := incoming.GetLearner() && !incoming.Leaving, outgoing != nil && !outgoing.Learner
+	return joins == (c.Store != 0) && leaves == (c.Outgoing != 0) && (joins || leaves && len(Voters(desc)) > 1)
 }
 
 func (r *Replica) applyMemberChange(c *wire.Change) {
@@ -158,35 +174,48 @@ func (r *Replica) applyMemberChange(c *wire.Change) {
 	if conf == nil || c.Generation != r.desc().Generation {
 		return
 	}
-	desc := r.editLayout().Range
-	desc.Generation++
-	desc.ChangeIndex, desc.ChangeTerm = r.applied.index, r.applied.term
-	desc.Heading = change.Heading
-	switch change.Kind {
-	case wire.MemberChange_ADD_LEARNER:
-		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true, Life: change.Life})
-		desc.NextReplica++
-	case wire.MemberChange_PROMOTE:
-		desc.OnStore(change.Store).Learner = false
-	case wire.MemberChange_REMOVE:
-		if desc.OnStore(change.Store).Replica == r.layout.Outvoted {
-			r.layout.Outvoted = 0
-		}
-		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m.Store == change.Store })
-	}
+	layout := r.nextGeneration()
+	changeMembers(layout, change)
 	r.raft.node.ApplyConfChange(conf)
 	r.raft.strangers = nil
 	r.host.LogBatch().SetMeta(r.log, r.meta) // or a restart would count votes by the old members
-	if !r.leads() || r.removed() {
+	if !r.leads() || !r.votes() {
 		return
 	}
 	r.trackMembers()
-	if change.Kind == wire.MemberChange_REMOVE {
-		r.tell(change.Store, r.rangeID, &wire.Control{News: &seampb.Route{Range: desc, Leader: r.env.Store, Term: r.meta.Term}})
+	if change.Kind == wire.MemberChange_REMOVE_LEARNER {
+		r.tell(change.Store, r.rangeID, &wire.Control{News: &seampb.Route{Range: layout.Range, Leader: r.env.Store, Term: r.meta.Term}})
 	}
 }
 
-// learnChange commits a change of members or a merge that is in the log, if a
+func changeMembers(layout *wire.Layout, change *wire.MemberChange) {
+	desc := layout.Range
+	desc.Heading = change.Heading
+	switch member := desc.OnStore(change.Store); change.Kind {
+	case wire.MemberChange_ADD_LEARNER:
+		desc.Members = append(desc.Members, &seampb.Member{Store: change.Store, Replica: desc.NextReplica, Learner: true})
+		desc.NextReplica++
+	case wire.MemberChange_ENTER_JOINT:
+		if member != nil {
+			member.Learner, member.Joining = false, true
+		}
+		if outgoing := desc.OnStore(change.Outgoing); outgoing != nil {
+			outgoing.Leaving = true
+		}
+	case wire.MemberChange_LEAVE_JOINT:
+		for _, m := range desc.Members {
+			m.Learner, m.Joining = m.Learner || m.Leaving, false
+		}
+	case wire.MemberChange_REMOVE_LEARNER:
+		if member.Replica == layout.Outvoted {
+			layout.Outvoted = 0
+		}
+		layout.Incarnations.Set(member.Replica, 0)
+		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m == member })
+	}
+}
+
+// learnChange commits a change of generation that is in the log, if a
 // descriptor shows that it was committed. Raft cannot be left to: on that same proof
 // a removed voter leaves and a merged right range stops, and without them the entry
 // may never reach a majority again.
@@ -199,12 +228,7 @@ func (r *Replica) learnChange() {
 	case !r.leads():
 		r.learnCommitted(at)
 	case at.Index > r.meta.Commit && r.holds(at) && r.host.Now() >= r.raft.leader.since+commitOverdue:
-		// Raft lets nobody tell a leader what is committed, so it starts over as a follower.
-		r.stopRaft()
-		r.meta.Commit = max(r.meta.Commit, at.Index)
-		r.host.LogBatch().SetMeta(r.log, r.meta)
-		r.publish()
-		r.Start()
+		r.abdicate(at.Index) // Raft lets nobody tell a leader what is committed
 	}
 }
 
@@ -243,9 +267,7 @@ func (r *Replica) checkHandOver() {
 // would pause until handOverTimeout; and any other backlog would pause it afterwards.
 func (r *Replica) takeOver() {
 	if g := r.raft; g != nil && g.summons != nil && r.applied.index >= r.meta.Commit {
-		if !r.behindFloor() {
-			r.stepWire(g.summons)
-		}
+		r.stepWire(g.summons)
 		g.summons = nil
 	}
 }

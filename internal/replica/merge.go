@@ -29,7 +29,7 @@ import (
 
 // mergeable reports whether two ranges are adjacent, and on the same few stores.
 func mergeable(left, right *seampb.Descriptor) bool {
-	return len(left.End) > 0 && bytes.Equal(left.End, right.Start) &&
+	return len(left.End) > 0 && bytes.Equal(left.End, right.Start) && !left.Joint() && !right.Joint() &&
 		len(left.Members) == len(right.Members) && len(left.Members) <= placement.Replication &&
 		!slices.ContainsFunc(left.Members, func(m *seampb.Member) bool {
 			other := right.OnStore(m.Store)
@@ -67,9 +67,7 @@ func (r *Replica) applyFreeze(a *wire.Attempt) {
 func (r *Replica) applyThaw(a *wire.Attempt) {
 	frozen := r.layout.Frozen
 	if a.Right == r.rangeID && a.Generation == r.desc().Generation && (frozen == nil || frozen.Attempt.EqualVT(a)) {
-		layout := r.editLayout()
-		layout.Frozen = nil
-		layout.Range.Generation++
+		r.nextGeneration().Frozen = nil
 	}
 }
 
@@ -109,11 +107,10 @@ func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) erro
 		!right.desc().EqualVT(c.Right) || right.data.Last != c.Last {
 		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrSenseless, r.rangeID, c.Right.Id)
 	}
-	layout := r.editLayout()
+	layout := r.nextGeneration()
 	layout.Merge = nil
 	layout.Range.End = c.Right.End
-	layout.Range.ChangeIndex, layout.Range.ChangeTerm = r.applied.index, r.applied.term
-	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation) + 1
+	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation+1)
 	r.joinData(right)
 
 	right.destroy(b, layout.Range)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -47,8 +48,9 @@ func (r *Replica) driveMerge() {
 	missing := slices.DeleteFunc(r.reachableVoters(), func(store uint64) bool {
 		return store == r.env.Store || slices.Contains(d.frozen, store)
 	})
+	frozen := func(m *seampb.Member) bool { return m.Store == r.env.Store || slices.Contains(d.frozen, m.Store) }
 	switch {
-	case right != nil && len(d.frozen)+1 >= r.majority():
+	case right != nil && r.desc().HasMajority(frozen):
 		if d.majorityAt == 0 {
 			d.majorityAt = now
 		}

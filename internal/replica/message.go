@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -14,11 +15,11 @@ const maxEarly = 8
 
 type earlyMessage struct {
 	*wire.Message
-	from uint64
+	from Sender
 }
 
 // Step takes a message from a store. Call it on the worker.
-func (r *Replica) Step(from uint64, m *wire.Message) {
+func (r *Replica) Step(from Sender, m *wire.Message) {
 	switch {
 	case r.state >= Destroyed:
 	case m.Kind == wire.Message_CONTROL:
@@ -27,12 +28,13 @@ func (r *Replica) Step(from uint64, m *wire.Message) {
 		if len(r.early) < maxEarly {
 			r.early = append(r.early, earlyMessage{m, from})
 		}
-	case !r.recognize(from, m.From):
+	case !r.recognize(from.Store, m.From):
 	case m.Kind == wire.Message_RAFT:
-		r.stepPeer(m)
+		r.stepPeer(from, m)
 	case m.Kind == wire.Message_NOTICE:
 		r.stepNotice(m)
 	case !r.leads():
+		r.hearCommitted(m)
 	case m.Kind == wire.Message_POKE:
 		r.heartbeat(m.From)
 	case m.Kind == wire.Message_ADVANCE:
@@ -65,7 +67,7 @@ func (r *Replica) storeOf(replica uint64) uint64 {
 	return r.raft.strangers[replica]
 }
 
-func (r *Replica) stepPeer(m *wire.Message) {
+func (r *Replica) stepPeer(from Sender, m *wire.Message) {
 	if m.Term == 0 {
 		return // Raft would take it for a local message
 	}
@@ -77,12 +79,16 @@ func (r *Replica) stepPeer(m *wire.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.stepFromLeader(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.stepFromFollower(m)
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.stepVoteRequest(m)
+		r.stepFromFollower(from, m)
+	case raftpb.MsgPreVote:
+		r.hearCommitted(m)
+		r.stepPreVoteRequest(m)
+	case raftpb.MsgVote:
+		r.hearCommitted(m)
+		r.stepVoteRequest(from, m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		r.stepWire(m)
-		r.Advance() // a winner must know it before its followers answer
+		r.hearCommitted(m)
+		r.stepVoteResponse(from, m)
 	case raftpb.MsgTimeoutNow:
 		r.Advance() // takes in the commit index that came before it
 		r.raft.summons = m
@@ -93,6 +99,15 @@ func (r *Replica) stepPeer(m *wire.Message) {
 	}
 }
 
+func (r *Replica) stepVoteResponse(from Sender, m *wire.Message) {
+	switch kind := m.RaftType(); {
+	case m.Reject:
+		r.stepWire(m)
+	case kind == raftpb.MsgPreVoteResp || m.ToIncarnation == r.env.Life:
+		r.takeGrant(kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation})
+	}
+}
+
 func (r *Replica) stepFromLeader(m *wire.Message) {
 	if m.Term < r.meta.Term {
 		r.stepWire(m) // the answer deposes the sender
@@ -100,6 +115,9 @@ func (r *Replica) stepFromLeader(m *wire.Message) {
 	}
 	if r.shuns(r.storeOf(m.From)) || r.swamped(m) || !r.makeRoom(m) {
 		return
+	}
+	if m.RaftType() == raftpb.MsgHeartbeat && m.ToIncarnation != r.env.Life {
+		m.Commit = 0 // it speaks of a log that this disk may not have
 	}
 	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > r.log.LastIndex() {
 		r.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", ErrCorrupt, r.rangeID))
@@ -156,6 +174,10 @@ func (r *Replica) outgoing(m *raftpb.Message) *wire.Message {
 		out.Stuck = r.stuckAt()
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.introduce(out)
+		r.tellCommitted(out)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		out.ToIncarnation = r.raft.candidate
+		r.tellCommitted(out)
 	case raftpb.MsgTimeoutNow:
 		r.heartbeat(out.To) // it may not know yet that it was promoted
 	}
@@ -165,8 +187,8 @@ func (r *Replica) outgoing(m *raftpb.Message) *wire.Message {
 // introduce lets the receiver create its replica, if it has none yet.
 func (r *Replica) introduce(m *wire.Message) {
 	desc := r.desc()
-	if member := desc.Replica(m.To); member != nil {
-		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation, Life: member.Life}
+	if desc.Replica(m.To) != nil {
+		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/raftlog"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -29,6 +30,10 @@ type group struct {
 	strangers map[uint64]uint64
 
 	election
+	// candidate is the incarnation whose request for a vote is being answered.
+	candidate uint64
+	survey    *survey
+
 	stuck          *stuckCommit
 	advanceAsked   int64
 	advanceAskedAt time.Duration
@@ -36,16 +41,12 @@ type group struct {
 
 // Start sets the replica going, once its log is durable. Call it on the worker.
 func (r *Replica) Start() {
-	if r.needsRecovery() {
-		r.beginRecovery()
-		return
-	}
 	r.host.AfterLog(func() { r.startRaft(r.stagger()) })
 }
 
 // startRaft starts the library. A campaign follows after the delay, if no leader has spoken.
 func (r *Replica) startRaft(campaignDelay time.Duration) {
-	if r.raft != nil || r.recovery != nil || r.state == Installing || r.state >= Destroyed {
+	if r.raft != nil || r.state == Installing || r.state >= Destroyed {
 		return
 	}
 	node, err := raft.NewRawNode(&raft.Config{
@@ -79,6 +80,16 @@ func (r *Replica) stopRaft() {
 	}
 }
 
+// abdicate has a leader start over as a follower that knows the log to be committed
+// up to an index, and campaign for a new term.
+func (r *Replica) abdicate(committed uint64) {
+	r.stopRaft()
+	r.meta.Commit = max(r.meta.Commit, committed)
+	r.host.LogBatch().SetMeta(r.log, r.meta)
+	r.publish()
+	r.host.AfterLog(func() { r.startRaft(0) })
+}
+
 // Advance proposes the round's writes and carries out what Raft wants done,
 // short of applying entries. Call it on the worker.
 func (r *Replica) Advance() {
@@ -88,6 +99,9 @@ func (r *Replica) Advance() {
 	}
 	if len(r.writes) > 0 && r.leads() && !r.fenced() {
 		r.proposeWaitingWrites()
+	}
+	if g.leader != nil && g.leader.reviewing {
+		r.proposeRecord()
 	}
 	if !g.node.HasReady() {
 		return
@@ -134,6 +148,9 @@ func (r *Replica) appendToLog(entries []*raftpb.Entry) {
 		if err := r.noteAppended(entries); err != nil {
 			r.host.Fail(err)
 		}
+		if r.config == nil {
+			r.publish()
+		}
 		if r.raft.leader == nil {
 			r.wakeIn(commitOverdue)
 		}
@@ -157,10 +174,23 @@ func (r *Replica) respondAfterLog(responses []*raftpb.Message) {
 	r.host.AfterLog(func() {
 		if r.raft == g {
 			for _, m := range local {
-				r.stepRaft(m)
+				r.stepOwn(m)
 			}
 		}
 	})
+}
+
+// stepOwn takes what the replica tells itself. Its own word counts like any other (R19).
+func (r *Replica) stepOwn(m *raftpb.Message) {
+	switch kind, l := m.GetType(), r.raft.leader; {
+	case kind == raftpb.MsgPreVoteResp, kind == raftpb.MsgVoteResp:
+		r.takeGrant(kind, m.GetTerm(), quorum.Word{Replica: r.id, Incarnation: r.env.Life})
+	case kind != raftpb.MsgAppResp:
+		r.stepRaft(m)
+	case l != nil && l.term == m.GetTerm():
+		l.self.match = m.GetIndex()
+		r.takeAck(&l.self, l.self.match)
+	}
 }
 
 // stepRaft ignores errors: they all mean that Raft had no use for the message.
@@ -179,6 +209,7 @@ func (r *Replica) roleChanged() {
 	g.stuck, g.advanceAsked = nil, 0
 	if g.lead = status.Lead; g.lead != 0 {
 		g.election = election{heardAt: r.host.Now()}
+		r.awaited.Store(nil)
 	} else if status.RaftState != raft.StatePreCandidate {
 		g.campaignAt = max(g.campaignAt, r.host.Now()+r.campaignBackoff())
 	}
@@ -197,7 +228,7 @@ func (r *Replica) leads() bool { return r.raft != nil && r.raft.leader != nil }
 func (r *Replica) serving() bool { return r.leads() && r.applied.term == r.meta.Term }
 
 // learnCommitted tells Raft that an entry is committed, if the log holds it. The
-// news comes from outside the group: a snapshot's header, or a neighbor's log.
+// news comes from no leader: a snapshot's header, a neighbor's log, a descriptor or a voter.
 func (r *Replica) learnCommitted(at *wire.Position) {
 	g := r.raft
 	if g == nil {
@@ -225,10 +256,16 @@ type storage struct {
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	meta, conf := s.r.meta, &raftpb.ConfState{AutoLeave: new(false)}
 	for _, m := range s.r.desc().GetMembers() {
-		if m.Learner {
+		switch {
+		case m.Learner:
 			conf.Learners = append(conf.Learners, m.Replica)
-		} else {
+		case m.Leaving:
+			conf.LearnersNext = append(conf.LearnersNext, m.Replica)
+		default:
 			conf.Voters = append(conf.Voters, m.Replica)
+		}
+		if m.VotedBefore() && s.r.desc().Joint() {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, m.Replica)
 		}
 	}
 	return &raftpb.HardState{Term: &meta.Term, Vote: &meta.Vote, Commit: &meta.Commit}, conf, nil

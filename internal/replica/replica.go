@@ -2,10 +2,12 @@ package replica
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/eval"
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/raftlog"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -16,17 +18,20 @@ type Replica struct {
 	host        Host
 	rangeID, id uint64
 
-	gate  gate
-	meter meter
+	gate    gate
+	meter   meter
+	awaited atomic.Pointer[[]uint64]
 
 	// The rest belongs to the worker.
 	state State
 	// layout is nil until the replica is initialized.
-	layout  *wire.Layout
-	roster  roster
-	data    eval.State
-	lull    lull
-	applied position
+	layout *wire.Layout
+	// config is what members returns, for as long as configOf is the layout.
+	config   *quorum.Config
+	configOf *wire.Layout
+	data     eval.State
+	lull     lull
+	applied  position
 	// durable is the index up to which the applied state would survive a power cut.
 	durable uint64
 	// tombstones is how much of data.Tombstones the engine has.
@@ -36,12 +41,10 @@ type Replica struct {
 	meta raftlog.Meta
 	// changes are the structural entries in the log that are not yet applied.
 	changes []loggedChange
-	// raft is nil while the replica is installing, recovering or destroyed.
+	// raft is nil while the replica is installing or destroyed.
 	raft *group
 	// early holds the first messages that come while raft is nil.
 	early []earlyMessage
-	// recovery is set until the other voters have vouched for the disk (R19).
-	recovery *recovery
 
 	writes   []Call
 	proposed []proposal
@@ -61,7 +64,7 @@ func (p position) wire() *wire.Position { return &wire.Position{Index: p.index, 
 // New returns the uninitialized replica that a message introduces. Call Start next.
 func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Replica {
 	r := newReplica(env, host, rangeID, id)
-	r.meta = raftlog.Meta{Replica: id, Start: intro.Start, Generation: intro.Generation, Life: intro.Life}
+	r.meta = raftlog.Meta{Replica: id, Start: intro.Start, Generation: intro.Generation}
 	host.LogBatch().SetMeta(r.log, r.meta)
 	r.restrict()
 	return r
@@ -89,7 +92,7 @@ func (r *Replica) Info() *seampb.ReplicaInfo {
 	v := r.View()
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Last: v.Last, Horizon: v.horizon,
-		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: v.WaitingFor, Snapshots: v.snapshots,
+		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: r.WaitingFor(), Snapshots: v.snapshots,
 	}
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}

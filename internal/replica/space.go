@@ -37,15 +37,13 @@ func addsData(w *seampb.Write) bool {
 	return m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
 }
 
-// majorityFull is what gossip says of the voters' stores.
+// majorityFull reports whether gossip says that no majority of the voters has room.
 func (r *Replica) majorityFull() bool {
-	cluster, full := r.env.Cluster(), 0
-	for _, m := range r.desc().Members {
-		if store, _ := cluster.Store(m.Store); store.Full && !m.Learner {
-			full++
-		}
-	}
-	return full >= r.majority()
+	cluster := r.env.Cluster()
+	return !r.desc().HasMajority(func(m *seampb.Member) bool {
+		store, _ := cluster.Store(m.Store)
+		return !store.Full
+	})
 }
 
 // makeRoom cuts an append short before any entry that an exhausted store has no

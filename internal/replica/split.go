@@ -38,13 +38,12 @@ const (
 
 func (r *Replica) maySplit(c *wire.Change) bool {
 	desc := r.desc()
-	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Outvoted == 0 &&
+	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Outvoted == 0 && !desc.Joint() &&
 		desc.Span().Contains(c.Split.Key) && !bytes.Equal(c.Split.Key, desc.Start)
 }
 
 func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) error {
-	layout := r.editLayout()
-	layout.Range.Generation++
+	layout := r.nextGeneration()
 	desc := layout.Range.CloneVT()
 	desc.Id, desc.Start, layout.Range.End = split.Right, split.Key, split.Key
 	desc.ChangeIndex, desc.ChangeTerm = 0, 0
@@ -59,8 +58,9 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	r.restrict()
 	r.saveAll(b)
 	if right != nil {
-		right.inherit(r)
-		right.beginInstall(b, &wire.Layout{Range: desc, Parent: r.rangeID}, origin, rightData)
+		right.meter.splitAt, right.meter.busyAt = r.meter.splitAt, r.meter.busyAt
+		// The records hold for the right half too: no earlier incarnation can have seen this split (R19).
+		right.beginInstall(b, &wire.Layout{Range: desc, Parent: r.rangeID, Incarnations: layout.Incarnations}, origin, rightData)
 	} else if err := b.Clear(desc.Span()); err != nil { // no view covers these keys any more
 		return err
 	}
@@ -96,23 +96,16 @@ func (r *Replica) divideData(leftBytes int64, right *seampb.Descriptor) eval.Sta
 	return other
 }
 
-// inherit passes on what the left half knows. A split that lies beyond all that
-// the left half might have forgotten is new to this disk, and so is its right half.
-func (r *Replica) inherit(left *Replica) {
-	r.meter.splitAt, r.meter.busyAt = left.meter.splitAt, left.meter.busyAt
-	if left.floor().Before(left.applied.wire()) {
-		r.meta.Life, r.recovery = r.env.Life, nil
-	}
-}
-
 // Bootstrap makes a new replica the only one of the range that holds every key.
 // Call it exclusively, and commit the batch.
 func (r *Replica) Bootstrap(b *mvcc.Batch) {
 	desc := &seampb.Descriptor{
 		Id: FirstRange, Generation: 1, NextReplica: r.id + 1,
-		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.id, Life: r.env.Life}},
+		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.id}},
 	}
-	r.beginInstall(b, &wire.Layout{Range: desc, NextRangeId: FirstRange + 1}, origin, eval.State{Last: r.env.Peers.Now()})
+	layout := &wire.Layout{Range: desc, NextRangeId: FirstRange + 1, Incarnations: &wire.Incarnations{}}
+	layout.Incarnations.Set(r.id, r.env.Life)
+	r.beginInstall(b, layout, origin, eval.State{Last: r.env.Peers.Now()})
 	r.host.Post(func() { r.host.AfterSync(func() { r.finishInstall(0) }) })
 }
 

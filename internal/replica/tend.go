@@ -86,6 +86,8 @@ func (r *Replica) Rouse() {
 func (r *Replica) doChores() (idle bool) {
 	l := r.raft.leader
 	r.countQuorum()
+	r.reviewIncarnations()
+	r.recount()
 	l.full = r.majorityFull()
 	r.collectIfObsolete()
 	r.checkHandOver()
@@ -112,7 +114,7 @@ func (r *Replica) doChores() (idle bool) {
 	case step.Repair && r.reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && r.splitCanWait():
 		r.tendIn(r.jitter(tendInterval / 4))
-	case learnerStore(r.desc()) == 0 && r.layout.Outvoted == 0 && r.tendSplit():
+	case learnerStore(r.desc()) == 0 && !r.desc().Joint() && r.layout.Outvoted == 0 && r.tendSplit():
 	case r.takeStep(step):
 	case r.raiseHorizons():
 	case r.compare():

@@ -58,9 +58,10 @@ func (r *Replica) tick() {
 	r.meter.sample(r.host.Now(), r.env)
 	r.expireCalls()
 	r.maybeSweep()
+	if r.raft != nil {
+		r.tickSurvey()
+	}
 	switch {
-	case r.recovery != nil:
-		r.tickRecovery()
 	case r.raft == nil:
 	case r.raft.leader != nil:
 		r.tickFollowers()
@@ -77,8 +78,6 @@ func (r *Replica) tick() {
 func (r *Replica) PeerChanged(c peers.Change) {
 	g := r.raft
 	switch {
-	case r.recovery != nil:
-		r.recovery.askAt = 0
 	case g == nil:
 		return
 	case g.leader != nil:

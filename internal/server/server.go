@@ -29,6 +29,8 @@ type Store interface {
 	Lagging() bool
 	Hung() bool
 	Stalled() bool
+	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
+	Unrecorded() int
 	// Inspect fills in all but the address and the latencies.
 	Inspect(audit bool) (*seampb.InspectResponse, error)
 }
@@ -191,12 +193,14 @@ func (s *Server) Ready() error {
 	if _, err := s.cluster(); err != nil {
 		return err
 	}
-	stalled := false
+	stalled, unrecorded := false, 0
 	switch {
-	case !s.withStore(func(st Store) { stalled = st.Stalled() }):
+	case !s.withStore(func(st Store) { stalled, unrecorded = st.Stalled(), st.Unrecorded() }):
 		return errNoStore
 	case stalled:
 		return errHung
+	case unrecorded > 0: // until then, the reboot of another node would stop those ranges
+		return status.Errorf(codes.Unavailable, "%d ranges have yet to record that the node restarted", unrecorded)
 	case s.Draining() || s.closing.Err() != nil:
 		return status.Error(codes.Unavailable, "the node is draining")
 	case s.cfg.Directory.Lookup(nil) == nil:

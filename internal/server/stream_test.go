@@ -34,10 +34,11 @@ type fakeStore struct {
 	writes chan func()
 }
 
-func (f *fakeStore) Now() int64    { return 42 }
-func (f *fakeStore) Lagging() bool { return false }
-func (f *fakeStore) Hung() bool    { return f.hung.Load() }
-func (f *fakeStore) Stalled() bool { return false }
+func (f *fakeStore) Now() int64      { return 42 }
+func (f *fakeStore) Lagging() bool   { return false }
+func (f *fakeStore) Hung() bool      { return f.hung.Load() }
+func (f *fakeStore) Stalled() bool   { return false }
+func (f *fakeStore) Unrecorded() int { return 0 }
 
 func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
 	for _, req := range reqs {

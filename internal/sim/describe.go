@@ -46,7 +46,11 @@ func describeMessage(m *wire.Message) string {
 	default:
 		text += m.Kind.String()
 	}
-	text += fields(m, "kind", "range", "from", "to", "type", "entries", "introduction")
+	omit := []string{"kind", "range", "from", "to", "type", "entries", "introduction", "to_incarnation", "commit_term"}
+	if m.CommitTerm != 0 { // between replicas with no leader, it is an aside
+		return text + fields(m, append(omit, "commit")...) + fmt.Sprintf(" (commit=%d)", m.Commit)
+	}
+	text += fields(m, omit...)
 	if len(m.Entries) == 0 {
 		return text
 	}
@@ -115,7 +119,8 @@ func field(f protoreflect.FieldDescriptor, v protoreflect.Value) string {
 	return fmt.Sprintf(" %s=%v", f.Name(), v)
 }
 
-// Describe gives a descriptor as "r2 [g,m) g4 A,B,C,D?", where D is a learner.
+// Describe gives a descriptor as "r2 [g,m) g4 A,B,C,D?", where D is a learner. A member
+// that is joining the voters has a "+", and one that is leaving them a "-".
 // The stores are IDs until the text has been through Cluster.Named.
 func Describe(d *seampb.Descriptor) string {
 	var members []string
@@ -123,6 +128,12 @@ func Describe(d *seampb.Descriptor) string {
 		member := fmt.Sprint(m.Store)
 		if m.Learner {
 			member += "?"
+		}
+		if m.Joining {
+			member += "+"
+		}
+		if m.Leaving {
+			member += "-"
 		}
 		members = append(members, member)
 	}

@@ -147,7 +147,7 @@ func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
 		info := s.node.Replica(d.Id)
 		first = cmp.Or(first, info)
 		switch {
-		case m.Learner || s.gone || s.node.Leaving:
+		case m.Learner || m.Joining || m.Leaving || s.gone || s.node.Leaving:
 			return fmt.Errorf("%d should not be the member that it is", m.Store)
 		case info.GetState() != replica.Live.String() || len(info.WaitingFor) > 0:
 			return fmt.Errorf("%d does not serve it", m.Store)
@@ -161,6 +161,9 @@ func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
 func (n *Node) tidy() error {
 	if n.process.unanswered > 0 {
 		return fmt.Errorf("%d requests are unanswered", n.process.unanswered)
+	}
+	if unrecorded := n.Store().Stats().Unrecorded; unrecorded > 0 {
+		return fmt.Errorf("%d replicas have not recorded its restart", unrecorded)
 	}
 	files, _ := n.Staged()
 	if staged := n.Store().Stats().StagedBytes; staged > 0 || files > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/quorum"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/wire"
 )
@@ -16,7 +17,8 @@ import (
 // A current read is answered only after a majority has said, since the read was
 // done, that it has voted for no later leader (R2). That is Raft's ReadIndex,
 // except that one message asks a peer about the reads of many ranges, and is
-// answered from atomics, so neither end involves a worker.
+// answered from atomics, so neither end involves a worker. Only words that count in
+// full confirm a read (R19): a restored disk has forgotten whom it voted for.
 //
 // Reads gather while a peer has a round to answer. So rounds grow with the load,
 // and a slow peer is not asked about reads that another has confirmed meanwhile.
@@ -48,12 +50,12 @@ type confirmer struct {
 	limit int64
 }
 
-// unconfirmed is a read that needs some more voters to vouch for it, of those
-// that have yet to answer. It is settled once needs is 0.
+// unconfirmed is a read that needs some more voters to vouch for it.
 type unconfirmed struct {
 	replica.Reading
-	needs, unanswered int
-	held              int64 // its share of the confirmer's
+	vouched, unanswered quorum.Set
+	settled             bool
+	held                int64 // its share of the confirmer's
 }
 
 // voter is another store, and the reads that it is yet to be asked about.
@@ -110,18 +112,24 @@ func (s *Store) confirm(reads []unconfirmed) {
 		read := &reads[i]
 		var own [4]*voter
 		voters := own[:0]
-		for _, m := range read.View.Layout.Range.Members {
-			if m.Learner || m.Store == s.env.Store {
+		members := read.View.Members
+		for position, m := range members.Members {
+			if !members.Voters().Has(position) || m.Incarnation == 0 {
 				continue
 			}
+			if m.Store == s.env.Store { // it passed the gate, so its own word counts in full
+				read.vouched = quorum.At(position)
+				continue
+			}
+			read.unanswered |= quorum.At(position)
 			at := slices.IndexFunc(asked, func(v *voter) bool { return v.store == m.Store })
 			if at < 0 {
 				at, asked = len(asked), append(asked, c.voter(m.Store))
 			}
 			voters = append(voters, asked[at])
 		}
-		if read.enlist(voters, now); read.needs == 0 {
-			out.confirmed = append(out.confirmed, read)
+		if out.settle(read); !read.settled {
+			read.enlist(voters, now)
 		}
 	}
 	wake := false
@@ -139,8 +147,7 @@ func (s *Store) confirm(reads []unconfirmed) {
 // enlist gives the read to all its other voters, and counts on as few as it needs:
 // the prompt ones that were last the first to confirm a read, or else on all.
 func (read *unconfirmed) enlist(voters []*voter, now time.Duration) {
-	read.unanswered, read.needs = len(voters), (len(voters)+1)/2
-	lacking := read.needs
+	lacking := read.View.Members.Voters().Len() / 2
 	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
 	for _, v := range voters {
 		if v.gathered = append(v.gathered, read); lacking > 0 && v.prompt(now) {
@@ -173,7 +180,7 @@ func (c *confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	if (v.round != 0 || !v.needed) && now < v.askedAt+gatherFor {
 		return
 	}
-	reads := slices.DeleteFunc(v.gathered, func(read *unconfirmed) bool { return read.needs == 0 })
+	reads := slices.DeleteFunc(v.gathered, func(read *unconfirmed) bool { return read.settled })
 	if v.gathered, v.needed = reads, false; len(reads) == 0 {
 		return
 	}
@@ -182,8 +189,8 @@ func (c *confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	}
 	claims := make([]uint64, 0, 3*len(reads))
 	for _, read := range reads {
-		desc := read.View.Layout.Range
-		claims = append(claims, desc.Id, desc.OnStore(v.store).Replica, read.View.Term)
+		members := read.View.Members
+		claims = append(claims, read.Replica.RangeID(), members.Members[members.OnStore(v.store)].Replica, read.View.Term)
 	}
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
@@ -205,28 +212,29 @@ func (s *Store) vouch(from uint64, c *wire.Confirm) {
 	s.send(&wire.Batch{To: from, Confirmed: answer})
 }
 
-func (s *Store) takeConfirmed(from uint64, answer *wire.Confirmed) {
+func (s *Store) takeConfirmed(from replica.Sender, answer *wire.Confirmed) {
 	c, now, denied := &s.confirmer, s.runtime.Mono(), answer.Denied
 	var out outcome
 	c.mu.Lock()
-	if rd := c.rounds[answer.Round]; rd.store == from {
+	if rd := c.rounds[answer.Round]; rd.store == from.Store {
 		delete(c.rounds, answer.Round)
 		out.confirmed = rd.reads[:0]
+		allCounted := true
 		for position, read := range rd.reads {
-			vouched := len(denied) == 0 || int(denied[0]) != position
-			if !vouched {
-				denied = denied[1:]
+			word := from
+			if len(denied) > 0 && int(denied[0]) == position {
+				denied, word.Incarnation = denied[1:], 0
 			}
-			out.count(read, vouched)
+			allCounted = out.count(read, word) && allCounted
 		}
-		v := c.voter(from)
+		v := c.voter(from.Store)
 		if v.owesSince = rd.at; v.round == answer.Round {
 			v.round = 0
 		}
 		if len(out.confirmed) > 0 {
 			v.wonAt = now
 		}
-		if c.ask(v, now, &out); len(answer.Denied) > 0 {
+		if c.ask(v, now, &out); !allCounted {
 			c.askAll(now, &out)
 		}
 	}
@@ -245,23 +253,35 @@ func (c *confirmer) askAll(now time.Duration, out *outcome) {
 	}
 }
 
-// count takes one voter's word on a read.
-func (out *outcome) count(read *unconfirmed, vouched bool) {
-	switch read.unanswered--; {
-	case read.needs == 0:
-	case vouched:
-		if read.needs--; read.needs == 0 {
-			out.confirmed = append(out.confirmed, read)
-		}
-	case read.needs > read.unanswered:
-		read.needs, out.refused = 0, append(out.refused, read)
+// count takes one voter's word on a read, which has no incarnation if it is a refusal.
+// It reports false if the read needed the word, and it did not count.
+func (out *outcome) count(read *unconfirmed, word replica.Sender) bool {
+	if read.settled {
+		return true
+	}
+	members := read.View.Members
+	position := members.OnStore(word.Store)
+	full := members.Members[position].Incarnation == word.Incarnation
+	if read.unanswered &^= quorum.At(position); full {
+		read.vouched |= quorum.At(position)
+	}
+	out.settle(read)
+	return full
+}
+
+func (out *outcome) settle(read *unconfirmed) {
+	switch members := read.View.Members; {
+	case members.Majority(read.vouched):
+		read.settled, out.confirmed = true, append(out.confirmed, read)
+	case !members.Majority(read.vouched | read.unanswered):
+		read.settled, out.refused = true, append(out.refused, read)
 	}
 }
 
 // giveUp takes one voter's silence on some reads.
-func (out *outcome) giveUp(reads []*unconfirmed) {
+func (out *outcome) giveUp(store uint64, reads []*unconfirmed) {
 	for _, read := range reads {
-		out.count(read, false)
+		out.count(read, replica.Sender{Store: store})
 	}
 }
 
@@ -294,7 +314,7 @@ func (s *Store) expireRounds(now time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
 		if rd := c.rounds[id]; now >= rd.at+timeout {
 			delete(c.rounds, id)
-			out.giveUp(rd.reads)
+			out.giveUp(rd.store, rd.reads)
 		}
 	}
 	c.askAll(now, &out)
@@ -331,10 +351,10 @@ func (s *Store) abandonRounds() {
 	var out outcome
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
-		out.giveUp(c.rounds[id].reads)
+		out.giveUp(c.rounds[id].store, c.rounds[id].reads)
 	}
 	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
-		out.giveUp(c.voters[store].gathered)
+		out.giveUp(store, c.voters[store].gathered)
 	}
 	clear(c.rounds)
 	clear(c.voters)

@@ -48,7 +48,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, witnessOf func(uint64
 	}
 	if !isNew && (life != identity.Life || sequence > s.env.Log.Sequence()) {
 		identity.Life = random.Uint64() | 1<<63
-		s.env.Logger.Info("nothing shows that this disk is current, so its replicas will ask their peers first")
+		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
 	s.env.Store, s.env.Life = identity.Store, identity.Life
 

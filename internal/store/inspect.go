@@ -68,8 +68,10 @@ type Stats struct {
 	Reads, FollowerReads, Refused                     uint64
 
 	StagedBytes, LogBytes int64
-	// Waiting replicas have restarted, and not yet heard from all their peers.
-	Replicas, Leaders, Waiting int
+	Replicas, Leaders     int
+	// Unrecorded replicas are voters that have yet to apply the record of this
+	// incarnation. Waiting ones cannot go on without some store that is silent (R19).
+	Unrecorded, Waiting int
 	// Relayed counts the peers that answer only through a third store.
 	Relayed int
 	// Load is the requests a second at the ranges that the store leads.
@@ -97,7 +99,10 @@ func (s *Store) Stats() Stats {
 			continue
 		}
 		stats.Replicas++
-		if len(v.WaitingFor) > 0 {
+		if v.Unrecorded {
+			stats.Unrecorded++
+		}
+		if len(r.WaitingFor()) > 0 {
 			stats.Waiting++
 		}
 		if v.Leader == s.env.Store {
@@ -107,6 +112,9 @@ func (s *Store) Stats() Stats {
 	}
 	return stats
 }
+
+// Unrecorded is that of Stats.
+func (s *Store) Unrecorded() int { return s.Stats().Unrecorded }
 
 // Audit looks for data and staged files that have no owner.
 func (s *Store) Audit() (problems []string, err error) {

@@ -16,7 +16,8 @@ const maxInboxBytes = 64 << 20
 // delivery is a message, and the boot of the store that it came from.
 type delivery struct {
 	*wire.Message
-	store, boot uint64
+	from replica.Sender
+	boot uint64
 }
 
 // Receive takes a batch from another store, and keeps it. One for a third store is passed on.
@@ -60,7 +61,7 @@ func (s *Store) dispatch(b *wire.Batch) {
 		s.vouch(b.From, b.Confirm)
 	}
 	if b.Confirmed != nil {
-		s.takeConfirmed(b.From, b.Confirmed)
+		s.takeConfirmed(replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.Confirmed)
 	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
@@ -80,7 +81,7 @@ func (w *worker) accept(b *wire.Batch) {
 	w.deposit(func(in *inbox) {
 		for _, m := range b.Messages[first:] {
 			if mine(m) && in.bytes < maxInboxBytes {
-				in.messages, in.bytes = append(in.messages, delivery{m, b.From, b.FromBoot}), in.bytes+weight(m)
+				in.messages, in.bytes = append(in.messages, delivery{m, replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.FromBoot}), in.bytes+weight(m)
 			}
 		}
 	})
@@ -104,26 +105,28 @@ func (s *Store) visitAll(visit func(*replica.Replica)) {
 	s.postChores(visits)
 }
 
-// deliver drops messages from a boot that has ended while they waited. Its
-// successor may have been told that nobody counts on them (R19).
+// deliver drops messages from a boot that has ended while they waited, so that
+// a leader hears a follower's incarnations in the order in which they began.
 func (w *worker) deliver(deliveries []delivery) {
 	var store, boot uint64
 	for _, d := range deliveries {
-		if d.store != store || d.boot != boot {
-			store, boot = d.store, w.store.env.Peers.Boot(d.store)
+		if d.from.Store != store || d.boot != boot {
+			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
 		}
 		if d.boot == boot && d.WellFormed() {
-			w.step(d.store, d.Message)
+			w.step(d.from, d.Message)
 		}
 	}
 }
 
-func (w *worker) step(from uint64, m *wire.Message) {
+func (w *worker) step(from replica.Sender, m *wire.Message) {
 	if news := m.Control.GetNews(); news.GetRange() != nil {
 		w.store.env.Directory.Learn(news)
 	}
 	r := w.Local(m.Range)
 	switch {
+	case m.Control.GetSurveyQuestion() != nil:
+		w.answerSurvey(from.Store, m.Range, m.Control.SurveyQuestion)
 	case r == nil:
 		w.stepAbsent(from, m)
 	case m.Control != nil || m.To == r.ID():
@@ -135,27 +138,35 @@ func (w *worker) step(from uint64, m *wire.Message) {
 }
 
 // stepAbsent takes a message for a range that has no replica here.
-func (w *worker) stepAbsent(from uint64, m *wire.Message) {
-	s, question := w.store, m.Control.GetRecoveryQuestion()
-	if m.Control != nil && question == nil {
+func (w *worker) stepAbsent(from replica.Sender, m *wire.Message) {
+	s := w.store
+	if m.Control != nil {
 		return
 	}
 	grave, err := s.env.Grave(m.Range)
 	switch {
 	case err != nil:
 		s.fail(err)
-	case question != nil:
-		answer := &wire.RecoveryAnswer{Nonce: question.Nonce, Range: grave.Proof}
-		if known := s.env.Directory.Lookup(question.Start).GetRange(); known.GetGeneration() > answer.Range.GetGeneration() {
-			answer.Range = known
-		}
-		w.Send(from, s.env.Control(m.Range, &wire.Control{RecoveryAnswer: answer}))
 	case m.To > grave.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
 		s.index.add(r)
 		r.Start()
 		r.Step(from, m)
 	case m.To <= grave.Replica && grave.Proof != nil:
-		w.Send(from, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
+		w.Send(from.Store, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
 	}
+}
+
+func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
+	s := w.store
+	grave, err := s.env.Grave(rangeID)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	var held *seampb.Descriptor
+	if r := s.index.holder(q.Start); r != nil {
+		held = r.View().Layout.GetRange()
+	}
+	w.Send(asker, s.env.AnswerSurvey(rangeID, q, grave.Proof, held))
 }

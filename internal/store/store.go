@@ -153,7 +153,7 @@ func syncDir(fs vfs.FS, path string) error {
 }
 
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
-	s.env.Peers = peers.NewTable(s.env.Store, s.env.Boot, s.runtime)
+	s.env.Peers = peers.NewTable(s.env.Store, s.env.Life, s.env.Boot, s.runtime)
 	s.index.init()
 	for i := range max(cfg.Workers, 1) {
 		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))
@@ -211,7 +211,7 @@ func (s *Store) Bootstrap() error {
 	}
 	w := s.workerOf(replica.FirstRange)
 	w.now = s.runtime.Mono()
-	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{Life: s.env.Life})
+	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{})
 	r.Bootstrap(w.batch)
 	s.index.add(r)
 	s.index.assign(nil, holding{Value: r})

@@ -13,11 +13,13 @@ import (
 // highest IDs for itself.
 const maxNumber = 1 << 62
 
+// maxMembers is far more than a range has, and no more than a quorum.Set holds.
+const maxMembers = 32
+
 // WellFormed reports whether a store could have sent the message.
 func (m *Message) WellFormed() bool {
-	answer := m.Control.GetRecoveryAnswer()
 	return m.Range != 0 && int(m.Type) < len(raftTypes) && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
-		max(m.From, m.To, m.Term, m.Index, answer.GetTerm()) < maxNumber &&
+		max(m.From, m.To, m.Term, m.Index) < maxNumber &&
 		(m.Index > 0 || len(m.Entries) == 0) && // a range's first entry is in no log
 		!slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.Term == 0 || e.Term > m.Term })
 }
@@ -25,7 +27,7 @@ func (m *Message) WellFormed() bool {
 // WellFormed reports whether the header describes a range that could exist.
 func (h *SnapshotHeader) WellFormed() bool {
 	layout, at := h.GetLayout(), h.GetProgress()
-	return wellFormedRange(layout.GetRange()) && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
+	return wellFormedRange(layout.GetRange()) && layout.Incarnations != nil && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
 		(layout.Frozen == nil || layout.Frozen.wellFormed()) && (layout.Merge == nil || layout.Merge.Attempt != nil) &&
 		!slices.ContainsFunc(layout.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
 }
@@ -38,15 +40,14 @@ func (c *Change) WellFormed() bool {
 func (f *Freeze) wellFormed() bool { return f.GetAttempt() != nil && f.At != nil }
 
 func wellFormedRange(d *seampb.Descriptor) bool {
-	if d == nil || d.Span().Empty() || d.NextReplica >= maxNumber {
+	if d == nil || d.Span().Empty() || d.NextReplica >= maxNumber || len(d.Members) > maxMembers {
 		return false
 	}
-	hasVoter := false
 	for _, m := range d.Members {
-		if m.Replica == 0 || m.Replica >= d.NextReplica || d.Replica(m.Replica) != m || d.OnStore(m.Store) != m {
+		if m.Replica == 0 || m.Replica >= d.NextReplica || d.Replica(m.Replica) != m || d.OnStore(m.Store) != m ||
+			m.Joining && (m.Learner || m.Leaving) {
 			return false
 		}
-		hasVoter = hasVoter || !m.Learner
 	}
-	return hasVoter
+	return slices.ContainsFunc(d.Members, (*seampb.Member).VotedBefore) && slices.ContainsFunc(d.Members, (*seampb.Member).VotesAfter)
 }

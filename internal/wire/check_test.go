@@ -9,7 +9,7 @@ import (
 func TestSnapshotOfAnImpossibleRangeIsMalformed(t *testing.T) {
 	good := &SnapshotHeader{
 		Term: 2, Progress: &Progress{Index: 5, Term: 2},
-		Layout: &Layout{Range: &seampb.Descriptor{
+		Layout: &Layout{Incarnations: &Incarnations{}, Range: &seampb.Descriptor{
 			Id: 1, NextReplica: 3, Members: []*seampb.Member{{Store: 7, Replica: 1}, {Store: 8, Replica: 2, Learner: true}},
 		}},
 	}

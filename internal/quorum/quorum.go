@@ -1,0 +1,173 @@
+// Package quorum says when a range's voters have agreed, given that some of them
+// may have forgotten what they promised (R19).
+//
+// An old copy of a disk looks, from inside, like an honest restart. So a store that
+// cannot prove its disk current draws a new incarnation, a random ID, and each range
+// records its members' incarnations in its log. A word is a vote, an acknowledgement
+// or the confirmation of a read, and names its sender's incarnation.
+//
+// A word counts in full only if whoever counts it has applied the record of that
+// incarnation, and has logged no other in its place. The record was made after the
+// restart and committed without trusting that store, so whoever applied it holds
+// everything that the store had helped to commit.
+//
+// Any other word counts only in a wide quorum, which shares two stores with every
+// majority, and so would still meet each of them if one store had forgotten all.
+package quorum
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A Set holds members, each as the bit of its position in Config.Members.
+type Set uint32
+
+// At returns the set of the one member at a position.
+func At(position int) Set { return 1 << position }
+
+// Has reports whether the member at a position is in the set.
+func (s Set) Has(position int) bool { return s&At(position) != 0 }
+
+// Len counts the members in the set.
+func (s Set) Len() int { return bits.OnesCount32(uint32(s)) }
+
+// Member is a replica of the range.
+type Member struct {
+	Replica, Store uint64
+	// Incarnation is the one whose words count in full, or 0 if none does.
+	Incarnation uint64
+}
+
+// Config is a range's members, as one replica counts them. It is immutable.
+type Config struct {
+	Members []Member
+	// halves are the voters before and after a change. They differ only in a joint configuration.
+	halves [2]Set
+	// room keeps the members on the same cache lines: every message needs them.
+	room [4]Member
+}
+
+// New returns the configuration of a descriptor, which may be nil. trusted gives
+// each replica's Incarnation.
+func New(desc *seampb.Descriptor, trusted func(replica uint64) uint64) *Config {
+	c := &Config{}
+	c.Members = c.room[:0]
+	for i, m := range desc.GetMembers() {
+		c.Members = append(c.Members, Member{m.Replica, m.Store, trusted(m.Replica)})
+		if m.VotedBefore() {
+			c.halves[0] |= At(i)
+		}
+		if m.VotesAfter() {
+			c.halves[1] |= At(i)
+		}
+	}
+	return c
+}
+
+// Position returns where a replica is in Members, or -1.
+func (c *Config) Position(replica uint64) int {
+	for i := range c.Members {
+		if c.Members[i].Replica == replica {
+			return i
+		}
+	}
+	return -1
+}
+
+// OnStore returns where a store's replica is in Members, or -1.
+func (c *Config) OnStore(store uint64) int {
+	for i := range c.Members {
+		if c.Members[i].Store == store {
+			return i
+		}
+	}
+	return -1
+}
+
+// Full reports whether a word from that incarnation of a replica counts in full.
+func (c *Config) Full(replica, incarnation uint64) bool {
+	i := c.Position(replica)
+	return i >= 0 && incarnation != 0 && c.Members[i].Incarnation == incarnation
+}
+
+// Voters returns the members that vote in either half.
+func (c *Config) Voters() Set { return c.halves[0] | c.halves[1] }
+
+// Where returns the members that match.
+func (c *Config) Where(match func(Member) bool) (s Set) {
+	for i, m := range c.Members {
+		if match(m) {
+			s |= At(i)
+		}
+	}
+	return s
+}
+
+// Stores returns the stores of a set's members, in order.
+func (c *Config) Stores(s Set) (stores []uint64) {
+	for i, m := range c.Members {
+		if s.Has(i) {
+			stores = append(stores, m.Store)
+		}
+	}
+	slices.Sort(stores)
+	return stores
+}
+
+// Majority reports whether the set holds a majority of each half.
+func (c *Config) Majority(s Set) bool {
+	return (s&c.halves[0]).Len() >= majority(c.halves[0]) && (s&c.halves[1]).Len() >= majority(c.halves[1])
+}
+
+func majority(half Set) int { return half.Len()/2 + 1 }
+
+// wide is both of two voters, all of three, and more than a sole voter has.
+func wide(half Set) int { return half.Len() - majority(half) + 2 }
+
+// A Word is one replica's vote or acknowledgement.
+type Word struct {
+	Replica, Incarnation uint64
+	// Index is how much of the log an acknowledgement covers.
+	Index uint64
+}
+
+// Verdict is what some words amount to.
+type Verdict int
+
+const (
+	// Short words are not enough.
+	Short Verdict = iota
+	// IfSurveyed words are all that there can be, since the other voters are gone.
+	// They are enough once no store is found to know of a newer descriptor.
+	IfSurveyed
+	// Enough words elect a leader, or commit an entry.
+	Enough
+)
+
+// Count weighs the words that cover an index. gone holds the members whose stores
+// are proved never to return.
+func (c *Config) Count(words []Word, index uint64, gone Set) Verdict {
+	var heard, full Set
+	for _, w := range words {
+		if i := c.Position(w.Replica); i >= 0 && w.Incarnation != 0 && w.Index >= index {
+			heard |= At(i)
+			if c.Members[i].Incarnation == w.Incarnation {
+				full |= At(i)
+			}
+		}
+	}
+	return min(countHalf(c.halves[0], heard, full, gone), countHalf(c.halves[1], heard, full, gone))
+}
+
+func countHalf(half, heard, full, gone Set) Verdict {
+	switch left := half &^ gone; {
+	case (full & half).Len() >= majority(half), (heard & half).Len() >= wide(half):
+		return Enough
+	case heard&left == left && left.Len() >= majority(half):
+		return IfSurveyed
+	}
+	return Short
+}
