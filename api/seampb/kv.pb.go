@@ -1576,7 +1576,7 @@ type Descriptor struct {
 	Generation  uint64    `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Members     []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplica uint64    `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
-	// The entry of the range's log that last changed its members or merged, if any has.
+	// The entry of the range's log that made this generation, if any did.
 	ChangeIndex uint64 `protobuf:"varint,7,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	ChangeTerm  uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
 	// The stores that the range is on its way to, during a move for balance.
@@ -1684,8 +1684,12 @@ type Member struct {
 	// Unique within the range, for ever.
 	Replica uint64 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	Learner bool   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
-	// The life that the store was in when it was added.
-	Life          uint64 `protobuf:"fixed64,4,opt,name=life,proto3" json:"life,omitempty"`
+	// Voters change through a joint configuration, in which a quorum is needed both
+	// of those who voted before and of those who will vote after. A joining member
+	// is only among the latter, and a leaving one only among the former. Afterwards
+	// the leaving one is a learner, until it is removed.
+	Joining       bool `protobuf:"varint,5,opt,name=joining,proto3" json:"joining,omitempty"`
+	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,11 +1745,18 @@ func (x *Member) GetLearner() bool {
 	return false
 }
 
-func (x *Member) GetLife() uint64 {
+func (x *Member) GetJoining() bool {
 	if x != nil {
-		return x.Life
+		return x.Joining
 	}
-	return 0
+	return false
+}
+
+func (x *Member) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // Route is a committed descriptor, and who was last known to lead the range.
@@ -1825,7 +1836,8 @@ type ReplicaInfo struct {
 	Load float64 `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`
 	// From the leader: why the range is not absorbing its right neighbor.
 	MergeStatus string `protobuf:"bytes,8,opt,name=merge_status,json=mergeStatus,proto3" json:"merge_status,omitempty"`
-	// Stores that must answer before this restarted replica takes part again.
+	// Stores that must answer, or be declared gone, before the range can go on,
+	// because another of its stores has restarted with a disk that may be old.
 	WaitingFor []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Snapshots that the replica has installed since its node started.
 	Snapshots uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
@@ -2306,12 +2318,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fchange_index\x18\a \x01(\x04R\vchangeIndex\x12\x1f\n" +
 	"\vchange_term\x18\b \x01(\x04R\n" +
 	"changeTerm\x12\x18\n" +
-	"\aheading\x18\t \x03(\x04R\aheading\"f\n" +
+	"\aheading\x18\t \x03(\x04R\aheading\"\x86\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\x12\x12\n" +
-	"\x04life\x18\x04 \x01(\x06R\x04life\"^\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
+	"\ajoining\x18\x05 \x01(\bR\ajoining\x12\x18\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\"^\n" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +

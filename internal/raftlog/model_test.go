@@ -250,7 +250,7 @@ func (m *model) change() {
 		e.meta.Commit = m.rnd.Uint64N(1000)
 		b.SetMeta(r, e.meta)
 	case n < 48:
-		e.meta = Meta{1, m.term, 3, 4, m.rnd.Uint64(), 6, 7, 8, fmt.Append(nil, "key", m.rnd.IntN(3))}
+		e.meta = Meta{1, m.term, 3, 4, m.rnd.Uint64(), fmt.Append(nil, "key", m.rnd.IntN(3))}
 		b.SetMeta(r, e.meta)
 	case n < 49:
 		e.base, e.entries = entryID{m.rnd.Uint64N(e.last() + 10), m.term}, nil

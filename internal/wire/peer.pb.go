@@ -143,7 +143,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -158,6 +158,8 @@ type Batch struct {
 	// names the current one of both ends.
 	FromBoot uint64 `protobuf:"fixed64,4,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
 	ToBoot   uint64 `protobuf:"fixed64,5,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
+	// The sender's incarnation, which outlasts a boot if its disk is proved current (R19).
+	FromIncarnation uint64 `protobuf:"fixed64,19,opt,name=from_incarnation,json=fromIncarnation,proto3" json:"from_incarnation,omitempty"`
 	// The sender's monotonic clock, and the latest such reading that it has seen
 	// from the receiver. A fresh echo proves that both directions work.
 	Sent int64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -249,6 +251,13 @@ func (x *Batch) GetFromBoot() uint64 {
 func (x *Batch) GetToBoot() uint64 {
 	if x != nil {
 		return x.ToBoot
+	}
+	return 0
+}
+
+func (x *Batch) GetFromIncarnation() uint64 {
+	if x != nil {
+		return x.FromIncarnation
 	}
 	return 0
 }
@@ -386,11 +395,16 @@ type Message struct {
 	// From the leader: no replica needs the log up to here.
 	Kept uint64 `protobuf:"varint,13,opt,name=kept,proto3" json:"kept,omitempty"`
 	// From a follower: the index of a merge's Commit that it cannot admit (R8).
-	Stuck         uint64        `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Introduction  *Introduction `protobuf:"bytes,15,opt,name=introduction,proto3" json:"introduction,omitempty"`
-	Context       []byte        `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
-	Timestamp     int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Control       *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
+	Stuck        uint64        `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Introduction *Introduction `protobuf:"bytes,15,opt,name=introduction,proto3" json:"introduction,omitempty"`
+	Context      []byte        `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
+	Timestamp    int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Control      *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
+	// The incarnation that a vote is granted to, or that has acknowledged the log up
+	// to a heartbeat's commit index. It means nothing to any other.
+	ToIncarnation uint64 `protobuf:"fixed64,19,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
+	// In pokes, and in requests for votes and their answers: the term of the entry at commit.
+	CommitTerm    uint64 `protobuf:"varint,20,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +565,20 @@ func (x *Message) GetControl() *Control {
 	return nil
 }
 
+func (x *Message) GetToIncarnation() uint64 {
+	if x != nil {
+		return x.ToIncarnation
+	}
+	return 0
+}
+
+func (x *Message) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -617,7 +645,6 @@ type Introduction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Life          uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,22 +693,15 @@ func (x *Introduction) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Introduction) GetLife() uint64 {
-	if x != nil {
-		return x.Life
-	}
-	return 0
-}
-
 // Control holds exactly one of its parts.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store that wrote it, which forwarding does not change.
 	Origin uint64 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	// A committed descriptor that the receiver seems not to know.
-	News             *seampb.Route     `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
-	RecoveryQuestion *RecoveryQuestion `protobuf:"bytes,3,opt,name=recovery_question,json=recoveryQuestion,proto3" json:"recovery_question,omitempty"`
-	RecoveryAnswer   *RecoveryAnswer   `protobuf:"bytes,4,opt,name=recovery_answer,json=recoveryAnswer,proto3" json:"recovery_answer,omitempty"`
+	News           *seampb.Route `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
+	SurveyQuestion *Survey       `protobuf:"bytes,3,opt,name=survey_question,json=surveyQuestion,proto3" json:"survey_question,omitempty"`
+	SurveyAnswer   *Survey       `protobuf:"bytes,4,opt,name=survey_answer,json=surveyAnswer,proto3" json:"survey_answer,omitempty"`
 	// To the right range's leader.
 	MergeQuestion *MergeTerms `protobuf:"bytes,5,opt,name=merge_question,json=mergeQuestion,proto3" json:"merge_question,omitempty"`
 	// To the left range's leader.
@@ -748,16 +768,16 @@ func (x *Control) GetNews() *seampb.Route {
 	return nil
 }
 
-func (x *Control) GetRecoveryQuestion() *RecoveryQuestion {
+func (x *Control) GetSurveyQuestion() *Survey {
 	if x != nil {
-		return x.RecoveryQuestion
+		return x.SurveyQuestion
 	}
 	return nil
 }
 
-func (x *Control) GetRecoveryAnswer() *RecoveryAnswer {
+func (x *Control) GetSurveyAnswer() *Survey {
 	if x != nil {
-		return x.RecoveryAnswer
+		return x.SurveyAnswer
 	}
 	return nil
 }
@@ -996,31 +1016,33 @@ func (x *MergeTerms) GetDeletedBytes() int64 {
 	return 0
 }
 
-// RecoveryQuestion comes from a replica whose disk may be old (R19).
-type RecoveryQuestion struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	// The range's first key, by which a store without a replica looks it up.
-	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+// Survey asks a store for the newest descriptor that it knows of a key (R19).
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In the question: the range's first key.
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// In the answer: the descriptor, and a hash of the stores that are not gone.
+	Range         *seampb.Descriptor `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	Roster        uint64             `protobuf:"fixed64,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoveryQuestion) Reset() {
-	*x = RecoveryQuestion{}
+func (x *Survey) Reset() {
+	*x = Survey{}
 	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoveryQuestion) String() string {
+func (x *Survey) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoveryQuestion) ProtoMessage() {}
+func (*Survey) ProtoMessage() {}
 
-func (x *RecoveryQuestion) ProtoReflect() protoreflect.Message {
+func (x *Survey) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1032,118 +1054,37 @@ func (x *RecoveryQuestion) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoveryQuestion.ProtoReflect.Descriptor instead.
-func (*RecoveryQuestion) Descriptor() ([]byte, []int) {
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RecoveryQuestion) GetNonce() uint64 {
+func (x *Survey) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *RecoveryQuestion) GetReplica() uint64 {
-	if x != nil {
-		return x.Replica
-	}
-	return 0
-}
-
-func (x *RecoveryQuestion) GetStart() []byte {
+func (x *Survey) GetStart() []byte {
 	if x != nil {
 		return x.Start
 	}
 	return nil
 }
 
-type RecoveryAnswer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last  *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// From a leader: the last entry that it counts the asker as holding. Its term
-	// is 0 if the leader has truncated it.
-	Match *Position `protobuf:"bytes,4,opt,name=match,proto3" json:"match,omitempty"`
-	// The newest descriptor of the range, or the one that ended it.
-	Range *seampb.Descriptor `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
-	// Stores made voters by entries that are committed but not yet applied.
-	Promoted      []uint64 `protobuf:"varint,6,rep,packed,name=promoted,proto3" json:"promoted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryAnswer) Reset() {
-	*x = RecoveryAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryAnswer) ProtoMessage() {}
-
-func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryAnswer.ProtoReflect.Descriptor instead.
-func (*RecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *RecoveryAnswer) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *RecoveryAnswer) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *RecoveryAnswer) GetLast() *Position {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
-func (x *RecoveryAnswer) GetMatch() *Position {
-	if x != nil {
-		return x.Match
-	}
-	return nil
-}
-
-func (x *RecoveryAnswer) GetRange() *seampb.Descriptor {
+func (x *Survey) GetRange() *seampb.Descriptor {
 	if x != nil {
 		return x.Range
 	}
 	return nil
 }
 
-func (x *RecoveryAnswer) GetPromoted() []uint64 {
+func (x *Survey) GetRoster() uint64 {
 	if x != nil {
-		return x.Promoted
+		return x.Roster
 	}
-	return nil
+	return 0
 }
 
 // Confirm asks whether the sender still leads some ranges (R2).
@@ -1158,7 +1099,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1111,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1124,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Confirm) GetRound() uint64 {
@@ -1211,7 +1152,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1164,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1177,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Confirmed) GetRound() uint64 {
@@ -1273,7 +1214,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1226,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1239,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1372,7 +1313,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1325,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1338,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1454,7 +1395,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1407,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1420,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1507,13 +1448,14 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xfc\x04\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xa7\x05\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04bulk\x18\x03 \x01(\bR\x04bulk\x12\x1b\n" +
 	"\tfrom_boot\x18\x04 \x01(\x06R\bfromBoot\x12\x17\n" +
-	"\ato_boot\x18\x05 \x01(\x06R\x06toBoot\x12\x12\n" +
+	"\ato_boot\x18\x05 \x01(\x06R\x06toBoot\x12)\n" +
+	"\x10from_incarnation\x18\x13 \x01(\x06R\x0ffromIncarnation\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x03R\x04echo\x12\x12\n" +
 	"\x04wall\x18\b \x01(\x10R\x04wall\x12\x12\n" +
@@ -1531,7 +1473,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aconfirm\x18\r \x01(\v2\x15.seam.wire.v1.ConfirmR\aconfirm\x125\n" +
 	"\tconfirmed\x18\x0e \x01(\v2\x17.seam.wire.v1.ConfirmedR\tconfirmed\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xe1\x04\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xa9\x05\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
@@ -1552,7 +1494,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fintroduction\x18\x0f \x01(\v2\x1a.seam.wire.v1.IntroductionR\fintroduction\x12\x18\n" +
 	"\acontext\x18\x10 \x01(\fR\acontext\x12\x1c\n" +
 	"\ttimestamp\x18\x11 \x01(\x10R\ttimestamp\x12/\n" +
-	"\acontrol\x18\x12 \x01(\v2\x15.seam.wire.v1.ControlR\acontrol\"@\n" +
+	"\acontrol\x18\x12 \x01(\v2\x15.seam.wire.v1.ControlR\acontrol\x12%\n" +
+	"\x0eto_incarnation\x18\x13 \x01(\x06R\rtoIncarnation\x12\x1f\n" +
+	"\vcommit_term\x18\x14 \x01(\x04R\n" +
+	"commitTerm\"@\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +
@@ -1563,18 +1508,17 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"X\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"D\n" +
 	"\fIntroduction\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"\xa2\x06\n" +
+	"generation\"\x88\x06\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
-	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12K\n" +
-	"\x11recovery_question\x18\x03 \x01(\v2\x1e.seam.wire.v1.RecoveryQuestionR\x10recoveryQuestion\x12E\n" +
-	"\x0frecovery_answer\x18\x04 \x01(\v2\x1c.seam.wire.v1.RecoveryAnswerR\x0erecoveryAnswer\x12?\n" +
+	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
+	"\x0fsurvey_question\x18\x03 \x01(\v2\x14.seam.wire.v1.SurveyR\x0esurveyQuestion\x129\n" +
+	"\rsurvey_answer\x18\x04 \x01(\v2\x14.seam.wire.v1.SurveyR\fsurveyAnswer\x12?\n" +
 	"\x0emerge_question\x18\x05 \x01(\v2\x18.seam.wire.v1.MergeTermsR\rmergeQuestion\x12;\n" +
 	"\fmerge_answer\x18\x06 \x01(\v2\x18.seam.wire.v1.MergeTermsR\vmergeAnswer\x12)\n" +
 	"\x10merge_invitation\x18\a \x01(\bR\x0fmergeInvitation\x12-\n" +
@@ -1603,18 +1547,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
 	"\apassing\x18\x05 \x01(\bR\apassing\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\"X\n" +
-	"\x10RecoveryQuestion\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\fR\x05start\"\xdb\x01\n" +
-	"\x0eRecoveryAnswer\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
-	"\x04last\x18\x03 \x01(\v2\x16.seam.wire.v1.PositionR\x04last\x12,\n" +
-	"\x05match\x18\x04 \x01(\v2\x16.seam.wire.v1.PositionR\x05match\x12)\n" +
-	"\x05range\x18\x05 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x1a\n" +
-	"\bpromoted\x18\x06 \x03(\x04R\bpromoted\"7\n" +
+	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\"w\n" +
+	"\x06Survey\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +
+	"\x05range\x18\x03 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
+	"\x06roster\x18\x04 \x01(\x06R\x06roster\"7\n" +
 	"\aConfirm\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"9\n" +
@@ -1666,7 +1604,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
@@ -1677,55 +1615,51 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Control)(nil),           // 6: seam.wire.v1.Control
 	(*Digest)(nil),            // 7: seam.wire.v1.Digest
 	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
-	(*RecoveryQuestion)(nil),  // 9: seam.wire.v1.RecoveryQuestion
-	(*RecoveryAnswer)(nil),    // 10: seam.wire.v1.RecoveryAnswer
-	(*Confirm)(nil),           // 11: seam.wire.v1.Confirm
-	(*Confirmed)(nil),         // 12: seam.wire.v1.Confirmed
-	(*Transfer)(nil),          // 13: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 14: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 15: seam.wire.v1.IDGrant
-	(*seampb.Route)(nil),      // 16: seam.v1.Route
-	(*Attempt)(nil),           // 17: seam.wire.v1.Attempt
-	(*Position)(nil),          // 18: seam.wire.v1.Position
-	(*seampb.Descriptor)(nil), // 19: seam.v1.Descriptor
-	(*Layout)(nil),            // 20: seam.wire.v1.Layout
-	(*Progress)(nil),          // 21: seam.wire.v1.Progress
+	(*Survey)(nil),            // 9: seam.wire.v1.Survey
+	(*Confirm)(nil),           // 10: seam.wire.v1.Confirm
+	(*Confirmed)(nil),         // 11: seam.wire.v1.Confirmed
+	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
+	(*seampb.Route)(nil),      // 15: seam.v1.Route
+	(*Attempt)(nil),           // 16: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 17: seam.v1.Descriptor
+	(*Layout)(nil),            // 18: seam.wire.v1.Layout
+	(*Progress)(nil),          // 19: seam.wire.v1.Progress
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	11, // 1: seam.wire.v1.Batch.confirm:type_name -> seam.wire.v1.Confirm
-	12, // 2: seam.wire.v1.Batch.confirmed:type_name -> seam.wire.v1.Confirmed
-	13, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	15, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	10, // 1: seam.wire.v1.Batch.confirm:type_name -> seam.wire.v1.Confirm
+	11, // 2: seam.wire.v1.Batch.confirmed:type_name -> seam.wire.v1.Confirmed
+	12, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	14, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
 	0,  // 5: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
 	4,  // 6: seam.wire.v1.Message.entries:type_name -> seam.wire.v1.Entry
 	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
 	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	16, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	9,  // 10: seam.wire.v1.Control.recovery_question:type_name -> seam.wire.v1.RecoveryQuestion
-	10, // 11: seam.wire.v1.Control.recovery_answer:type_name -> seam.wire.v1.RecoveryAnswer
+	15, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	9,  // 10: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	9,  // 11: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
 	8,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
 	8,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	17, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	17, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	17, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	17, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	17, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	16, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	16, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	16, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	16, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
 	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
 	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	16, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	18, // 22: seam.wire.v1.RecoveryAnswer.last:type_name -> seam.wire.v1.Position
-	18, // 23: seam.wire.v1.RecoveryAnswer.match:type_name -> seam.wire.v1.Position
-	19, // 24: seam.wire.v1.RecoveryAnswer.range:type_name -> seam.v1.Descriptor
-	1,  // 25: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	14, // 26: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	20, // 27: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
-	21, // 28: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	17, // 22: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 23: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	13, // 24: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	18, // 25: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
+	19, // 26: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1740,7 +1674,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Bulk = m.Bulk
 	r.FromBoot = m.FromBoot
 	r.ToBoot = m.ToBoot
+	r.FromIncarnation = m.FromIncarnation
 	r.Sent = m.Sent
 	r.Echo = m.Echo
 	r.Wall = m.Wall
@@ -86,6 +87,8 @@ func (m *Message) CloneVT() *Message {
 	r.Introduction = m.Introduction.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.Control = m.Control.CloneVT()
+	r.ToIncarnation = m.ToIncarnation
+	r.CommitTerm = m.CommitTerm
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -138,7 +141,6 @@ func (m *Introduction) CloneVT() *Introduction {
 	}
 	r := new(Introduction)
 	r.Generation = m.Generation
-	r.Life = m.Life
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -161,8 +163,8 @@ func (m *Control) CloneVT() *Control {
 	}
 	r := new(Control)
 	r.Origin = m.Origin
-	r.RecoveryQuestion = m.RecoveryQuestion.CloneVT()
-	r.RecoveryAnswer = m.RecoveryAnswer.CloneVT()
+	r.SurveyQuestion = m.SurveyQuestion.CloneVT()
+	r.SurveyAnswer = m.SurveyAnswer.CloneVT()
 	r.MergeQuestion = m.MergeQuestion.CloneVT()
 	r.MergeAnswer = m.MergeAnswer.CloneVT()
 	r.MergeInvitation = m.MergeInvitation
@@ -240,38 +242,18 @@ func (m *MergeTerms) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RecoveryQuestion) CloneVT() *RecoveryQuestion {
+func (m *Survey) CloneVT() *Survey {
 	if m == nil {
-		return (*RecoveryQuestion)(nil)
+		return (*Survey)(nil)
 	}
-	r := new(RecoveryQuestion)
+	r := new(Survey)
 	r.Nonce = m.Nonce
-	r.Replica = m.Replica
+	r.Roster = m.Roster
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Start = tmpBytes
 	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RecoveryQuestion) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *RecoveryAnswer) CloneVT() *RecoveryAnswer {
-	if m == nil {
-		return (*RecoveryAnswer)(nil)
-	}
-	r := new(RecoveryAnswer)
-	r.Nonce = m.Nonce
-	r.Term = m.Term
-	r.Last = m.Last.CloneVT()
-	r.Match = m.Match.CloneVT()
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
 			r.Range = vtpb.CloneVT()
@@ -279,11 +261,6 @@ func (m *RecoveryAnswer) CloneVT() *RecoveryAnswer {
 			r.Range = proto.Clone(rhs).(*seampb.Descriptor)
 		}
 	}
-	if rhs := m.Promoted; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Promoted = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,7 +268,7 @@ func (m *RecoveryAnswer) CloneVT() *RecoveryAnswer {
 	return r
 }
 
-func (m *RecoveryAnswer) CloneMessageVT() proto.Message {
+func (m *Survey) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -486,6 +463,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if this.Delay != that.Delay {
 		return false
 	}
+	if this.FromIncarnation != that.FromIncarnation {
+		return false
+	}
 	if this.Via != that.Via {
 		return false
 	}
@@ -579,6 +559,12 @@ func (this *Message) EqualVT(that *Message) bool {
 	if !this.Control.EqualVT(that.Control) {
 		return false
 	}
+	if this.ToIncarnation != that.ToIncarnation {
+		return false
+	}
+	if this.CommitTerm != that.CommitTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -626,9 +612,6 @@ func (this *Introduction) EqualVT(that *Introduction) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
-	if this.Life != that.Life {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -655,10 +638,10 @@ func (this *Control) EqualVT(that *Control) bool {
 	} else if !proto.Equal(this.News, that.News) {
 		return false
 	}
-	if !this.RecoveryQuestion.EqualVT(that.RecoveryQuestion) {
+	if !this.SurveyQuestion.EqualVT(that.SurveyQuestion) {
 		return false
 	}
-	if !this.RecoveryAnswer.EqualVT(that.RecoveryAnswer) {
+	if !this.SurveyAnswer.EqualVT(that.SurveyAnswer) {
 		return false
 	}
 	if !this.MergeQuestion.EqualVT(that.MergeQuestion) {
@@ -770,47 +753,16 @@ func (this *MergeTerms) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RecoveryQuestion) EqualVT(that *RecoveryQuestion) bool {
+func (this *Survey) EqualVT(that *Survey) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
 	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.Replica != that.Replica {
 		return false
 	}
 	if string(this.Start) != string(that.Start) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RecoveryQuestion) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RecoveryQuestion)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *RecoveryAnswer) EqualVT(that *RecoveryAnswer) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if !this.Last.EqualVT(that.Last) {
-		return false
-	}
-	if !this.Match.EqualVT(that.Match) {
 		return false
 	}
 	if equal, ok := interface{}(this.Range).(interface{ EqualVT(*seampb.Descriptor) bool }); ok {
@@ -820,20 +772,14 @@ func (this *RecoveryAnswer) EqualVT(that *RecoveryAnswer) bool {
 	} else if !proto.Equal(this.Range, that.Range) {
 		return false
 	}
-	if len(this.Promoted) != len(that.Promoted) {
+	if this.Roster != that.Roster {
 		return false
-	}
-	for i, vx := range this.Promoted {
-		vy := that.Promoted[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RecoveryAnswer) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RecoveryAnswer)
+func (this *Survey) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Survey)
 	if !ok {
 		return false
 	}
@@ -1045,6 +991,14 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.FromIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FromIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.Delay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
 		i--
@@ -1228,6 +1182,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.ToIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.Control != nil {
 		size, err := m.Control.MarshalToSizedBufferVT(dAtA[:i])
@@ -1433,12 +1402,6 @@ func (m *Introduction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Life != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
-		i--
-		dAtA[i] = 0x19
-	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -1594,8 +1557,8 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.RecoveryAnswer != nil {
-		size, err := m.RecoveryAnswer.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SurveyAnswer != nil {
+		size, err := m.SurveyAnswer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1604,8 +1567,8 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.RecoveryQuestion != nil {
-		size, err := m.RecoveryQuestion.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SurveyQuestion != nil {
+		size, err := m.SurveyQuestion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1795,7 +1758,7 @@ func (m *MergeTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RecoveryQuestion) MarshalVT() (dAtA []byte, err error) {
+func (m *Survey) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1808,12 +1771,12 @@ func (m *RecoveryQuestion) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecoveryQuestion) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Survey) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecoveryQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1825,76 +1788,11 @@ func (m *RecoveryQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Start) > 0 {
-		i -= len(m.Start)
-		copy(dAtA[i:], m.Start)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Start)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Replica != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replica))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Nonce != 0 {
+	if m.Roster != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Roster))
 		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RecoveryAnswer) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RecoveryAnswer) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RecoveryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Promoted) > 0 {
-		var pksize2 int
-		for _, num := range m.Promoted {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Promoted {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x21
 	}
 	if m.Range != nil {
 		if vtmsg, ok := interface{}(m.Range).(interface {
@@ -1916,32 +1814,14 @@ func (m *RecoveryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
-		dAtA[i] = 0x2a
-	}
-	if m.Match != nil {
-		size, err := m.Match.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.Last != nil {
-		size, err := m.Last.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+	if len(m.Start) > 0 {
+		i -= len(m.Start)
+		copy(dAtA[i:], m.Start)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Start)))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -2348,6 +2228,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Delay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Delay))
 	}
+	if m.FromIncarnation != 0 {
+		n += 10
+	}
 	if m.Via != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Via))
 	}
@@ -2427,6 +2310,12 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Control.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ToIncarnation != 0 {
+		n += 10
+	}
+	if m.CommitTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2464,9 +2353,6 @@ func (m *Introduction) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
-	if m.Life != 0 {
-		n += 9
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2490,12 +2376,12 @@ func (m *Control) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RecoveryQuestion != nil {
-		l = m.RecoveryQuestion.SizeVT()
+	if m.SurveyQuestion != nil {
+		l = m.SurveyQuestion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RecoveryAnswer != nil {
-		l = m.RecoveryAnswer.SizeVT()
+	if m.SurveyAnswer != nil {
+		l = m.SurveyAnswer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MergeQuestion != nil {
@@ -2602,7 +2488,7 @@ func (m *MergeTerms) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecoveryQuestion) SizeVT() (n int) {
+func (m *Survey) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2610,36 +2496,9 @@ func (m *RecoveryQuestion) SizeVT() (n int) {
 	_ = l
 	if m.Nonce != 0 {
 		n += 9
-	}
-	if m.Replica != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replica))
 	}
 	l = len(m.Start)
 	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RecoveryAnswer) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Nonce != 0 {
-		n += 9
-	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
-	}
-	if m.Last != nil {
-		l = m.Last.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Match != nil {
-		l = m.Match.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Range != nil {
@@ -2652,12 +2511,8 @@ func (m *RecoveryAnswer) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Promoted) > 0 {
-		l = 0
-		for _, e := range m.Promoted {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.Roster != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3222,6 +3077,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromIncarnation", wireType)
+			}
+			m.FromIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
@@ -3728,6 +3593,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToIncarnation", wireType)
+			}
+			m.ToIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3955,16 +3849,6 @@ func (m *Introduction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
-			}
-			m.Life = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4081,7 +3965,7 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryQuestion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyQuestion", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4108,16 +3992,16 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryQuestion == nil {
-				m.RecoveryQuestion = &RecoveryQuestion{}
+			if m.SurveyQuestion == nil {
+				m.SurveyQuestion = &Survey{}
 			}
-			if err := m.RecoveryQuestion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SurveyQuestion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryAnswer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyAnswer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4144,10 +4028,10 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryAnswer == nil {
-				m.RecoveryAnswer = &RecoveryAnswer{}
+			if m.SurveyAnswer == nil {
+				m.SurveyAnswer = &Survey{}
 			}
-			if err := m.RecoveryAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SurveyAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4841,7 +4725,7 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecoveryQuestion) UnmarshalVT(dAtA []byte) error {
+func (m *Survey) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4864,10 +4748,10 @@ func (m *RecoveryQuestion) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryQuestion: wiretype end group for non-group")
+			return fmt.Errorf("proto: Survey: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4881,25 +4765,6 @@ func (m *RecoveryQuestion) UnmarshalVT(dAtA []byte) error {
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replica", wireType)
-			}
-			m.Replica = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Start", wireType)
 			}
@@ -4933,159 +4798,7 @@ func (m *RecoveryQuestion) UnmarshalVT(dAtA []byte) error {
 				m.Start = []byte{}
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RecoveryAnswer) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryAnswer: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
-			}
-			m.Nonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Last == nil {
-				m.Last = &Position{}
-			}
-			if err := m.Last.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Match", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Match == nil {
-				m.Match = &Position{}
-			}
-			if err := m.Match.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
 			}
@@ -5129,82 +4842,16 @@ func (m *RecoveryAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Promoted = append(m.Promoted, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Promoted) == 0 {
-					m.Promoted = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Promoted = append(m.Promoted, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Promoted", wireType)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
 			}
+			m.Roster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Roster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6513,6 +6160,16 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromIncarnation", wireType)
+			}
+			m.FromIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
@@ -7016,6 +6673,35 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToIncarnation", wireType)
+			}
+			m.ToIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7237,16 +6923,6 @@ func (m *Introduction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
-			}
-			m.Life = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7363,7 +7039,7 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryQuestion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyQuestion", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7390,16 +7066,16 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryQuestion == nil {
-				m.RecoveryQuestion = &RecoveryQuestion{}
+			if m.SurveyQuestion == nil {
+				m.SurveyQuestion = &Survey{}
 			}
-			if err := m.RecoveryQuestion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SurveyQuestion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryAnswer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyAnswer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7426,10 +7102,10 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryAnswer == nil {
-				m.RecoveryAnswer = &RecoveryAnswer{}
+			if m.SurveyAnswer == nil {
+				m.SurveyAnswer = &Survey{}
 			}
-			if err := m.RecoveryAnswer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SurveyAnswer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8127,7 +7803,7 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecoveryQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8150,10 +7826,10 @@ func (m *RecoveryQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryQuestion: wiretype end group for non-group")
+			return fmt.Errorf("proto: Survey: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8167,25 +7843,6 @@ func (m *RecoveryQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replica", wireType)
-			}
-			m.Replica = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Start", wireType)
 			}
@@ -8216,159 +7873,7 @@ func (m *RecoveryQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Start = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RecoveryAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryAnswer: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
-			}
-			m.Nonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Last == nil {
-				m.Last = &Position{}
-			}
-			if err := m.Last.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Match", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Match == nil {
-				m.Match = &Position{}
-			}
-			if err := m.Match.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
 			}
@@ -8412,82 +7917,16 @@ func (m *RecoveryAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Promoted = append(m.Promoted, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Promoted) == 0 {
-					m.Promoted = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Promoted = append(m.Promoted, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Promoted", wireType)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
 			}
+			m.Roster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Roster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,21 +28,26 @@ type MemberChange_Kind int32
 
 const (
 	MemberChange_ADD_LEARNER MemberChange_Kind = 0
-	MemberChange_PROMOTE     MemberChange_Kind = 1
-	MemberChange_REMOVE      MemberChange_Kind = 2
+	// Makes a joint configuration, in which store's learner joins the voters and
+	// the voter on outgoing leaves them. Either may be 0.
+	MemberChange_ENTER_JOINT    MemberChange_Kind = 1
+	MemberChange_REMOVE_LEARNER MemberChange_Kind = 2
+	MemberChange_LEAVE_JOINT    MemberChange_Kind = 3
 )
 
 // Enum value maps for MemberChange_Kind.
 var (
 	MemberChange_Kind_name = map[int32]string{
 		0: "ADD_LEARNER",
-		1: "PROMOTE",
-		2: "REMOVE",
+		1: "ENTER_JOINT",
+		2: "REMOVE_LEARNER",
+		3: "LEAVE_JOINT",
 	}
 	MemberChange_Kind_value = map[string]int32{
-		"ADD_LEARNER": 0,
-		"PROMOTE":     1,
-		"REMOVE":      2,
+		"ADD_LEARNER":    0,
+		"ENTER_JOINT":    1,
+		"REMOVE_LEARNER": 2,
+		"LEAVE_JOINT":    3,
 	}
 )
 
@@ -70,7 +75,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Identity is a store's first record.
@@ -204,7 +209,8 @@ type Layout struct {
 	// Only in the first range, which no merge can remove.
 	NextRangeId uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
 	// A replica whose data differs from the others', until it is removed.
-	Outvoted      uint64 `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted      uint64        `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Incarnations  *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +294,58 @@ func (x *Layout) GetOutvoted() uint64 {
 	return 0
 }
 
+func (x *Layout) GetIncarnations() *Incarnations {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// Incarnations name the incarnation of some members' stores (R19).
+type Incarnations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*Incarnations_Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnations) Reset() {
+	*x = Incarnations{}
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnations) ProtoMessage() {}
+
+func (x *Incarnations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnations.ProtoReflect.Descriptor instead.
+func (*Incarnations) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Incarnations) GetMembers() []*Incarnations_Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 // Progress is the part that changes with every entry. The sizes are each
 // replica's own estimates; the rest is replicated.
 type Progress struct {
@@ -314,7 +372,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +384,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +397,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -467,7 +525,7 @@ type Grave struct {
 
 func (x *Grave) Reset() {
 	*x = Grave{}
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +537,7 @@ func (x *Grave) String() string {
 func (*Grave) ProtoMessage() {}
 
 func (x *Grave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +550,7 @@ func (x *Grave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grave.ProtoReflect.Descriptor instead.
 func (*Grave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grave) GetReplica() uint64 {
@@ -522,7 +580,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +592,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +605,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -586,7 +644,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +656,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +669,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -652,7 +710,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +722,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +735,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -705,7 +763,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +775,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +788,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -758,7 +816,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +828,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +841,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -819,14 +877,15 @@ type Change struct {
 	Horizons    *Horizons          `protobuf:"bytes,12,opt,name=horizons,proto3" json:"horizons,omitempty"`
 	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
 	// A replica whose data differs from the others'.
-	Outvoted      uint64 `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted      uint64        `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Record        *Incarnations `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +897,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +910,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -952,6 +1011,13 @@ func (x *Change) GetOutvoted() uint64 {
 	return 0
 }
 
+func (x *Change) GetRecord() *Incarnations {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -964,7 +1030,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1042,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1055,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1025,7 +1091,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1103,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1116,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1075,10 +1141,10 @@ func (x *Commit) GetLast() int64 {
 }
 
 type MemberChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  MemberChange_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.wire.v1.MemberChange_Kind" json:"kind,omitempty"`
-	Store uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	Life  uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     MemberChange_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.wire.v1.MemberChange_Kind" json:"kind,omitempty"`
+	Store    uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Outgoing uint64                 `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// Becomes the descriptor's.
 	Heading       []uint64 `protobuf:"varint,4,rep,packed,name=heading,proto3" json:"heading,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1087,7 +1153,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1165,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1178,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1129,9 +1195,9 @@ func (x *MemberChange) GetStore() uint64 {
 	return 0
 }
 
-func (x *MemberChange) GetLife() uint64 {
+func (x *MemberChange) GetOutgoing() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Outgoing
 	}
 	return 0
 }
@@ -1153,7 +1219,7 @@ type Horizons struct {
 
 func (x *Horizons) Reset() {
 	*x = Horizons{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1231,7 @@ func (x *Horizons) String() string {
 func (*Horizons) ProtoMessage() {}
 
 func (x *Horizons) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1244,7 @@ func (x *Horizons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizons.ProtoReflect.Descriptor instead.
 func (*Horizons) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Horizons) GetHistory() int64 {
@@ -1205,7 +1271,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1283,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1296,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1247,6 +1313,58 @@ func (x *IDRequest) GetBoot() uint64 {
 	return 0
 }
 
+type Incarnations_Member struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnations_Member) Reset() {
+	*x = Incarnations_Member{}
+	mi := &file_internal_wire_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnations_Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnations_Member) ProtoMessage() {}
+
+func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnations_Member.ProtoReflect.Descriptor instead.
+func (*Incarnations_Member) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Incarnations_Member) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Incarnations_Member) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
@@ -1258,7 +1376,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x99\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd9\x02\n" +
 	"\x06Layout\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12/\n" +
@@ -1266,7 +1384,13 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
-	"\boutvoted\x18\a \x01(\x04R\boutvoted\"\x83\x04\n" +
+	"\boutvoted\x18\a \x01(\x04R\boutvoted\x12>\n" +
+	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\"\x91\x01\n" +
+	"\fIncarnations\x12;\n" +
+	"\amembers\x18\x01 \x03(\v2!.seam.wire.v1.Incarnations.MemberR\amembers\x1aD\n" +
+	"\x06Member\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x83\x04\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1309,7 +1433,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"L\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\"\xeb\x04\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\"\x9f\x05\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1329,7 +1453,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\amembers\x18\v \x01(\v2\x1a.seam.wire.v1.MemberChangeR\amembers\x122\n" +
 	"\bhorizons\x18\f \x01(\v2\x16.seam.wire.v1.HorizonsR\bhorizons\x124\n" +
 	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
-	"\boutvoted\x18\x0e \x01(\x04R\boutvoted\"N\n" +
+	"\boutvoted\x18\x0e \x01(\x04R\boutvoted\x122\n" +
+	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
@@ -1338,17 +1463,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06Commit\x12,\n" +
 	"\x06freeze\x18\x01 \x01(\v2\x14.seam.wire.v1.FreezeR\x06freeze\x12)\n" +
 	"\x05right\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05right\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x10R\x04last\"\xb9\x01\n" +
+	"\x04last\x18\x03 \x01(\x10R\x04last\"\xde\x01\n" +
 	"\fMemberChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.seam.wire.v1.MemberChange.KindR\x04kind\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x18\n" +
-	"\aheading\x18\x04 \x03(\x04R\aheading\"0\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1a\n" +
+	"\boutgoing\x18\x05 \x01(\x04R\boutgoing\x12\x18\n" +
+	"\aheading\x18\x04 \x03(\x04R\aheading\"M\n" +
 	"\x04Kind\x12\x0f\n" +
-	"\vADD_LEARNER\x10\x00\x12\v\n" +
-	"\aPROMOTE\x10\x01\x12\n" +
-	"\n" +
-	"\x06REMOVE\x10\x02\"@\n" +
+	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
+	"\vENTER_JOINT\x10\x01\x12\x12\n" +
+	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
+	"\vLEAVE_JOINT\x10\x03\"@\n" +
 	"\bHorizons\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x10R\brequests\"5\n" +
@@ -1369,58 +1494,63 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_state_proto_goTypes = []any{
-	(MemberChange_Kind)(0),    // 0: seam.wire.v1.MemberChange.Kind
-	(*Identity)(nil),          // 1: seam.wire.v1.Identity
-	(*Position)(nil),          // 2: seam.wire.v1.Position
-	(*Layout)(nil),            // 3: seam.wire.v1.Layout
-	(*Progress)(nil),          // 4: seam.wire.v1.Progress
-	(*Grave)(nil),             // 5: seam.wire.v1.Grave
-	(*OpenSplit)(nil),         // 6: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),           // 7: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),         // 8: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),            // 9: seam.wire.v1.Freeze
-	(*Writes)(nil),            // 10: seam.wire.v1.Writes
-	(*Change)(nil),            // 11: seam.wire.v1.Change
-	(*Split)(nil),             // 12: seam.wire.v1.Split
-	(*Commit)(nil),            // 13: seam.wire.v1.Commit
-	(*MemberChange)(nil),      // 14: seam.wire.v1.MemberChange
-	(*Horizons)(nil),          // 15: seam.wire.v1.Horizons
-	(*IDRequest)(nil),         // 16: seam.wire.v1.IDRequest
-	(*seampb.Descriptor)(nil), // 17: seam.v1.Descriptor
-	(*seampb.Write)(nil),      // 18: seam.v1.Write
+	(MemberChange_Kind)(0),      // 0: seam.wire.v1.MemberChange.Kind
+	(*Identity)(nil),            // 1: seam.wire.v1.Identity
+	(*Position)(nil),            // 2: seam.wire.v1.Position
+	(*Layout)(nil),              // 3: seam.wire.v1.Layout
+	(*Incarnations)(nil),        // 4: seam.wire.v1.Incarnations
+	(*Progress)(nil),            // 5: seam.wire.v1.Progress
+	(*Grave)(nil),               // 6: seam.wire.v1.Grave
+	(*OpenSplit)(nil),           // 7: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 8: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 9: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 10: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 11: seam.wire.v1.Writes
+	(*Change)(nil),              // 12: seam.wire.v1.Change
+	(*Split)(nil),               // 13: seam.wire.v1.Split
+	(*Commit)(nil),              // 14: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 15: seam.wire.v1.MemberChange
+	(*Horizons)(nil),            // 16: seam.wire.v1.Horizons
+	(*IDRequest)(nil),           // 17: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 18: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 19: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 20: seam.v1.Write
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	17, // 0: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
-	6,  // 1: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
-	8,  // 2: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
-	9,  // 3: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
-	17, // 4: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
-	17, // 5: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	2,  // 6: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	7,  // 7: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	7,  // 8: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	2,  // 9: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	18, // 10: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	12, // 11: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	17, // 12: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	7,  // 13: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	13, // 14: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	7,  // 15: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	7,  // 16: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	7,  // 17: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	14, // 18: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	15, // 19: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
-	16, // 20: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	9,  // 21: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	17, // 22: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	0,  // 23: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 0: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
+	7,  // 1: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
+	9,  // 2: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
+	10, // 3: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
+	4,  // 4: seam.wire.v1.Layout.incarnations:type_name -> seam.wire.v1.Incarnations
+	18, // 5: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	19, // 6: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
+	19, // 7: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	2,  // 8: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	8,  // 9: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	8,  // 10: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	2,  // 11: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	20, // 12: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	13, // 13: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	19, // 14: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	8,  // 15: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	14, // 16: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	8,  // 17: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	8,  // 18: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	8,  // 19: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	15, // 20: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	16, // 21: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
+	17, // 22: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	4,  // 23: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	10, // 24: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	19, // 25: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	0,  // 26: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1434,7 +1564,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
