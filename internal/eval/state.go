@@ -47,6 +47,14 @@ type State struct {
 // SnapshotBytes is the most that a snapshot of the range would carry.
 func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() }
 
+// DataBytes is about how much is stored that is not history.
+func (s *State) DataBytes() int64 {
+	if s.Divided {
+		return s.LiveBytes
+	}
+	return max(s.StoredBytes-s.GarbageBytes, s.LiveBytes)
+}
+
 // Vacant reports whether nothing that is stored can be of use any more.
 func (s *State) Vacant() bool { return s.VacantAt != 0 && s.VacantAt <= s.Horizon }
 

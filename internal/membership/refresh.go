@@ -116,8 +116,8 @@ func startles(now, was *Usage) bool {
 	return !slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
 }
 
-// differs ignores a change of load within a twentieth, and of delay within a
-// quarter and a few milliseconds.
+// differs ignores a change of load within a twentieth, of delay within a quarter and a
+// few milliseconds, of data within a fiftieth, and of room within a hundredth of the disk.
 func differs(now, was *Usage) bool {
 	now = now.CloneVT()
 	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
@@ -125,6 +125,12 @@ func differs(now, was *Usage) bool {
 	}
 	if high := max(now.DelayMicros, was.DelayMicros); high-min(now.DelayMicros, was.DelayMicros) <= high/4+2000 {
 		now.DelayMicros = was.DelayMicros
+	}
+	if high := max(now.DataBytes, was.DataBytes); high-min(now.DataBytes, was.DataBytes) <= high/50 {
+		now.DataBytes = was.DataBytes
+	}
+	if max(now.FreeBytes-was.FreeBytes, was.FreeBytes-now.FreeBytes) <= now.DiskBytes/100 {
+		now.FreeBytes = was.FreeBytes
 	}
 	return !now.EqualVT(was)
 }

@@ -256,6 +256,7 @@ func (r *roster) view(now time.Time) *View {
 			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
 			Delay: time.Duration(u.GetDelayMicros()) * time.Microsecond,
+			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
 		}
 	}
 	v.Cluster = placement.NewCluster(stores)

@@ -43,12 +43,13 @@ func (n *Node) takeFolder() error {
 	return nil
 }
 
-// fitToDisk lowers the settings that could fill a small disk with logs alone. The
+// fitToDisk lowers the settings that could fill a small disk with logs and snapshots alone. The
 // engine sets aside room for several write buffers, each a 32nd of node.memory.
 func (n *Node) fitToDisk() {
-	if s, total := &n.cfg.Settings, int64(n.diskUsage().TotalBytes); total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes) {
-		s.NodeMemory, s.LogMaxBytes = min(s.NodeMemory, total), min(s.LogMaxBytes, total/4)
-		n.cfg.Logger.Info("lowered settings to suit a small disk", "node.memory", s.NodeMemory, "log.max-bytes", s.LogMaxBytes)
+	s, total := &n.cfg.Settings, int64(n.diskUsage().TotalBytes)
+	if total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes || total/8 < s.SnapshotBudget) {
+		s.NodeMemory, s.LogMaxBytes, s.SnapshotBudget = min(s.NodeMemory, total), min(s.LogMaxBytes, total/4), min(s.SnapshotBudget, total/8)
+		n.cfg.Logger.Info("lowered settings to suit a small disk", "node.memory", s.NodeMemory, "log.max-bytes", s.LogMaxBytes, "snapshot.max-staged-bytes", s.SnapshotBudget)
 	}
 }
 
@@ -108,6 +109,7 @@ func (in *instance) checkSpace() uint64 {
 		return 0
 	}
 	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
+	in.store.SetFree(usage.AvailBytes, usage.TotalBytes)
 	if in.space = spaceLeft(usage, in.space, in.store.Lagging(), time.Now()); in.space.Space == was {
 		return usage.AvailBytes
 	}

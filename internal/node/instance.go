@@ -165,6 +165,8 @@ func (in *instance) facts() *membership.Facts {
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		DelayMicros: uint32(in.store.Delay().Microseconds()), Missed: in.store.Missed(),
 	}
+	disk := in.n.diskUsage()
+	usage.DataBytes, usage.DiskBytes, usage.FreeBytes = stats.DataBytes, int64(disk.TotalBytes), int64(disk.AvailBytes)
 	if stats.Waiting > 0 {
 		for _, info := range in.store.Replicas() {
 			usage.WaitingFor = append(usage.WaitingFor, info.WaitingFor...)

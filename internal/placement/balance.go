@@ -66,7 +66,7 @@ func (p *plan) balance() Step {
 	if !p.mayMove() || p.r.Backlog >= quietBacklog && p.urgency() == 1 {
 		return Step{}
 	}
-	for _, try := range [...]func(*plan) Step{(*plan).follow, (*plan).strikeOut, (*plan).shedLoad, (*plan).shift} {
+	for _, try := range [...]func(*plan) Step{(*plan).follow, (*plan).strikeOut, (*plan).shedLoad, (*plan).shift, (*plan).shedBytes} {
 		if step := try(p); step.Action != Stay {
 			return step
 		}
@@ -110,7 +110,7 @@ func (p *plan) consider(to team) (m prospect, ok bool) {
 			return m, false
 		case slices.Contains(p.voters, s):
 			continue
-		case !s.open():
+		case !s.open(), p.overloads(s):
 			return m, false
 		}
 		moves++

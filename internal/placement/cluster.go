@@ -18,6 +18,10 @@ type store struct {
 	place int
 	// part is the fraction of all ranges that it should hold, and share how many that is.
 	part, share float64
+	// weight is 1, or less if its disk cannot hold an even share.
+	weight float64
+	// room is how many more bytes it should take, and byteShare how many it should hold.
+	room, byteShare float64
 	// end is where its stretch of the track ends.
 	end float64
 }
@@ -81,7 +85,9 @@ func NewCluster(facts []Store) *Cluster {
 	}
 	c.takeMeans()
 	c.attainable = newSpread(len(split(c.open, zoneOf)), len(split(c.open, machineOf)))
+	weigh(staying)
 	assignShares(staying)
+	assignByteShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
 	for _, s := range c.open {
@@ -102,7 +108,7 @@ func (c *Cluster) wantsChange(s store) bool {
 	if s.Status >= Dead || s.Leaving && s.Replicas == 0 {
 		return false
 	}
-	return !s.open() || c.slow(&s) ||
+	return !s.open() || c.slow(&s) || s.room < 0 ||
 		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
 }
 

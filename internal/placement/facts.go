@@ -46,6 +46,8 @@ type Store struct {
 	Load float64
 	// Delay is how long it has lately taken to get a write onto its disk.
 	Delay time.Duration
+	// Bytes is the data of its replicas. DiskBytes is 0 if the disk's size is not known.
+	Bytes, DiskBytes, FreeBytes int64
 }
 
 // Member is a replica as its leader sees it.
@@ -72,7 +74,7 @@ type Range struct {
 	// Members are in the order in which they were added.
 	Members []Member
 	Load    float64
-	// Bytes is the size of its snapshot. Dying is as Size has it.
+	// Bytes is its data, without history. Dying is as Size has it.
 	Bytes int64
 	Dying bool
 	// Left and Right are the stores that the neighbors are on or heading for, where known.

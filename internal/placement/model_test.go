@@ -88,11 +88,12 @@ func (m *model) store(id uint64) *Store { return &m.stores[m.index[id]] }
 func (m *model) count() {
 	for i := range m.stores {
 		s := &m.stores[i]
-		s.Replicas, s.Leaders, s.Load = 0, 0, 0
+		s.Replicas, s.Leaders, s.Load, s.Bytes, s.FreeBytes = 0, 0, 0, 0, s.DiskBytes
 	}
 	for _, r := range m.ranges {
 		for _, member := range r.Members {
-			m.store(member.Store).Replicas++
+			s := m.store(member.Store)
+			s.Replicas, s.Bytes, s.FreeBytes = s.Replicas+1, s.Bytes+r.Bytes, s.FreeBytes-r.Bytes
 		}
 		m.store(r.Leader).Leaders++
 		m.store(r.Leader).Load += r.Load

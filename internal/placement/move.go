@@ -229,7 +229,7 @@ func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
 			continue
 		}
 		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach
-		rank := 2*int(spreadOf(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond)
+		rank := 2*int(spreadOf(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond && s.fits(p.r.Bytes))
 		if rank < best {
 			continue
 		} else if rank > best {

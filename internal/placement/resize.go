@@ -12,6 +12,9 @@ import (
 // been cold. It is long so that a dip in traffic does not pass for idleness.
 const busyMemory = 8
 
+// smallRange is a size that costs next to nothing to move.
+const smallRange = 256 << 10
+
 // Usage is how big and how busy a range has been.
 type Usage struct {
 	LiveBytes int64
@@ -66,7 +69,7 @@ func MaxStored(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, s.Sna
 // Dying reports whether most of a range is deleted, and will soon be dropped. Such
 // a range is moved only to repair it.
 func (z Size) Dying(s *settings.Settings) bool {
-	return z.Deleted > max(z.Live, min(s.RangeMaxBytes/16, 256<<10))
+	return z.Deleted > max(z.Live, min(s.RangeMaxBytes/16, smallRange))
 }
 
 // TooLarge says why two ranges are too large to merge, or "". The result must
@@ -110,8 +113,8 @@ const (
 
 // ChooseMover picks the smaller range, among those that can move.
 func ChooseMover(c *Cluster, left, right Side) Mover {
-	leftMissing, leftCan := canMove(c, left.Stores, right.Stores)
-	rightMissing, rightCan := canMove(c, right.Stores, left.Stores)
+	leftMissing, leftCan := canMove(c, left, right.Stores)
+	rightMissing, rightCan := canMove(c, right, left.Stores)
 	switch {
 	case leftMissing+rightMissing == 0:
 		return Neither
@@ -123,7 +126,8 @@ func ChooseMover(c *Cluster, left, right Side) Mover {
 	return Blocked
 }
 
-func canMove(c *Cluster, from, to []uint64) (missing int, ok bool) {
+func canMove(c *Cluster, side Side, to []uint64) (missing int, ok bool) {
+	from := side.Stores
 	ok = len(to) >= min(len(from), Replication)
 	for _, id := range to {
 		if slices.Contains(from, id) {
@@ -131,7 +135,7 @@ func canMove(c *Cluster, from, to []uint64) (missing int, ok bool) {
 		}
 		missing++
 		s, known := c.Store(id)
-		ok = ok && known && s.Status == Live && !s.Draining && !s.Leaving && !s.Full
+		ok = ok && known && s.Status == Live && !s.Draining && !s.Leaving && !s.Full && (side.Stored <= smallRange || c.byID[id].fits(side.Stored))
 	}
 	return missing, ok
 }

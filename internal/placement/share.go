@@ -6,7 +6,7 @@ import (
 )
 
 // assignShares divides the stores' replicas among them as evenly as spreading
-// allows. With three zones, say, each holds a third however few stores it has.
+// and their disks allow. With three zones, say, each holds a third however few stores it has.
 // Aiming at the plain mean would leave its stores for ever trying to shed.
 func assignShares(stores []*store) {
 	var ranges float64
@@ -28,15 +28,14 @@ func assignShares(stores []*store) {
 	}
 	divide(float64(copies), zones, zoneLimit, func(zone []*store, copies float64) {
 		divide(copies, split(zone, machineOf), machineLimit, func(machine []*store, copies float64) {
-			for _, s := range machine {
-				s.part = copies / float64(len(machine))
-				s.share = ranges * s.part
-			}
+			divide(copies, slices.Collect(slices.Chunk(machine, 1)), func([]*store) int { return 1 }, func(one []*store, part float64) {
+				one[0].part, one[0].share = part, ranges*part
+			})
 		})
 	})
 }
 
-// divide gives each domain a part of total in proportion to its number of
+// divide gives each domain a part of total in proportion to the weight of its
 // stores, but no more than its limit.
 func divide(total float64, domains [][]*store, limit func([]*store) int, give func([]*store, float64)) {
 	type bounded struct {
@@ -46,7 +45,10 @@ func divide(total float64, domains [][]*store, limit func([]*store) int, give fu
 	all := make([]bounded, len(domains))
 	var size float64
 	for i, d := range domains {
-		all[i] = bounded{stores: d, size: float64(len(d)), limit: float64(limit(d))}
+		all[i] = bounded{stores: d, limit: float64(limit(d))}
+		for _, s := range d {
+			all[i].size += s.weight
+		}
 		size += all[i].size
 	}
 	// Those that reach their limits first leave more for the rest.

@@ -42,8 +42,8 @@ type View struct {
 	Applied   uint64
 	Last      int64
 	LiveBytes int64
-	// StoredBytes is the most that a snapshot would carry, and GarbageBytes the part that will expire.
-	StoredBytes, GarbageBytes int64
+	// StoredBytes is the most that a snapshot would carry, and DataBytes the part that is not history.
+	StoredBytes, DataBytes int64
 	// Leader is a store, or 0.
 	Leader, Term uint64
 	// Members is the configuration by which the replica counts words.
@@ -127,7 +127,7 @@ func (r *Replica) newView() *View {
 		Last: r.data.Last, LiveBytes: r.data.LiveBytes, horizon: r.data.Horizon, tombstones: r.data.Tombstones,
 		frozenDurably: r.state == Frozen && r.durable >= r.layout.Frozen.At.Index,
 		snapshots:     r.upkeep.snapshots,
-		StoredBytes:   r.data.SnapshotBytes(), GarbageBytes: r.data.GarbageBytes,
+		StoredBytes:   r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
 	}
 	if old := r.View(); old != nil && old.Last == v.Last {
 		v.fresh = old.fresh

@@ -33,7 +33,7 @@ func (r *Replica) nextPlacement() placement.Step {
 		Settled: r.steady() && r.engagedTo() == 0 && now >= l.settledAt,
 		Backlog: max(r.host.SnapshotBacklog(), r.env.learners.note(now, r.rangeID, learnerStore(desc))),
 		Held:    r.host.Held(),
-		Bytes:   r.size().Stored, Dying: r.dying(),
+		Bytes:   r.data.DataBytes(), Dying: r.dying(),
 	}
 	if len(desc.End) > 0 {
 		facts.Right = boundFor(r.env.Directory.Lookup(desc.End).GetRange())

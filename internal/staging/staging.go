@@ -8,6 +8,7 @@ package staging
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -24,10 +25,16 @@ var ErrFull = errors.New("staging: too many snapshot bytes are staged")
 // ErrBacklog means that the engine has yet to digest earlier snapshots.
 var ErrBacklog = errors.New("staging: the engine is behind with its compactions")
 
+const (
+	tinyBytes = 64 << 10
+	// maxEstimate keeps sums from overflowing.
+	maxEstimate = 1 << 56
+)
+
 var errEnded = errors.New("staging: the snapshot was installed or discarded")
 
 // Area is a folder of snapshots with a budget of bytes. One snapshot alone may
-// exceed the budget, or a large range could never be received. It is safe for
+// exceed the budget, or a range that cannot split could never be received. It is safe for
 // concurrent use.
 type Area struct {
 	fs     vfs.FS
@@ -40,6 +47,8 @@ type Area struct {
 	owned    map[string]struct{} // the names of the snapshots that have not ended
 	received int64
 	reserved int64 // for each snapshot, the larger of its estimate and what it received
+	// free is what the disk will have left when all that is reserved has come.
+	free, diskReserve int64
 }
 
 // Open creates the folder, or deletes what an earlier process left in it. The
@@ -51,16 +60,35 @@ func Open(fs vfs.FS, dir string, engine *mvcc.Engine, budget int64) (*Area, erro
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	return &Area{fs: fs, dir: dir, engine: engine, budget: budget, owned: map[string]struct{}{}}, nil
+	return &Area{fs: fs, dir: dir, engine: engine, budget: budget, free: math.MaxInt64, owned: map[string]struct{}{}}, nil
 }
 
-// Begin reserves room for a snapshot of about estimate bytes, or returns ErrFull or
+// SetFree says how much room the disk has now, and below how much it counts as full.
+func (a *Area) SetFree(free, reserve int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.free, a.diskReserve = free-(a.reserved-a.received), reserve
+}
+
+// DiskHasRoom reports whether the disk would not be full with a snapshot on it. One that is
+// needed may use a third of the reserve. A tiny one always fits: it may well replace more.
+func (a *Area) DiskHasRoom(bytes int64, needed bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	keep := a.diskReserve
+	if needed {
+		keep -= keep / 3
+	}
+	return bytes <= tinyBytes || bytes <= a.free-keep
+}
+
+// Begin reserves room for a snapshot of at most estimate bytes, or returns ErrFull or
 // ErrBacklog. The caller owns the snapshot, and must install or discard it.
 func (a *Area) Begin(span keys.Span, estimate int64) (*Snapshot, error) {
 	if a.engine.Backlogged(estimate) {
 		return nil, ErrBacklog
 	}
-	estimate = min(max(estimate, 0), a.budget)
+	estimate = min(max(estimate, 0), maxEstimate)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.owned) > 0 && a.reserved+estimate > a.budget {
@@ -70,6 +98,7 @@ func (a *Area) Begin(span keys.Span, estimate int64) (*Snapshot, error) {
 	name := fmt.Sprintf("%06d", a.begun)
 	a.owned[name] = struct{}{}
 	a.reserved += estimate
+	a.free -= estimate
 	return &Snapshot{
 		area:     a,
 		name:     name,
@@ -115,7 +144,7 @@ func (s *Snapshot) Add(chunk []byte) error {
 	if s.data == nil {
 		return errEnded
 	}
-	if err := s.grow(int64(len(chunk))); err != nil {
+	if err := s.grow(mvcc.ChunkPayload(chunk)); err != nil {
 		return err
 	}
 	return s.data.Add(chunk)
@@ -131,6 +160,7 @@ func (s *Snapshot) grow(size int64) error {
 		}
 		s.reserved += extra
 		a.reserved += extra
+		a.free -= extra
 	}
 	s.received += size
 	a.received += size
@@ -168,4 +198,5 @@ func (s *Snapshot) Discard() {
 	delete(a.owned, s.name)
 	a.received -= s.received
 	a.reserved -= s.reserved
+	a.free += s.reserved - s.received
 }

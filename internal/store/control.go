@@ -193,7 +193,7 @@ func (c *control) Send(store uint64, t *wire.Transfer) {
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	c := w.store.control
 	offer := transfer.Offer{
-		To: store, Bytes: r.View().StoredBytes,
+		To: store, Priority: transfer.PriorityOf(r.View().Layout.Range.OnStore(store)), Bytes: r.View().StoredBytes,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},

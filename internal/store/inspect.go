@@ -40,6 +40,11 @@ func (s *Store) Owed() int64 { return s.env.Engine.Unflushed() + 2*s.env.Log.Unr
 // SetSpace tells the store how much room its disk has.
 func (s *Store) SetSpace(space replica.Space) { s.env.SetSpace(space) }
 
+// SetFree tells the store the size of its disk, and how much of it is free.
+func (s *Store) SetFree(free, total uint64) {
+	s.staging.SetFree(int64(free), int64(replica.Reserve(total)))
+}
+
 // Space returns what SetSpace was last told.
 func (s *Store) Space() replica.Space { return s.env.Space() }
 
@@ -74,6 +79,8 @@ type Stats struct {
 	Unrecorded, Waiting int
 	// Relayed counts the peers that answer only through a third store.
 	Relayed int
+	// DataBytes is what the replicas store, less the history that will expire.
+	DataBytes int64
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64
 	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
@@ -99,6 +106,7 @@ func (s *Store) Stats() Stats {
 			continue
 		}
 		stats.Replicas++
+		stats.DataBytes += v.DataBytes
 		if v.Unrecorded {
 			stats.Unrecorded++
 		}

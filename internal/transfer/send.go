@@ -10,9 +10,13 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
+// learnerPause comes before each chunk for a learner, while the store is sending to a voter.
+const learnerPause = 200 * time.Millisecond
+
 // Offer is a leader's wish to send a snapshot.
 type Offer struct {
-	To uint64
+	To       uint64
+	Priority Priority
 	// Bytes is about how large the snapshot will be.
 	Bytes int64
 	// Pin gets the snapshot when its turn comes, and passes it to pinned on any
@@ -40,9 +44,10 @@ type Sender struct {
 	nextID  uint64
 	waiting []Offer
 	active  []*outgoing
-	slots   slots
-	// paidUntil is when the bytes sent so far will have been within the rate.
-	paidUntil time.Duration
+	slots   [priorities]slots
+	// paidUntil is when the bytes sent so far will have been within the rate. Each
+	// priority counts its own, and those of the more urgent.
+	paidUntil [priorities]time.Duration
 
 	// Sent counts snapshots that were installed, and Backlog those not yet ended.
 	Sent    atomic.Uint64
@@ -56,6 +61,8 @@ type outgoing struct {
 	// tombstones are those of the header that are yet to be sent.
 	tombstones []byte
 	sequence   uint64
+	// chunkBytes is the size that the receiver has asked for, or 0 until it has.
+	chunkBytes int
 	deadline   time.Duration
 	state      sendState
 }
@@ -80,7 +87,7 @@ func NewSender(host Host, options SenderOptions) *Sender {
 // Offer queues a snapshot.
 func (s *Sender) Offer(o Offer) {
 	s.Backlog.Add(1)
-	if s.slots.take(o.Bytes, 1) {
+	if s.slots[o.Priority].take(o.Bytes, 1) {
 		s.begin(o)
 	} else {
 		s.waiting = append(s.waiting, o)
@@ -98,10 +105,11 @@ func (s *Sender) begin(o Offer) {
 				s.end(t, false)
 				return
 			}
+			bytes := header.Progress.StoredBytes + int64(len(header.Tombstones))
 			if len(header.Tombstones) > s.options.ChunkBytes {
 				t.tombstones, header.Tombstones = header.Tombstones, nil
 			}
-			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header})
+			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header, Bytes: bytes})
 		})
 	})
 }
@@ -124,11 +132,33 @@ func (s *Sender) Step(from uint64, m *wire.Transfer) {
 	case m.Kind == wire.Transfer_INSTALLED && t.state == awaitingVerdict:
 		s.Sent.Add(1)
 		s.end(t, true)
+	case m.Kind == wire.Transfer_WAIT && (t.state == awaitingRequest || t.state == awaitingVerdict):
+		t.deadline = s.host.Now() + stallTimeout
 	case m.Kind == wire.Transfer_NEXT && t.state == awaitingRequest && m.Sequence == t.sequence:
-		// The rate gives way rather than have the receiver give up.
-		t.state, t.deadline = awaitingRate, min(s.paidUntil, s.host.Now()+stallTimeout/2)
-		if t.Bytes <= largeBytes {
-			t.deadline = 0
+		t.chunkBytes = int(min(max(m.Bytes, 1), int64(s.options.ChunkBytes)))
+		t.state, t.deadline = awaitingRate, s.turn(t)
+	}
+}
+
+// turn returns when a transfer may send its next chunk.
+func (s *Sender) turn(t *outgoing) (at time.Duration) {
+	if t.Bytes > largeBytes {
+		at = s.paidUntil[t.Priority]
+	}
+	if slices.ContainsFunc(s.active, func(o *outgoing) bool { return o.Priority < t.Priority && o.chunkBytes > 0 }) {
+		at = max(at, s.host.Now()+learnerPause)
+	}
+	return min(at, s.host.Now()+stallTimeout/2) // the rate gives way rather than have the receiver give up
+}
+
+// pay counts bytes that were sent against the rate. Learners get what voters leave
+// of it, and are not charged for what they could not have used.
+func (s *Sender) pay(p Priority, bytes int) {
+	now, cost := s.host.Now(), time.Duration(bytes)*time.Second/time.Duration(s.options.BytesPerSecond)
+	for lower := p; lower < priorities; lower++ {
+		s.paidUntil[lower] = max(s.paidUntil[lower], now) + cost
+		if lower != p {
+			s.paidUntil[lower] = min(s.paidUntil[lower], s.paidUntil[p]+stallTimeout)
 		}
 	}
 }
@@ -138,9 +168,9 @@ func (s *Sender) sendChunk(t *outgoing) {
 	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
 	var err error
 	s.host.Go(func() {
-		if n := min(len(t.tombstones), s.options.ChunkBytes); n > 0 {
+		if n := min(len(t.tombstones), t.chunkBytes); n > 0 {
 			m.Header, t.tombstones = &wire.SnapshotHeader{Tombstones: t.tombstones[:n]}, t.tombstones[n:]
-		} else if m.Chunk, m.Last, err = t.data.Export(s.options.ChunkBytes); m.Last {
+		} else if m.Chunk, m.Last, err = t.data.Export(t.chunkBytes); m.Last {
 			t.data.Close()
 			t.data = nil
 		}
@@ -153,8 +183,7 @@ func (s *Sender) sendChunk(t *outgoing) {
 			return
 		}
 		t.sequence++
-		size := len(m.Chunk) + len(m.Header.GetTombstones())
-		s.paidUntil = max(s.paidUntil, s.host.Now()) + time.Duration(size)*time.Second/time.Duration(s.options.BytesPerSecond)
+		s.pay(t.Priority, len(m.Chunk)+len(m.Header.GetTombstones()))
 		if m.Last {
 			s.send(t, awaitingVerdict, m)
 		} else {
@@ -210,10 +239,10 @@ func (s *Sender) end(t *outgoing, installed bool) {
 		s.host.Go(t.data.Close, func() {}) // the last to hold old tables cleans up after them
 	}
 	s.active = slices.DeleteFunc(s.active, func(other *outgoing) bool { return other == t })
-	s.slots.release(t.Bytes)
+	s.slots[t.Priority].release(t.Bytes)
 	s.Backlog.Add(-1)
 	t.Ended(installed)
-	if i := slices.IndexFunc(s.waiting, func(o Offer) bool { return s.slots.take(o.Bytes, 1) }); i >= 0 {
+	if i := slices.IndexFunc(s.waiting, func(o Offer) bool { return s.slots[o.Priority].take(o.Bytes, 1) }); i >= 0 {
 		next := s.waiting[i]
 		s.waiting = slices.Delete(s.waiting, i, i+1)
 		s.begin(next)

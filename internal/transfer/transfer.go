@@ -8,6 +8,10 @@
 //	CHUNK(n, last) --------->  installs
 //	               <---------  INSTALLED, or at any point REFUSED
 //
+// The receiver decides whose chunk comes next, and how large it is: voters first,
+// since a range may be unable to commit until one has caught up, and then the oldest.
+// It sends WAIT to those whom it keeps waiting, or whose chunk is still on its way.
+//
 // A range's span deletes have no bound in bytes. If they outgrow a chunk, they are
 // left out of the offer, and the first CHUNKs each bring a header with a part of them.
 //
@@ -21,18 +25,39 @@ package transfer
 import (
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/wire"
 )
 
 const (
 	// stallTimeout ends a transfer whose other end has gone quiet.
 	stallTimeout = 5 * time.Second
+	// waitEvery is how often a receiver tells its senders that it has not.
+	waitEvery = time.Second
 	// Small snapshots come by the thousand after a merge storm, and must not
 	// queue behind large ones. Each kind has its own slots.
 	largeBytes = 1 << 20
 	largeSlots = 2
 	smallSlots = 16
 )
+
+// Priority says whom a snapshot is for. Each has slots of its own, at both ends.
+type Priority int
+
+// The priorities, the more urgent first.
+const (
+	ForVoter Priority = iota
+	ForLearner
+	priorities
+)
+
+// PriorityOf returns that of a snapshot for a member. One that is unknown counts as a learner.
+func PriorityOf(m *seampb.Member) Priority {
+	if m == nil || m.Learner {
+		return ForLearner
+	}
+	return ForVoter
+}
 
 // Host is the loop that a Sender or Receiver runs on.
 type Host interface {
