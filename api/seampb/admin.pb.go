@@ -336,8 +336,10 @@ type NodeStatus struct {
 	// Requests a second on the ranges that it leads.
 	Load float64 `protobuf:"fixed64,12,opt,name=load,proto3" json:"load,omitempty"`
 	// Replicas that take no part since a restart, until these stores answer.
-	Waiting       uint32   `protobuf:"varint,13,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	WaitingFor    []uint64 `protobuf:"varint,14,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Waiting    uint32   `protobuf:"varint,13,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	WaitingFor []uint64 `protobuf:"varint,14,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// A new store has its address, as after a wipe. It may yet return at another.
+	Displaced     bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *NodeStatus) GetWaitingFor() []uint64 {
 		return x.WaitingFor
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
 }
 
 type InspectRequest struct {
@@ -982,7 +991,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.seam.v1.NodeStatusR\x05nodes\x12\x16\n" +
 	"\x06ranges\x18\x04 \x01(\rR\x06ranges\x12)\n" +
 	"\x10under_replicated\x18\x05 \x01(\rR\x0funderReplicated\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\rR\vunavailable\"\xab\x03\n" +
+	"\vunavailable\x18\x06 \x01(\rR\vunavailable\"\xc9\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -1000,7 +1009,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04load\x18\f \x01(\x01R\x04load\x12\x18\n" +
 	"\awaiting\x18\r \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
-	"waitingFor\"1\n" +
+	"waitingFor\x12\x1c\n" +
+	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +

@@ -1580,7 +1580,9 @@ type Descriptor struct {
 	ChangeIndex uint64 `protobuf:"varint,7,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	ChangeTerm  uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
 	// The stores that the range is on its way to, during a move for balance.
-	Heading       []uint64 `protobuf:"varint,9,rep,packed,name=heading,proto3" json:"heading,omitempty"`
+	Heading []uint64 `protobuf:"varint,9,rep,packed,name=heading,proto3" json:"heading,omitempty"`
+	// The cluster that the range belongs to. Generations compare only within one.
+	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,6 +1678,13 @@ func (x *Descriptor) GetHeading() []uint64 {
 		return x.Heading
 	}
 	return nil
+}
+
+func (x *Descriptor) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type Member struct {
@@ -2304,7 +2313,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\x90\x02\n" +
+	"\aREFUSED\x10\b\"\xaa\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2318,7 +2327,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fchange_index\x18\a \x01(\x04R\vchangeIndex\x12\x1f\n" +
 	"\vchange_term\x18\b \x01(\x04R\n" +
 	"changeTerm\x12\x18\n" +
-	"\aheading\x18\t \x03(\x04R\aheading\"\x86\x01\n" +
+	"\aheading\x18\t \x03(\x04R\aheading\x12\x18\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\"\x86\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +

@@ -88,6 +88,7 @@ func (s strike) outage(victims int, reboot bool) error {
 		if err := s.reboot(nodes...); err != nil {
 			return err
 		}
+		defer s.declareLost()
 	}
 	return errors.Join(s.wait(), s.start(nodes...))
 }
@@ -125,7 +126,7 @@ func (s strike) pause(victims int) error {
 
 func (s strike) wipe() error {
 	n := s.nodes[0]
-	if err := s.awaitWhole(); err != nil {
+	if err := errors.Join(s.awaitWhole(), s.noteLost(n)); err != nil {
 		return err
 	}
 	s.kill(n)
@@ -180,6 +181,12 @@ func (s strike) forgetful() error {
 	if err := s.awaitWhole(); err != nil {
 		return err
 	}
+	wiped, rebooted := s.IntN(3) == 0, s.IntN(2) == 0
+	if wiped {
+		if err := s.noteLost(a); err != nil {
+			return err
+		}
+	}
 	s.isolate(c)
 	backup, err := s.backUp(a)
 	if err != nil {
@@ -187,7 +194,7 @@ func (s strike) forgetful() error {
 	}
 	defer os.RemoveAll(backup)
 	s.wait()
-	err = s.forget(a, b, backup, s.IntN(3) == 0, s.IntN(2) == 0)
+	err = s.forget(a, b, backup, wiped, rebooted)
 	return errors.Join(err, s.wait(), s.start(b))
 }
 

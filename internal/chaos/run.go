@@ -87,6 +87,8 @@ type run struct {
 	meters        []*meter
 	workload      *workload
 	ledgerViaEtcd bool
+	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
+	lost []string
 
 	// What repeat has started goes on while the script is playing.
 	playing    context.Context

@@ -51,6 +51,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` that others dial, if it is not --listen")
 	f.StringVar(&cfg.HTTP, "http", "", "the `HOST:PORT` for metrics, health probes and the console")
 	f.StringSliceVar(&cfg.Join, "join", nil, "a few nodes of the cluster, as `ADDR,...`; may include this one")
+	f.StringVar(&cfg.Cluster, "cluster", "", "the `ID` of the only cluster that the node may join, as \"seam status\" shows it")
 	f.StringVar(&cfg.Machine, "machine", "", "the `NAME` shared by nodes on one machine (default the host's name)")
 	f.StringVar(&cfg.Zone, "zone", "", "the `NAME` shared by machines that may fail together")
 	f.StringVar(&cfg.CertsDir, "certs", "", "the `DIR` that holds ca.crt, node.crt and node.key")

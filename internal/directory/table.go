@@ -28,6 +28,7 @@ type Table struct {
 	bySeq   *btree.BTreeG[*entry]
 	seq     uint64
 	changed chan struct{} // nil until someone waits
+	cluster *string       // nil if routes of any cluster are taken
 }
 
 // An entry is a route, when it was learned, and how many pieces it still has.
@@ -47,6 +48,28 @@ func New() *Table {
 	return t
 }
 
+// Confine makes the table take only one cluster's routes, and forgets all that it
+// knew. Generations mean nothing across clusters, or across a cluster's histories.
+func (t *Table) Confine(cluster string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cluster = &cluster
+	t.forget()
+}
+
+// Forget empties the table.
+func (t *Table) Forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forget()
+}
+
+func (t *Table) forget() {
+	clear(t.entries)
+	t.bySeq.Clear(false)
+	t.index.Store(keys.NewMap[*seampb.Route]())
+}
+
 // Newer reports whether a supersedes b on the keys that both cover: by
 // generation, then by term, then by knowing the leader.
 func Newer(a, b *seampb.Route) bool {
@@ -60,7 +83,8 @@ func Newer(a, b *seampb.Route) bool {
 }
 
 // Learn records route for those of its keys for which it is the newest, and
-// reports whether there were any. It ignores a route that holds no keys.
+// reports whether there were any. It ignores a route that holds no keys, or
+// is from another cluster.
 func (t *Table) Learn(route *seampb.Route) bool {
 	if route.GetRange() == nil || route.Range.Span().Empty() {
 		return false
@@ -71,7 +95,7 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isNews(route) {
+	if !t.isNews(route) || t.cluster != nil && route.Range.Cluster != *t.cluster {
 		return false
 	}
 	t.seq++

@@ -19,10 +19,10 @@ import (
 )
 
 // Founding a cluster takes three steps. The founder surveys every node that it
-// can reach through seeds and visitors, and gives up if any is in a cluster. It
-// then claims each, in order of store ID, so that of two founders who share any
-// node one waits for the other, and they cannot both be waiting. Last it records
-// the identity, which the others learn from their next greeting.
+// can reach through seeds and visitors, and gives up if any is in a cluster or is
+// sought by one. It then claims each, in order of store ID, so that of two founders
+// who share any node one waits for the other, and they cannot both be waiting. Last
+// it records the identity, and offers it to those that it claimed.
 //
 // A seed that does not answer is absent if the network says that nothing runs
 // there, and otherwise silent: it may be a paused or cut-off member of the
@@ -33,11 +33,6 @@ const (
 	// and silentPatience for those that it cannot.
 	seedPatience   = 3 * time.Second
 	silentPatience = 8 * time.Second
-	// noticeTime is how long a node with no company must have been up, so that
-	// the peers it had before it was wiped can find it.
-	noticeTime = time.Second
-	// claimTerm is how long a claim binds. A founder trusts half of it.
-	claimTerm = 20 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
 	surveyWidth = 64
 )
@@ -49,29 +44,9 @@ var (
 	ErrContested = errors.New("another init is under way")
 	// ErrSilentSeeds means that the node's seeds may be in a cluster.
 	ErrSilentSeeds = errors.New("most --join nodes do not answer, and may be in a cluster already")
+	// ErrSought means that the node, or one beside it, may be a wiped member of a cluster.
+	ErrSought = errors.New("these nodes may belong to a cluster already")
 )
-
-// lobby is what a node knows before it is in a cluster.
-type lobby struct {
-	// visitors are the addresses of those who greeted, and when they last did.
-	visitors  map[string]time.Time
-	claimant  uint64
-	claimedAt time.Time
-}
-
-func (l *lobby) claim(founder uint64) bool {
-	if l.claimant != 0 && l.claimant != founder && time.Since(l.claimedAt) < claimTerm {
-		return false
-	}
-	l.claimant, l.claimedAt = founder, time.Now()
-	return true
-}
-
-// contacts returns the seeds and the recent visitors. The caller holds mu.
-func (m *Membership) contacts() []string {
-	maps.DeleteFunc(m.lobby.visitors, func(_ string, at time.Time) bool { return time.Since(at) > greetingTimeout })
-	return slices.AppendSeq(slices.Clone(m.cfg.Seeds), maps.Keys(m.lobby.visitors))
-}
 
 // Founding describes a cluster that has just been founded.
 type Founding struct {
@@ -81,7 +56,8 @@ type Founding struct {
 	Missing []string
 }
 
-// Found starts a new cluster. With force it takes silent seeds to be absent.
+// Found starts a new cluster. With force it takes silent seeds to be absent, and
+// does not mind that another cluster knows these addresses.
 func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 	m.founding.Lock()
 	defer m.founding.Unlock()
@@ -89,16 +65,17 @@ func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 	if err != nil {
 		return Founding{}, err
 	}
-	if err := m.claimAll(ctx, p.present); err != nil {
+	if err := m.claimAll(ctx, p.present, force); err != nil {
 		return Founding{}, err
 	}
 	id := &Identity{Cluster: rand.Text()[:16], Key: make([]byte, keySize), Founding: true}
 	rand.Read(id.Key)
-	if first, err := m.adopt(id); err != nil {
+	if first, err := m.adopt(id, 0); err != nil {
 		return Founding{}, err
 	} else if !first {
 		return Founding{}, ErrInCluster
 	}
+	m.offerAll(ctx, p.present)
 	return Founding{len(p.present), p.missing()}, nil
 }
 
@@ -109,6 +86,7 @@ type poll struct {
 	present  map[uint64]string // each store that was reached, this one included
 	answered map[string]uint64 // the store at each address that answered
 	silent   map[string]bool   // the others that have ever seemed to be occupied
+	taken    bool              // some node that answered is in a cluster
 }
 
 func (p *poll) missing() []string {
@@ -141,15 +119,17 @@ func isAbsent(err error) bool {
 
 func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	p := &poll{
-		self: m.self.store, seeds: slices.Compact(slices.Sorted(slices.Values(m.cfg.Seeds))),
+		self: m.self.store, seeds: m.standing.self.Seeds,
 		present:  map[uint64]string{m.self.store: m.self.addr},
 		answered: map[string]uint64{m.self.addr: m.self.store}, silent: map[string]bool{},
 	}
 	for began := time.Now(); m.identity.Load() == nil; {
 		m.mu.Lock()
-		addrs := m.contacts()
+		addrs := m.standing.contacts(time.Now())
 		m.mu.Unlock()
-		m.canvass(ctx, addrs, p)
+		if m.canvass(ctx, addrs, p); p.taken {
+			break
+		}
 		var doubt error
 		patience := seedPatience
 		if !force {
@@ -158,8 +138,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 			}
 		}
 		waiting := len(p.missing()) > 0 && time.Since(began) < patience
-		alone := len(p.present) == 1 && time.Since(m.started) < noticeTime
-		if !waiting && !alone && m.identity.Load() == nil {
+		if !waiting && time.Since(m.started) >= noticeTime && m.identity.Load() == nil {
 			return p, cmp.Or(ctx.Err(), doubt)
 		}
 		if !sleep.For(ctx, tick/4) {
@@ -191,7 +170,8 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 				mu.Lock()
 				defer mu.Unlock()
 				if err == nil {
-					p.answered[addr], p.present[peer.store] = peer.store, addr
+					p.answered[addr], p.present[peer.Store] = peer.Store, addr
+					p.taken = p.taken || w.Identity != nil
 					visit(w.Contacts)
 				} else if !isAbsent(err) {
 					p.silent[addr] = true
@@ -205,13 +185,16 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 	wg.Wait()
 }
 
-func (m *Membership) claimAll(ctx context.Context, present map[uint64]string) error {
+func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, force bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, claimTerm/2, ErrContested)
 	defer cancel()
 	for _, store := range slices.Sorted(maps.Keys(present)) {
-		for !m.claim(ctx, store, present[store]) {
-			if m.identity.Load() != nil {
-				return ErrInCluster
+		for {
+			w := m.claim(ctx, store, present[store])
+			if granted, err := w.Grants(force); err != nil {
+				return err
+			} else if granted {
+				break
 			}
 			if !sleep.For(ctx, tick/4) {
 				return context.Cause(ctx)
@@ -221,14 +204,33 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string) er
 	return context.Cause(ctx)
 }
 
-// claim reports whether the founder may go on. A node that has died since the
-// survey does not hold it up.
-func (m *Membership) claim(ctx context.Context, store uint64, addr string) bool {
-	if store == m.self.store {
+// claim returns a node's answer to the founder. One that has died since the survey
+// does not hold it up.
+func (m *Membership) claim(ctx context.Context, store uint64, addr string) *Welcome {
+	g := &Greeting{Claim: true}
+	if store == m.self.store || m.identity.Load() != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		return m.lobby.claim(store)
+		return m.standing.Welcome(m.standing.Peer(), g, time.Now())
 	}
-	_, w, err := m.greet(ctx, addr, &Greeting{Claim: true})
-	return err != nil || w.ClaimGranted
+	if _, w, err := m.greet(ctx, addr, g); err == nil {
+		return w
+	}
+	return &Welcome{ClaimGranted: true}
+}
+
+// offerAll tells the claimed nodes of the cluster, as their own seeds might not.
+func (m *Membership) offerAll(ctx context.Context, present map[uint64]string) {
+	ctx, cancel := context.WithTimeout(ctx, seedPatience)
+	defer cancel()
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, surveyWidth)
+	for _, addr := range present {
+		slots <- struct{}{}
+		wg.Go(func() {
+			m.meet(ctx, addr)
+			<-slots
+		})
+	}
+	wg.Wait()
 }

@@ -2,9 +2,13 @@ package membership
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/seamkv/seam/internal/placement"
@@ -12,9 +16,9 @@ import (
 	"github.com/seamkv/seam/internal/transport"
 )
 
-// A greeting passes the cluster's identity to whichever side lacks one. So a new
-// node finds the cluster through its seeds, and a wiped one is found by its old
-// peers even if it has no seeds.
+// A greeting passes the cluster's identity to whichever side lacks one, which decides
+// for itself whether to take it (lobby.go). Within a cluster it tells each side what
+// the other knows of it, which is how a store learns that it may no longer take part.
 const (
 	// greetingWait is how long a node outside any cluster holds back its answer
 	// to another, which would only ask again.
@@ -24,42 +28,60 @@ const (
 	// seekers is about how many nodes look for one missing store in a tick, and
 	// the most stores that one node looks for.
 	seekers = 3
+	// A node that misses nobody still greets a seed in about one tick of so many: the
+	// name may lead to another part of the cluster by now.
+	idleSeedTicks = 25
+	// briefly is how long a question waits for an answer that it can do without.
+	briefly = 500 * time.Millisecond
 )
 
 // adopt puts the node in a cluster for good, and reports whether it was in none.
-func (m *Membership) adopt(id *Identity) (bool, error) {
+func (m *Membership) adopt(id *Identity, from uint64) (bool, error) {
 	m.adopting.Lock()
 	defer m.adopting.Unlock()
 	if m.adopted || m.ctx.Err() != nil {
 		return false, m.ctx.Err()
 	}
-	if err := writeFile(m.cfg.FS, m.cfg.Dir, identityFile, id); err != nil {
+	if err := m.folder().Bind(id); err != nil {
 		m.cfg.Logger.Error("cannot record the cluster's identity", "err", err)
 		return false, err
 	}
 	m.adopted = true
-	return true, m.enter(id)
+	return true, m.enter(id, from)
 }
 
-// enter starts taking part in a cluster whose identity is on disk. A founding
-// that a crash interrupted is finished first.
-func (m *Membership) enter(id *Identity) error {
-	if id.Founding {
-		if err := m.cfg.Bootstrap(); err != nil {
-			return fmt.Errorf("creating the first range: %w", err)
-		}
-		id = &Identity{Cluster: id.Cluster, Key: id.Key}
-		if err := writeFile(m.cfg.FS, m.cfg.Dir, identityFile, id); err != nil {
-			return err
+// enter starts taking part in a cluster whose identity is on disk.
+func (m *Membership) enter(saved *Identity, from uint64) error {
+	m.mu.Lock()
+	id := m.standing.Prepare(saved, from)
+	for _, r := range m.standing.Records() {
+		if r.Facts != nil && r.Store != m.self.store {
+			m.cfg.Endpoint.SetAddrOf(r.Store, r.Facts.Addr)
 		}
 	}
-	d, err := startDetector(m, id.Key)
+	m.changed(urgent)
+	err := m.standing.Fenced()
+	m.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	id, err = m.folder().Install(id, saved, m.cfg.Store)
+	if err != nil {
+		return err
+	}
+	m.Refresh()
+	key := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(id.Key), id.History))
+	d, err := startDetector(m, key[:])
 	if err != nil {
 		return err
 	}
 	m.detector.Store(d)
+	m.mu.Lock()
+	m.standing.Enter(id)
 	m.cfg.Endpoint.SetCluster(id.Cluster)
 	m.identity.Store(id)
+	m.noteStanding()
+	m.mu.Unlock()
 	close(m.joined)
 	m.cfg.Logger.Info("in a cluster", "cluster", id.Cluster)
 	m.seekMissing()
@@ -67,46 +89,50 @@ func (m *Membership) enter(id *Identity) error {
 }
 
 // greet says hello to whoever is at addr.
-func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (place, *Welcome, error) {
+func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer, *Welcome, error) {
 	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, 0, addr)
 	if err != nil {
-		return place{}, nil, err
+		return Peer{}, nil, err
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(greetingTimeout))
-	if c.Peer.Cluster == "" {
-		g.Identity = m.identity.Load()
+	peer, w := peerOf(c.Peer), new(Welcome)
+	m.checkOutlived(peer)
+	m.mu.Lock()
+	m.standing.Address(g, peer, addr)
+	m.mu.Unlock()
+	if err := m.saveVital(); err != nil && g.Identity != nil {
+		return Peer{}, nil, err
 	}
-	w := new(Welcome)
 	if err := errors.Join(c.Send(g), c.Receive(w, maxGreeting)); err != nil {
-		return place{}, nil, err
+		return Peer{}, nil, err
 	}
-	if w.Identity.complete() {
-		_, err = m.adopt(w.Identity)
-	}
-	if w.Banished && w.Identity.GetCluster() == m.ClusterID() {
-		m.banish()
-	}
-	return place{c.Peer.Store, c.Peer.Addr}, w, err
+	m.hearOfSelf(peer, w.Yours)
+	return peer, w, nil
 }
 
 // welcome answers a greeting.
 func (m *Membership) welcome(c *transport.Conn) {
 	c.SetDeadline(time.Now().Add(greetingTimeout))
-	g, w := new(Greeting), new(Welcome)
+	peer, g := peerOf(c.Peer), new(Greeting)
 	if c.Receive(g, maxGreeting) != nil {
 		return
 	}
-	if g.Identity.complete() && !g.Identity.Founding {
-		m.adopt(g.Identity) // if it fails, the answer says that we are in no cluster
-	}
+	m.checkOutlived(peer)
+	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
-	if m.identity.Load() == nil {
-		m.lobby.visitors[c.Peer.Addr] = time.Now()
-	}
+	accepted := m.standing.Visit(peer, g, time.Now())
 	m.mu.Unlock()
-	if g.Wait && c.Peer.Store != m.self.store {
+	if accepted {
+		m.adopt(g.Identity, peer.Store) // if it fails, the answer says that we are in no cluster
+	} else if g.Identity != nil && m.identity.Load() == nil {
+		m.declined.Do(func() {
+			m.cfg.Logger.Warn("a cluster is looking for a node at this address, but --join does not lead to it; to join it, name one of its nodes in --join, or use --cluster",
+				"cluster", g.Identity.Cluster, "node", peer.Addr)
+		})
+	}
+	if g.Wait && peer.Store != m.self.store {
 		select {
 		case <-m.joined:
 		case <-m.ctx.Done():
@@ -115,33 +141,97 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 
 	m.mu.Lock()
-	switch id, e := m.identity.Load(), m.roster.entries[c.Peer.Store]; {
-	case id == nil && !g.Wait:
-		w.Contacts = m.contacts()
-		w.ClaimGranted = g.Claim && m.lobby.claim(c.Peer.Store)
-	case id == nil:
-	case c.Peer.Cluster == "":
-		w.Identity = id
-	default:
-		w.Identity = &Identity{Cluster: id.Cluster}
-		w.Banished = e != nil && e.gone()
-	}
+	w := m.standing.Welcome(peer, g, time.Now())
 	m.mu.Unlock()
-	c.Send(w)
+	if m.saveVital() == nil || !w.Identity.complete() {
+		c.Send(w)
+	}
 }
 
-// awaitCluster keeps a greeting waiting at one seed, until the node is in a cluster.
+// hearOfSelf takes in what a peer knows of this store.
+func (m *Membership) hearOfSelf(p Peer, own *Record) {
+	m.mu.Lock()
+	kin := m.standing.kin(p)
+	m.mu.Unlock()
+	if kin && own.GetStore() == m.self.store {
+		m.hear([]*Record{own})
+	}
+}
+
+// checkOutlived hands the folder over to the real cluster, if a peer shows that there is one.
+func (m *Membership) checkOutlived(p Peer) {
+	m.mu.Lock()
+	id := m.standing.Outlived(p)
+	// The lock is held so that no node is let in meanwhile.
+	yielded := id != nil && m.folder().Bind(id) == nil
+	if yielded {
+		m.standing.Yield(p)
+	}
+	m.mu.Unlock()
+	if yielded {
+		m.saveVital()
+		m.fence.Do(func() { m.fenced <- ErrOutlived })
+	}
+}
+
+// checkOriginal fails if the folder has moved, and its store still runs where it was.
+// Taking the tenure would oust a process that is well, in favor of an older copy.
+func (m *Membership) checkOriginal() error {
+	last := m.cfg.Saved.LastAddr(m.self.store)
+	if last == "" || last == m.self.addr {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, briefly)
+	defer cancel()
+	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, m.self.store, last)
+	if err != nil {
+		return nil // and so it is if the address leads here, where nothing answers yet
+	}
+	c.Close()
+	return fmt.Errorf("it is a copy of the folder of store %d, which is running at %s: start a new node with an empty folder", m.self.store, last)
+}
+
+// awaitCluster keeps a greeting waiting at one seed, until the node is in a cluster. It
+// goes on even if the seed is the node itself, since a name may lead elsewhere next time.
 func (m *Membership) awaitCluster(addr string) {
-	for complained := false; m.identity.Load() == nil; {
-		peer, _, err := m.greet(m.ctx, addr, &Greeting{Wait: true})
-		if peer.store == m.self.store || !sleep.For(m.ctx, tick/2) {
+	for complained := false; m.identity.Load() == nil && addr != m.self.addr; {
+		peer, w, err := m.greet(m.ctx, addr, &Greeting{Wait: true})
+		if w.GetIdentity().complete() {
+			err = m.choose(Offer{peer.Store, w.Identity}, addr)
+		}
+		if !sleep.For(m.ctx, tick/2) {
 			return
 		}
 		if err != nil && !complained && time.Since(m.started) > 5*time.Second {
-			m.cfg.Logger.Warn("cannot reach a node to join, and will keep trying", "err", err)
+			m.cfg.Logger.Warn("cannot join a cluster yet, and will keep trying", "err", err)
 			complained = true
 		}
 	}
+}
+
+// choose joins the cluster that the seeds lead to, once the one at addr has offered its own.
+func (m *Membership) choose(first Offer, addr string) error {
+	ctx, cancel := context.WithTimeout(m.ctx, briefly)
+	defer cancel()
+	seeds := m.standing.self.Seeds
+	offers := make([]Offer, len(seeds))
+	var wg sync.WaitGroup
+	for i, seed := range seeds {
+		if seed == addr {
+			offers[i] = first
+			continue
+		}
+		wg.Go(func() {
+			peer, w, _ := m.greet(ctx, seed, new(Greeting))
+			offers[i] = Offer{peer.Store, w.GetIdentity()}
+		})
+	}
+	wg.Wait()
+	chosen, err := m.standing.self.Choose(offers)
+	if err == nil {
+		_, err = m.adopt(chosen.Identity, chosen.From)
+	}
+	return err
 }
 
 // seekMissing greets a few of the seeds and known stores that are not live. That
@@ -154,15 +244,17 @@ func (m *Membership) seekMissing() {
 		return
 	}
 	missing := map[string]bool{}
-	for addr, store := range m.seeds {
-		if member, known := view.Member(store); !known || member.Status != placement.Live {
-			missing[addr] = true
-		}
-	}
 	for _, member := range view.Members {
 		// One that was removed is not expected back. If it does run, it will seek us.
-		if member.Facts != nil && !member.Leaving && (member.Status == placement.Silent || member.Status == placement.Dead) {
+		if member.Facts != nil && !member.Leaving && !member.Displaced && (member.Status == placement.Silent || member.Status == placement.Dead) {
 			missing[member.Facts.Addr] = true
+		}
+	}
+	lonely := len(missing) > 0 || len(m.roster.alive) <= 1
+	for addr, store := range m.seeds {
+		member, known := view.Member(store)
+		if addr != m.self.addr && (!known || member.Status != placement.Live || lonely || rand.IntN(idleSeedTicks) == 0) {
+			missing[addr] = true
 		}
 	}
 	sought := 0
@@ -184,15 +276,18 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	m.mu.Lock()
 	cluster, ours := w.Identity.GetCluster(), m.ClusterID()
 	if _, seed := m.seeds[addr]; seed && cluster == ours {
-		m.seeds[addr] = peer.store
+		m.seeds[addr] = peer.Store
 	}
-	stranger := !m.roster.alive[peer]
+	at := place{peer.Store, peer.Addr}
+	// One that has only now joined, by this greeting, had no credentials to show.
+	welcome := cluster == ours && (peer.Cluster == "" || m.standing.kin(peer)) && m.standing.Fenced() == nil
+	stranger := !m.roster.alive[at] && !m.standing.record(peer.Store).gone()
 	m.mu.Unlock()
-	if peer.store == m.self.store {
+	if peer.Store == m.self.store {
 		return ""
 	}
-	if cluster == ours && stranger && !w.Banished {
-		m.detector.Load().join(peer)
+	if welcome && stranger {
+		m.detector.Load().join(at)
 	}
 	return cluster
 }
@@ -204,9 +299,9 @@ func (m *Membership) CheckSeeds(ctx context.Context) error {
 	if ours == "" {
 		return nil
 	}
-	answers := make(chan string, len(m.cfg.Seeds))
+	answers := make(chan string, len(m.cfg.Self.Seeds))
 	others := 0
-	for _, addr := range m.cfg.Seeds {
+	for _, addr := range m.cfg.Self.Seeds {
 		if addr != m.self.addr {
 			others++
 			m.wg.Go(func() { answers <- m.meet(ctx, addr) })

@@ -6,12 +6,14 @@
 //   - memberlist's SWIM says which stores answer, and nothing else (detector.go).
 //   - News spreads routes and stores' records between a few neighbors (news.go).
 //
-// No answer to a client depends on any of it, except that R19 stops waiting for a
-// store that is Gone.
+// All of that is hints. The decisions that cannot be undone are Standing's: which
+// cluster a node is in, which process speaks for a store, and which stores are gone
+// (standing.go, lobby.go, tenure.go).
 package membership
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -37,15 +39,14 @@ type Config struct {
 
 	Endpoint  *transport.Endpoint
 	Directory *directory.Table
-	// Seeds are addresses to look for the cluster at.
-	Seeds     []string
+	// Self's store and address are the Endpoint's.
+	Self      Self
 	DeadAfter time.Duration
 	// Facts describes this store as it is now, with its Usage. Membership fills in
 	// the version, the address, and what it knows of UDP.
-	Facts func() *Facts
-	// Bootstrap durably creates the first range, unless the store has it.
-	Bootstrap func() error
-	Logger    *slog.Logger
+	Facts  func() *Facts
+	Store  Store
+	Logger *slog.Logger
 }
 
 // Membership is one store's part in its cluster.
@@ -59,28 +60,30 @@ type Membership struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	view     atomic.Pointer[View]
-	identity atomic.Pointer[Identity] // nil outside a cluster
-	detector atomic.Pointer[detector] // likewise
-	joined   chan struct{}
-	banished chan struct{}
-	banish   func()
-	poke     chan struct{} // asks for a refresh ahead of the tick
-	unsaved  chan struct{}
+	view            atomic.Pointer[View]
+	identity        atomic.Pointer[Identity] // nil outside a cluster
+	detector        atomic.Pointer[detector] // likewise
+	joined          chan struct{}
+	fenced          chan error
+	fence, declined sync.Once
+	// review asks for the open connections to be checked again.
+	review  chan struct{}
+	poke    chan struct{} // asks for a refresh ahead of the tick
+	unsaved chan struct{}
 
 	// These each make one job exclusive, and are taken before mu.
 	founding, adopting, refreshing, saving sync.Mutex
 	// adopted is whether an identity is on disk. adopting guards it.
 	adopted bool
 
-	mu      sync.Mutex
-	roster  *roster
-	own     *Facts        // as last published
-	pending urgency       // of the changes that are not in the view yet
-	spread  chan struct{} // closed when records should go out
-	lobby   lobby
-	seeds   map[string]uint64 // the store found at each, or 0
-	cursors map[uint64]*Cursor
+	mu       sync.Mutex
+	standing *Standing
+	roster   *roster           // the standing's
+	own      *Facts            // as last published
+	pending  urgency           // of the changes that are not in the view yet
+	spread   chan struct{}     // closed when records should go out
+	seeds    map[string]uint64 // the store found at each, or 0
+	cursors  map[uint64]*Cursor
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -94,37 +97,42 @@ type Membership struct {
 // Start looks for the cluster, or rejoins the one that the folder is in.
 func Start(cfg Config) (*Membership, error) {
 	self := place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}
+	cfg.Self.Store, cfg.Self.Addr = self.store, self.addr
 	m := &Membership{
 		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
-		joined: make(chan struct{}), banished: make(chan struct{}), spread: make(chan struct{}),
-		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
-		roster:  newRoster(self, cfg.DeadAfter),
-		adopted: cfg.Saved.InCluster(),
-		lobby:   lobby{visitors: map[string]time.Time{}},
-		seeds:   map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
+		joined: make(chan struct{}), fenced: make(chan error, 1), spread: make(chan struct{}),
+		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
+		standing: NewStanding(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
+		adopted:  cfg.Saved.identity != nil,
+		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
 	}
-	m.banish = sync.OnceFunc(func() { close(m.banished) })
+	m.roster = m.standing.roster
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	for _, addr := range cfg.Seeds {
+	for _, addr := range cfg.Self.Seeds {
 		m.seeds[addr] = 0
 	}
-	m.hear(cfg.Saved.records)
-	m.Refresh()
-
+	m.view.Store(m.roster.view(time.Now()))
+	cfg.Endpoint.SetGate(gate{m})
 	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
 	if id := cfg.Saved.identity; id != nil {
-		if err := m.enter(id); err != nil {
+		err := m.checkOriginal()
+		if err == nil {
+			err = m.enter(id, 0)
+		}
+		if err != nil {
 			m.Close()
 			return nil, err
 		}
 	} else {
-		for _, addr := range cfg.Seeds {
+		m.Refresh()
+		for _, addr := range cfg.Self.Seeds {
 			m.wg.Go(func() { m.awaitCluster(addr) })
 		}
 	}
 	cfg.Endpoint.Handle(transport.Lane_GREETING, m.welcome)
 	m.wg.Go(m.maintain)
 	m.wg.Go(m.keepSaved)
+	m.wg.Go(m.keepReviewed)
 	return m, nil
 }
 
@@ -156,20 +164,19 @@ func (m *Membership) View() *View { return m.view.Load() }
 // ClusterID names the cluster, or is "" while the node is in none.
 func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
 
-// Banished is closed if this store turns out to have been declared gone. Its
+// Fenced delivers the reason if this store turns out to be gone, ousted or outlived. Its
 // ranges may have gone on without it, so it must never take part again.
-func (m *Membership) Banished() <-chan struct{} { return m.banished }
+func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.
 func (m *Membership) Mark(store uint64, kind Mark_Kind) error {
 	m.mu.Lock()
-	m.roster.mention(store)
-	old := m.roster.entries[store].Mark
+	old := m.standing.record(store).Mark
 	m.mu.Unlock()
 	if old.GetKind() != kind {
 		m.hear([]*Record{{Store: store, Mark: &Mark{Kind: kind, Version: after(old.GetVersion())}}})
 	}
-	m.Refresh()
+	defer m.Refresh()
 	return m.save()
 }
 
@@ -181,7 +188,7 @@ func (m *Membership) hear(records []*Record) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range records {
-		change := m.roster.merge(r)
+		change := m.standing.hear(r)
 		if change == unchanged {
 			continue
 		}
@@ -189,19 +196,23 @@ func (m *Membership) hear(records []*Record) {
 		if known.Facts != nil && r.Store != m.self.store {
 			m.cfg.Endpoint.SetAddrOf(r.Store, known.Facts.Addr)
 		}
-		if known.gone() && r.Store == m.self.store {
-			m.banish()
-		} else if known.gone() {
-			m.cfg.Endpoint.Ban(r.Store)
-		}
 		if change == urgent {
-			signal(m.unsaved)
 			m.spreadRecords()
+			m.noteStanding()
 		}
 		if r.Facts.GetAddr() == m.self.addr && r.Facts != m.own {
 			change = urgent // to be contradicted
 		}
 		m.changed(change)
+	}
+}
+
+// noteStanding follows a change to who is in the cluster. The caller holds mu.
+func (m *Membership) noteStanding() {
+	signal(m.unsaved)
+	signal(m.review)
+	if err := m.standing.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOutlived) {
+		m.fence.Do(func() { m.fenced <- err })
 	}
 }
 
@@ -235,14 +246,41 @@ func (m *Membership) keepSaved() {
 	}
 }
 
-func (m *Membership) save() error {
+func (m *Membership) save() error { return m.saveIf(func() bool { return true }) }
+
+// saveVital returns once the folder holds what others are about to rely on.
+func (m *Membership) saveVital() error {
+	m.mu.Lock()
+	needed := m.standing.MustSave()
+	m.mu.Unlock()
+	if !needed {
+		return nil
+	}
+	return m.saveIf(m.standing.MustSave)
+}
+
+func (m *Membership) saveIf(needed func() bool) error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.mu.Lock()
-	records := &Records{Records: m.roster.changes(0)}
+	records, saved := m.standing.Unsaved()
+	wanted, vital := records != nil && needed(), m.standing.MustSave()
 	m.mu.Unlock()
-	return writeFile(m.cfg.FS, m.cfg.Dir, recordsFile, records)
+	if !wanted {
+		return nil
+	}
+	if err := m.folder().Save(records); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if saved(); vital {
+		m.changed(urgent)
+	}
+	return nil
 }
+
+func (m *Membership) folder() Folder { return Folder{m.cfg.FS, m.cfg.Dir} }
 
 func signal(c chan struct{}) {
 	select {

@@ -81,7 +81,10 @@ type Identity struct {
 	// Encrypts and authenticates the failure detector's packets.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The first range may not exist yet, and no other node has been told.
-	Founding      bool `protobuf:"varint,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding bool `protobuf:"varint,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The incarnation in which the founder let the second node in. An old copy of its
+	// disk, from before that, can only begin another history.
+	History       uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,13 @@ func (x *Identity) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+func (x *Identity) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // Facts are a store's own account of itself.
@@ -388,7 +398,7 @@ func (x *Usage) GetFreeBytes() int64 {
 	return 0
 }
 
-// Mark is an operator's word about a store.
+// Mark is an operator's word about a store, or that of the node which set it aside.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Mark_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.membership.v1.Mark_Kind" json:"kind,omitempty"`
@@ -441,19 +451,151 @@ func (x *Mark) GetVersion() int64 {
 	return 0
 }
 
-// Record is all that is said about a store. Either part may be unset.
+// Tenure says which process speaks for a store.
+type Tenure struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Boot        uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Those that it succeeds, latest first.
+	EndedBoots        []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
+	EndedIncarnations []uint64 `protobuf:"fixed64,5,rep,packed,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tenure) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Tenure) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Tenure) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Tenure) GetEndedBoots() []uint64 {
+	if x != nil {
+		return x.EndedBoots
+	}
+	return nil
+}
+
+func (x *Tenure) GetEndedIncarnations() []uint64 {
+	if x != nil {
+		return x.EndedIncarnations
+	}
+	return nil
+}
+
+// Credentials are in every hello.
+type Credentials struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Tenure        *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credentials) Reset() {
+	*x = Credentials{}
+	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credentials) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credentials) ProtoMessage() {}
+
+func (x *Credentials) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
+func (*Credentials) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Credentials) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Credentials) GetTenure() *Tenure {
+	if x != nil {
+		return x.Tenure
+	}
+	return nil
+}
+
+// Record is all that is said about a store. Any part may be unset.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Facts         *Facts                 `protobuf:"bytes,2,opt,name=facts,proto3" json:"facts,omitempty"`
 	Mark          *Mark                  `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Tenure        *Tenure                `protobuf:"bytes,4,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +607,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +620,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetStore() uint64 {
@@ -502,17 +644,27 @@ func (x *Record) GetMark() *Mark {
 	return nil
 }
 
+func (x *Record) GetTenure() *Tenure {
+	if x != nil {
+		return x.Tenure
+	}
+	return nil
+}
+
 // Records is the file of known stores.
 type Records struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The cluster that they are in, and the store that the folder last ran.
+	Cluster       string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store         uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +676,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +689,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Records) GetRecords() []*Record {
@@ -545,6 +697,20 @@ func (x *Records) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Records) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Records) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 // Greeting opens the greeting lane, and is answered by one Welcome.
@@ -555,14 +721,21 @@ type Greeting struct {
 	// Delay the answer a while, unless or until the listener is in a cluster.
 	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Promise to take part in no other founding for a while.
-	Claim         bool `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim bool `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// With an identity: the dialer's --join list, every address that its cluster
+	// knows as its own, and the address that it dialed.
+	Seeds  []string `protobuf:"bytes,4,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Addrs  []string `protobuf:"bytes,5,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	Dialed string   `protobuf:"bytes,6,opt,name=dialed,proto3" json:"dialed,omitempty"`
+	// What the dialer knows of the listener's store, if they are in one cluster.
+	Yours         *Record `protobuf:"bytes,7,opt,name=yours,proto3" json:"yours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_membership_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +747,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_membership_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +760,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -611,6 +784,34 @@ func (x *Greeting) GetClaim() bool {
 	return false
 }
 
+func (x *Greeting) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Greeting) GetAddrs() []string {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
+func (x *Greeting) GetDialed() string {
+	if x != nil {
+		return x.Dialed
+	}
+	return ""
+}
+
+func (x *Greeting) GetYours() *Record {
+	if x != nil {
+		return x.Yours
+	}
+	return nil
+}
+
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its key, if the dialer has one.
@@ -618,15 +819,17 @@ type Welcome struct {
 	// From a node in no cluster, to one that is not waiting: the others it knows of.
 	Contacts     []string `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	ClaimGranted bool     `protobuf:"varint,3,opt,name=claim_granted,json=claimGranted,proto3" json:"claim_granted,omitempty"`
-	// The dialer's store was declared gone.
-	Banished      bool `protobuf:"varint,4,opt,name=banished,proto3" json:"banished,omitempty"`
+	// What the listener knows of the dialer's store, if they are in one cluster.
+	Yours *Record `protobuf:"bytes,5,opt,name=yours,proto3" json:"yours,omitempty"`
+	// From a node in no cluster: one that it may belong in.
+	SoughtBy      string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_membership_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +841,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_membership_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +854,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -675,11 +878,18 @@ func (x *Welcome) GetClaimGranted() bool {
 	return false
 }
 
-func (x *Welcome) GetBanished() bool {
+func (x *Welcome) GetYours() *Record {
 	if x != nil {
-		return x.Banished
+		return x.Yours
 	}
-	return false
+	return nil
+}
+
+func (x *Welcome) GetSoughtBy() string {
+	if x != nil {
+		return x.SoughtBy
+	}
+	return ""
 }
 
 // Cursor is a position in one run of a node's changes. Each side of the news
@@ -695,7 +905,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +917,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +930,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -757,7 +967,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +979,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +992,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -817,11 +1027,12 @@ var File_internal_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x13api/seampb/kv.proto\"R\n" +
+	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x13api/seampb/kv.proto\"l\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
-	"\bfounding\x18\x03 \x01(\bR\bfounding\"\x82\x02\n" +
+	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\x06R\ahistory\"\x82\x02\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -856,22 +1067,40 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"}\n" +
+	"\x04GONE\x10\x02\"\xa4\x01\n" +
+	"\x06Tenure\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vended_boots\x18\x04 \x03(\x06R\n" +
+	"endedBoots\x12-\n" +
+	"\x12ended_incarnations\x18\x05 \x03(\x06R\x11endedIncarnations\"[\n" +
+	"\vCredentials\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
+	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\xb1\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
-	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\"?\n" +
+	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
+	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"o\n" +
 	"\aRecords\x124\n" +
-	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\"n\n" +
+	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
+	"\x05store\x18\x03 \x01(\x04R\x05store\"\xe4\x01\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\bR\x05claim\"\xa0\x01\n" +
+	"\x05claim\x18\x03 \x01(\bR\x05claim\x12\x14\n" +
+	"\x05seeds\x18\x04 \x03(\tR\x05seeds\x12\x14\n" +
+	"\x05addrs\x18\x05 \x03(\tR\x05addrs\x12\x16\n" +
+	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
+	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\"\xd3\x01\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
-	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x12\x1a\n" +
-	"\bbanished\x18\x04 \x01(\bR\bbanished\"L\n" +
+	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x120\n" +
+	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
+	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
@@ -895,37 +1124,43 @@ func file_internal_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),       // 0: seam.membership.v1.Mark.Kind
 	(*Identity)(nil),     // 1: seam.membership.v1.Identity
 	(*Facts)(nil),        // 2: seam.membership.v1.Facts
 	(*Usage)(nil),        // 3: seam.membership.v1.Usage
 	(*Mark)(nil),         // 4: seam.membership.v1.Mark
-	(*Record)(nil),       // 5: seam.membership.v1.Record
-	(*Records)(nil),      // 6: seam.membership.v1.Records
-	(*Greeting)(nil),     // 7: seam.membership.v1.Greeting
-	(*Welcome)(nil),      // 8: seam.membership.v1.Welcome
-	(*Cursor)(nil),       // 9: seam.membership.v1.Cursor
-	(*News)(nil),         // 10: seam.membership.v1.News
-	(*seampb.Route)(nil), // 11: seam.v1.Route
+	(*Tenure)(nil),       // 5: seam.membership.v1.Tenure
+	(*Credentials)(nil),  // 6: seam.membership.v1.Credentials
+	(*Record)(nil),       // 7: seam.membership.v1.Record
+	(*Records)(nil),      // 8: seam.membership.v1.Records
+	(*Greeting)(nil),     // 9: seam.membership.v1.Greeting
+	(*Welcome)(nil),      // 10: seam.membership.v1.Welcome
+	(*Cursor)(nil),       // 11: seam.membership.v1.Cursor
+	(*News)(nil),         // 12: seam.membership.v1.News
+	(*seampb.Route)(nil), // 13: seam.v1.Route
 }
 var file_internal_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
 	0,  // 1: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	2,  // 2: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 3: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 4: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 5: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	1,  // 6: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	9,  // 7: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	11, // 8: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	5,  // 9: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 2: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	2,  // 3: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	4,  // 4: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	5,  // 5: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	7,  // 6: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 7: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	7,  // 8: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 9: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	7,  // 10: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	11, // 11: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	13, // 12: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	7,  // 13: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membership_proto_init() }
@@ -939,7 +1174,7 @@ func file_internal_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_membership_membership_proto_rawDesc), len(file_internal_membership_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

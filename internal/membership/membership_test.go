@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
 	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/transport"
 	"github.com/seamkv/seam/internal/transport/proxytest"
 )
@@ -22,15 +23,30 @@ import (
 // host is a port, on which stores come and go.
 type host struct {
 	*Membership
-	t          testing.TB
-	port       *transport.Port
-	proxy      *proxytest.Proxy
-	addr       string
-	store      uint64
-	disk       vfs.FS
-	replicas   atomic.Uint32
-	bootstraps atomic.Int32
-	broken     bool
+	t           testing.TB
+	port        *transport.Port
+	proxy       *proxytest.Proxy
+	addr        string
+	store       uint64
+	disk        vfs.FS
+	replicas    atomic.Uint32
+	bootstraps  atomic.Int32
+	broken      bool
+	incarnation uint64
+	// only is its --cluster.
+	only string
+}
+
+type fakeStore struct{ h *host }
+
+func (fakeStore) Affiliate(store.Affiliation) error { return nil }
+func (fakeStore) Replicas() []*seampb.ReplicaInfo   { return nil }
+
+func (s fakeStore) Bootstrap() error {
+	if s.h.bootstraps.Add(1); s.h.broken {
+		return errors.New("the disk failed")
+	}
+	return nil
 }
 
 func newHosts(t testing.TB, n int) []*host {
@@ -51,6 +67,7 @@ func newHosts(t testing.TB, n int) []*host {
 func (h *host) wipe() {
 	h.kill()
 	h.store, h.disk = 1+rand.Uint64N(1<<52), vfs.NewMem()
+	h.incarnation = h.store
 }
 
 func (h *host) kill() {
@@ -71,15 +88,10 @@ func (h *host) start(seeds ...*host) {
 		FS: h.disk, Saved: saved, Endpoint: h.port.Attach(h.store, h.addr), Directory: directory.New(),
 		DeadAfter: time.Second, Logger: slog.New(slog.DiscardHandler),
 		Facts: func() *Facts { return &Facts{Usage: &Usage{Replicas: h.replicas.Load()}} },
-		Bootstrap: func() error {
-			if h.bootstraps.Add(1); h.broken {
-				return errors.New("the disk failed")
-			}
-			return nil
-		},
+		Store: fakeStore{h}, Self: Self{Incarnation: h.incarnation, Boot: rand.Uint64() | 1, Cluster: h.only},
 	}
 	for _, seed := range seeds {
-		cfg.Seeds = append(cfg.Seeds, seed.addr)
+		cfg.Self.Seeds = append(cfg.Self.Seeds, seed.addr)
 	}
 	if h.Membership, err = Start(cfg); err != nil {
 		h.t.Fatal(err)
@@ -154,40 +166,45 @@ func TestNewsReachesEveryone(t *testing.T) {
 func TestRacingFoundersMakeOneCluster(t *testing.T) {
 	t.Parallel()
 	for range 10 {
-		// A chain, so that founders at its ends share no seed.
-		hosts := newHosts(t, 5)
-		for i, h := range hosts {
-			h.start(hosts[min(i+1, len(hosts)-1)])
-		}
-		for _, h := range hosts[1:] {
-			eventually(t, "a visitor", func() bool {
-				h.mu.Lock()
-				defer h.mu.Unlock()
-				return len(h.lobby.visitors) > 0 && len(h.contacts()) > 1
-			})
-		}
-		var founded atomic.Int32
-		var wg sync.WaitGroup
-		for _, h := range append(hosts, hosts[0]) {
-			wg.Go(func() {
-				if _, err := h.Found(t.Context(), false); err == nil {
-					founded.Add(1)
-				} else if !errors.Is(err, ErrInCluster) {
-					t.Error(err)
-				}
-			})
-		}
-		if wg.Wait(); founded.Load() != 1 {
-			t.Fatalf("%d clusters were founded", founded.Load())
-		}
-		for _, h := range hosts {
-			if h.ClusterID() != hosts[0].ClusterID() {
-				t.Fatal("the hosts are in different clusters")
+		t.Run("", raceFounders)
+	}
+}
+
+func raceFounders(t *testing.T) {
+	t.Parallel()
+	// A chain, so that founders at its ends share no seed.
+	hosts := newHosts(t, 5)
+	for i, h := range hosts {
+		h.start(hosts[min(i+1, len(hosts)-1)])
+	}
+	for _, h := range hosts[1:] {
+		eventually(t, "a visitor", func() bool {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return len(h.standing.contacts(time.Now())) > 1
+		})
+	}
+	var founded atomic.Int32
+	var wg sync.WaitGroup
+	for _, h := range append(hosts, hosts[0]) {
+		wg.Go(func() {
+			if _, err := h.Found(t.Context(), false); err == nil {
+				founded.Add(1)
+			} else if !errors.Is(err, ErrInCluster) {
+				t.Error(err)
 			}
+		})
+	}
+	if wg.Wait(); founded.Load() != 1 {
+		t.Fatalf("%d clusters were founded", founded.Load())
+	}
+	for _, h := range hosts {
+		if h.ClusterID() != hosts[0].ClusterID() {
+			t.Fatal("the hosts are in different clusters")
 		}
-		for _, h := range hosts {
-			h.kill()
-		}
+	}
+	for _, h := range hosts {
+		h.kill()
 	}
 }
 
@@ -218,15 +235,15 @@ func TestWipedNodeAndItsOldDisk(t *testing.T) {
 		t.Fatalf("init on a wiped node: %v", err)
 	}
 	allLive(hosts)
-	agree(hosts, "the old store to be gone", oldStore, has(placement.Gone))
+	agree(hosts, "the old store to be displaced", oldStore, has(placement.Dead))
 
 	// The stand-in's clock was an hour ahead.
 	standIn := h.store
 	h.kill()
 	hosts[1].hear([]*Record{facts(standIn, h.addr, time.Now().Add(time.Hour).UnixNano())})
-	h.store, h.disk = oldStore, oldDisk
+	h.store, h.incarnation, h.disk = oldStore, oldStore, oldDisk
 	h.start()
-	agree(hosts, "the stand-in to be gone", standIn, has(placement.Gone))
+	agree(hosts, "the stand-in to be displaced", standIn, has(placement.Dead))
 	allLive(hosts)
 }
 
@@ -251,7 +268,7 @@ func TestPeersAndMarksSurviveARestartWithoutSeeds(t *testing.T) {
 
 	seed.start()
 	select {
-	case <-seed.Banished():
+	case <-seed.Fenced():
 	case <-time.After(30 * time.Second):
 		t.Fatal("a store that was declared gone was not told")
 	}

@@ -21,6 +21,8 @@ type roster struct {
 	alive map[place]bool
 	// position counts the changes to records.
 	position uint64
+	// saved is the position up to which they are on disk.
+	saved uint64
 	// rival is the highest version of any facts about our store or our address.
 	rival int64
 }
@@ -34,6 +36,8 @@ type place struct {
 type entry struct {
 	*Record
 	position uint64
+	// goneAt is the position at which the store was heard to be gone.
+	goneAt uint64
 	// silentSince is zero while the store is live, and not missed.
 	silentSince time.Time
 	// rumored is set for its first moments of silence, while only the failure detector says so.
@@ -68,12 +72,13 @@ func newRoster(self place, deadAfter time.Duration) *roster {
 }
 
 // mention makes sure that a store has an entry, so that one known only by its ID
-// still turns silent and then dead. It reports whether the store was new.
+// still turns silent and then dead, and all rosters come to agree. It reports whether the store was new.
 func (r *roster) mention(store uint64) bool {
 	if r.entries[store] != nil {
 		return false
 	}
-	r.entries[store] = &entry{Record: &Record{Store: store}}
+	r.position++
+	r.entries[store] = &entry{Record: &Record{Store: store}, position: r.position}
 	return true
 }
 
@@ -82,11 +87,14 @@ func (r *roster) merge(heard *Record) urgency {
 	if heard.Store == 0 {
 		return unchanged
 	}
-	r.mention(heard.Store)
-	e, change := r.entries[heard.Store], unchanged
-	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark}
+	change := unchanged
+	if r.mention(heard.Store) {
+		change = urgent
+	}
+	e := r.entries[heard.Store]
+	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure}
 	if heard.Facts.GetVersion() > e.Facts.GetVersion() {
-		merged.Facts, change = heard.Facts, atLeisure
+		merged.Facts, change = heard.Facts, max(change, atLeisure)
 		if !sameButForUsage(heard.Facts, e.Facts) {
 			change = urgent
 		}
@@ -97,8 +105,14 @@ func (r *roster) merge(heard *Record) urgency {
 	if heard.Mark.overrides(e.Mark) {
 		merged.Mark, change = heard.Mark, urgent
 	}
+	if heard.Tenure.supersedes(e.Tenure) {
+		merged.Tenure, change = heard.Tenure, urgent
+	}
 	if change != unchanged {
 		r.position++
+		if merged.gone() && !e.gone() {
+			e.goneAt = r.position
+		}
 		e.Record, e.position = merged, r.position
 	}
 	return change
@@ -140,6 +154,8 @@ type Member struct {
 	Leaving bool
 	// Unusable is set if the failure detector hears the store, and its peers miss it.
 	Unusable bool
+	// Displaced is a hint that the store was wiped: a new one has its address.
+	Displaced bool
 }
 
 // Address says where clients find the store.
@@ -208,10 +224,13 @@ func (v *View) expireBy(at time.Time) {
 // view judges every store as of now. One that is missed is silent, and in time dead,
 // whatever the failure detector says.
 //
-// Being replaced at an address is worked out afresh each time, never recorded:
-// only a running store raises its version, so it wins in the end, even when it is
-// an old disk that has come back. And only a store that this run has met replaces
-// another: the saved records may be from an old copy of the disk.
+// A store is Gone only once its mark is on disk: what ranges do without it must not
+// outlive the knowledge that keeps it out.
+//
+// Being displaced is worked out afresh each time, never recorded: only a running
+// store raises its version, so it wins in the end, even when it is an old disk that
+// has come back. And only a store that this run has met displaces another: the saved
+// records may be from an old copy of the disk.
 func (r *roster) view(now time.Time) *View {
 	holders := make(map[string]int64, len(r.entries))
 	for _, e := range r.entries {
@@ -232,8 +251,10 @@ func (r *roster) view(now time.Time) *View {
 		}
 		e.rumored = e.rumored && !missed[e.Store] && now.Before(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
 		switch death := e.silentSince.Add(r.deadAfter); {
-		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
+		case e.gone() && e.goneAt <= r.saved:
 			m.Status = placement.Gone
+		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
+			m.Status, m.Displaced = placement.Dead, true
 		case e.silentSince.IsZero():
 			m.Status = placement.Live
 		case e.rumored:

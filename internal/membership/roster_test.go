@@ -91,7 +91,7 @@ func TestStoresThatWereCutOffAreNotBelievedAtOnce(t *testing.T) {
 	expectStatus(t, r.view(v.expires), 2, placement.Silent) // since they still say so
 }
 
-func TestOnlyANewStoreReplacesAnother(t *testing.T) {
+func TestOnlyANewStoreDisplacesAnother(t *testing.T) {
 	r := newRoster(place{1, "a"}, time.Minute)
 	r.merge(facts(2, "b", 1))
 	r.merge(&Record{Store: 3, Facts: &Facts{Addr: "b", Version: 2, Moved: true}})
@@ -99,15 +99,15 @@ func TestOnlyANewStoreReplacesAnother(t *testing.T) {
 
 	r.merge(facts(4, "b", 3))
 	r.alive[place{4, "b"}] = true
-	expectStatus(t, r.view(time.Now()), 2, placement.Gone)
+	expectStatus(t, r.view(time.Now()), 2, placement.Dead)
 	delete(r.alive, place{4, "b"})
-	expectStatus(t, r.view(time.Now()), 2, placement.Gone)
+	expectStatus(t, r.view(time.Now()), 2, placement.Dead)
 
 	r.merge(facts(2, "b", 4)) // the old disk is put back
 	r.merge(facts(4, "b", 3)) // and the rumor comes again
 	r.alive[place{2, "b"}] = true
 	expectStatus(t, r.view(time.Now()), 2, placement.Live)
-	expectStatus(t, r.view(time.Now()), 4, placement.Gone)
+	expectStatus(t, r.view(time.Now()), 4, placement.Dead)
 }
 
 // The records on a restored disk are as old as the rest of it. Store 2 may have had

@@ -48,7 +48,7 @@ func (n *Node) addresses() (list []*seampb.Address) {
 		return nil
 	}
 	for _, m := range in.members().View().Members {
-		if live := m.Status == placement.Live; m.Facts != nil && m.Status != placement.Gone && (live || !m.Leaving) {
+		if live := m.Status == placement.Live; m.Facts != nil && m.Status != placement.Gone && !m.Displaced && (live || !m.Leaving) {
 			list = append(list, m.Address())
 		}
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	HTTP string
 	// Join lists nodes of the cluster, and may include this one.
 	Join []string
+	// Cluster, if set, is the ID of the only cluster that the node may be in.
+	Cluster string
 	// Machine defaults to the host's name.
 	Machine, Zone string
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -51,10 +52,11 @@ type links struct {
 	members *membership.Membership
 }
 
-// errNoIdentity keeps a store's ranges out of whichever cluster it might find.
-var errNoIdentity = errors.New("the store has replicas, but the file that names its cluster is damaged or missing")
-
-func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
+func (n *Node) startInstance() (_ *instance, err error) {
+	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
 	in := &instance{n: n}
 	in.ctx, in.cancel = context.WithCancel(context.Background())
 	in.stop = sync.OnceValue(in.shutDown)
@@ -64,24 +66,26 @@ func (n *Node) startInstance(saved *membership.Saved) (_ *instance, err error) {
 		}
 	}()
 	cfg := &n.cfg
+	if id := saved.Identity(); id != nil && cfg.Cluster != "" && id.Cluster != cfg.Cluster {
+		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
+	}
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
-		DiskBytes: int64(n.diskUsage().TotalBytes), Accompanied: len(cfg.Join) > 1,
+		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Accompanied: n.accompanied(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	if in.id = in.store.ID(); !saved.InCluster() && len(in.store.Replicas()) > 0 {
-		return nil, errNoIdentity
-	}
+	in.id = in.store.ID()
 	in.checkSpace()
 
 	endpoint := n.port.Attach(in.id, n.addr)
 	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
-		Seeds: cfg.Join, DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Bootstrap: in.bootstrap, Logger: cfg.Logger,
+		Self:      membership.Self{Incarnation: in.store.Life(), Boot: in.store.Boot(), Seeds: cfg.Join, Cluster: cfg.Cluster},
+		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -143,13 +147,6 @@ func (in *instance) cluster() *placement.Cluster {
 		return l.members.View().Cluster
 	}
 	return placement.NewCluster(nil)
-}
-
-func (in *instance) bootstrap() error {
-	if len(in.store.Replicas()) > 0 {
-		return nil
-	}
-	return in.store.Bootstrap()
 }
 
 func (in *instance) reclaim() {

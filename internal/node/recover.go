@@ -29,9 +29,8 @@ const (
 )
 
 var (
-	errBanished = errors.New("an operator declared this store gone")
-	errNoPeers  = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
-	errLeft     = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
+	errNoPeers = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
+	errLeft    = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
 )
 
 func (n *Node) folder() salvage.Folder {
@@ -40,7 +39,7 @@ func (n *Node) folder() salvage.Folder {
 
 // condemn returns nil unless an error shows that the store must never run again.
 func (n *Node) condemn(err error) *salvage.Verdict {
-	if errors.Is(err, errNoIdentity) || errors.Is(err, errBanished) {
+	if membership.Fences(err) {
 		return salvage.Disowned(err)
 	}
 	return n.folder().Diagnose(err)
@@ -53,14 +52,10 @@ func refused(err error) bool {
 
 // open starts an instance, on a new store if the old one cannot be trusted.
 func (n *Node) open() error {
-	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	in, err := n.startInstance(saved)
+	in, err := n.startInstance()
 	if verdict := n.condemn(err); verdict != nil {
 		if err = n.setAside(verdict); err == nil {
-			in, err = n.startInstance(saved)
+			in, err = n.startInstance()
 		}
 	}
 	if errors.Is(err, store.ErrSenseless) {
@@ -82,11 +77,14 @@ func (n *Node) setAside(verdict *salvage.Verdict) error {
 		return err
 	}
 	peers := saved.Peers()
-	if len(peers) == 0 && len(n.cfg.Join) > 1 { // the list of peers is damaged too
+	if len(peers) == 0 && n.accompanied() { // the list of peers is damaged too
 		peers = n.cfg.Join
 	}
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
+	}
+	if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
+		return err
 	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
@@ -113,8 +111,7 @@ func (n *Node) supervise() {
 		var cause error
 		select {
 		case cause = <-in.store.Failed():
-		case <-in.members().Banished():
-			cause = errBanished
+		case cause = <-in.members().Fenced():
 		case <-n.ctx.Done():
 			return
 		}
@@ -170,6 +167,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		switch {
 		case err == nil:
 			n.reopened.Add(1)
+			n.client.ForgetRoutes() // those of an outlived store would pass for newer than the cluster's
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
 		case errors.Is(err, errNoPeers), errors.Is(err, errLeft):

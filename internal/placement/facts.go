@@ -17,10 +17,10 @@ const (
 	Live Status = iota
 	// Silent stores have stopped answering, and are expected back.
 	Silent
-	// Dead stores have been silent for node.dead-after.
+	// Dead stores have been silent for node.dead-after, or a new store has their address.
 	Dead
-	// Gone stores will never return: an operator said so, or a new store has
-	// taken their address.
+	// Gone stores will never return: an operator said so, or their own node
+	// set them aside. Ranges may go on without them, so it is never a guess.
 	Gone
 )
 

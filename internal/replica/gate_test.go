@@ -62,7 +62,7 @@ func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	t.Cleanup(func() { _ = env.Log.Close() })
 	host.batch = env.Log.NewBatch()
 	r := New(env, host, FirstRange, 1, &wire.Introduction{})
-	r.Bootstrap(env.Engine.NewBatch())
+	r.Bootstrap(env.Engine.NewBatch(), "")
 	r.finishInstall(time.Hour)
 	return r, host
 }

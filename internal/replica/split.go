@@ -98,9 +98,9 @@ func (r *Replica) divideData(leftBytes int64, right *seampb.Descriptor) eval.Sta
 
 // Bootstrap makes a new replica the only one of the range that holds every key.
 // Call it exclusively, and commit the batch.
-func (r *Replica) Bootstrap(b *mvcc.Batch) {
+func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
 	desc := &seampb.Descriptor{
-		Id: FirstRange, Generation: 1, NextReplica: r.id + 1,
+		Cluster: cluster, Id: FirstRange, Generation: 1, NextReplica: r.id + 1,
 		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.id}},
 	}
 	layout := &wire.Layout{Range: desc, NextRangeId: FirstRange + 1, Incarnations: &wire.Incarnations{}}

@@ -50,7 +50,7 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	switch {
 	case errors.Is(err, membership.ErrInCluster):
 		return nil, status.Error(codes.AlreadyExists, err.Error())
-	case errors.Is(err, membership.ErrSilentSeeds):
+	case errors.Is(err, membership.ErrSilentSeeds), errors.Is(err, membership.ErrSought):
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.Aborted, err.Error())

@@ -28,7 +28,7 @@ func takeCensus(members []membership.Member, routes []*seampb.Route) census {
 		f, u := m.Facts, m.Facts.GetUsage()
 		node := &seampb.NodeStatus{
 			Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
-			State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(),
+			State: nodeStates[m.Status], Leaving: m.Leaving, Displaced: m.Displaced, Full: f.GetFull(),
 		}
 		if m.Status == placement.Live {
 			node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
@@ -84,7 +84,7 @@ func isLive(n *seampb.NodeStatus) bool { return n.State == seampb.NodeStatus_LIV
 
 // isListed leaves out the stores that have gone for good and hold nothing.
 func isListed(n *seampb.NodeStatus) bool {
-	departed := n.State == seampb.NodeStatus_GONE || n.Addr == "" || n.Leaving && !isLive(n)
+	departed := n.State == seampb.NodeStatus_GONE || n.Displaced || n.Addr == "" || n.Leaving && !isLive(n)
 	return n.Replicas > 0 || !departed
 }
 

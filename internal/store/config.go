@@ -47,6 +47,8 @@ type Config struct {
 	// Witness may be nil, or return nil. Every restart then begins a new life.
 	Witness func(store uint64) (Witness, error)
 	Logger  *slog.Logger
+	// Affiliation is what the store's surroundings say that it belongs to.
+	Affiliation Affiliation
 	// Accompanied is set if the node was told of other nodes. On a disk that is not
 	// shown to be current, it then serves nothing until it has found one.
 	Accompanied bool

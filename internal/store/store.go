@@ -127,6 +127,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		return err
 	}
 	identity, err := s.readIdentity()
+	if err == nil {
+		err = s.checkAffiliation(identity, cfg.Affiliation)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,10 +212,14 @@ func (s *Store) Bootstrap() error {
 	if s.index.len() > 0 {
 		return errors.New("the store already has replicas")
 	}
+	identity, err := s.readIdentity()
+	if err != nil {
+		return err
+	}
 	w := s.workerOf(replica.FirstRange)
 	w.now = s.runtime.Mono()
 	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{})
-	r.Bootstrap(w.batch)
+	r.Bootstrap(w.batch, identity.Cluster)
 	s.index.add(r)
 	s.index.assign(nil, holding{Value: r})
 	if err := w.batch.Commit(); err != nil {

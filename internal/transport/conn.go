@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/frame"
 	"github.com/seamkv/seam/internal/socket"
@@ -30,7 +31,9 @@ type Conn struct {
 	raw    net.Conn     // under TLS
 	out    *socket.Conn // between the two, if this end dialled
 	frames *bufio.Reader
-	forget func() bool // undoes the endpoint's hold on the connection
+	forget func() // undoes the endpoint's hold on the connection
+	// evicted keeps the frames that were already read from being acted on.
+	evicted atomic.Bool
 }
 
 // Close drops the connection without blocking, as TLS's farewell could.

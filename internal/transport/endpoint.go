@@ -17,7 +17,7 @@ import (
 const dialTimeout = 3 * time.Second
 
 // Endpoint is one store's presence on a port. Outside the greeting lane it talks
-// only to stores of its own cluster that have not been banned.
+// only to stores of its own cluster that its gate admits.
 type Endpoint struct {
 	port  *Port
 	store uint64
@@ -33,7 +33,8 @@ type Endpoint struct {
 	packets  func([]byte)
 	seal     *seal
 	addrs    map[uint64]string
-	banned   map[uint64]bool
+	gate     Gate
+	admitted map[*Conn]bool
 	resolved map[string]*resolution
 }
 
@@ -43,7 +44,7 @@ func (p *Port) Attach(store uint64, addr string) *Endpoint {
 		port: p, store: store, addr: addr,
 		handlers: map[Lane]func(*Conn){},
 		addrs:    map[uint64]string{store: addr},
-		banned:   map[uint64]bool{},
+		admitted: map[*Conn]bool{},
 		resolved: map[string]*resolution{},
 	}
 	e.ctx, e.cancel = context.WithCancel(p.ctx)
@@ -106,41 +107,14 @@ func (e *Endpoint) AddrOf(store uint64) string {
 	return e.addrs[store]
 }
 
-// Ban refuses a store's connections from now on, and ends its links.
-func (e *Endpoint) Ban(store uint64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.banned[store] = true
-}
-
-func (e *Endpoint) isBanned(store uint64) bool {
-	e.mu.RLock()
-	defer e.mu.RUnlock()
-	return e.banned[store]
-}
-
 func (e *Endpoint) hello(lane Lane) *Hello {
 	e.mu.RLock()
-	defer e.mu.RUnlock()
-	return &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr}
-}
-
-// admit checks a peer's hello, from either side, and learns its address.
-func (e *Endpoint) admit(lane Lane, peer *Hello) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	switch {
-	case peer.To != 0 && peer.To != e.store:
-		return fmt.Errorf("%s is store %d, not %d", e.addr, e.store, peer.To)
-	case lane == Lane_GREETING:
-		return nil
-	case e.cluster == "" || peer.Cluster != e.cluster:
-		return fmt.Errorf("%s is in cluster %q, and %s in %q", e.addr, e.cluster, peer.Addr, peer.Cluster)
-	case e.banned[peer.Store]:
-		return fmt.Errorf("store %d was declared gone", peer.Store)
+	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr}, e.gate
+	e.mu.RUnlock()
+	if gate != nil {
+		hello.Credentials = gate.Credentials()
 	}
-	e.addrs[peer.Store] = peer.Addr
-	return nil
+	return hello
 }
 
 // accept answers the hello of a connection whose magic has been read.
@@ -156,13 +130,14 @@ func (e *Endpoint) accept(c *Conn) error {
 	handler := e.handlers[c.Peer.Lane]
 	e.mu.RUnlock()
 	reply := e.hello(c.Peer.Lane)
-	if err = e.admit(c.Peer.Lane, c.Peer); err == nil && handler == nil {
+	if err = e.admit(c.Peer.Lane, c); err == nil && handler == nil {
 		err = fmt.Errorf("nothing serves lane %v", c.Peer.Lane)
 	}
 	if err != nil {
 		reply.Refusal = err.Error()
 	}
 	if err := errors.Join(err, writeHello(c, reply)); err != nil {
+		e.release(c)
 		return err
 	}
 	e.hold(c)
@@ -175,7 +150,8 @@ func (e *Endpoint) accept(c *Conn) error {
 // hold ends a connection's opening, and ties its life to the endpoint's.
 func (e *Endpoint) hold(c *Conn) {
 	c.raw.SetDeadline(time.Time{})
-	c.forget = context.AfterFunc(e.ctx, func() { c.raw.Close() })
+	stop := context.AfterFunc(e.ctx, func() { c.raw.Close() })
+	c.forget = func() { stop(); e.release(c) }
 }
 
 // Dial connects to a store at addr, or to whichever is there if store is 0.
@@ -198,6 +174,7 @@ func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr strin
 	}
 	if err != nil {
 		raw.Close()
+		e.release(c)
 		return nil, fmt.Errorf("dial %s: %w", addr, err)
 	}
 	e.hold(c)
@@ -223,7 +200,7 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 	if c.Peer.Refusal != "" {
 		return errors.New("refused: " + c.Peer.Refusal)
 	}
-	return e.admit(lane, c.Peer)
+	return e.admit(lane, c)
 }
 
 // Redial connects to a store wherever it is now. While no attempt has ended it

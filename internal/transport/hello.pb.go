@@ -103,7 +103,9 @@ type Hello struct {
 	// The store that the dialer wants, or 0 for any.
 	To uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
 	// Why the listener is about to hang up.
-	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// For the other side's Gate.
+	Credentials   []byte `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,18 +182,26 @@ func (x *Hello) GetRefusal() string {
 	return ""
 }
 
+func (x *Hello) GetCredentials() []byte {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
 var File_internal_transport_hello_proto protoreflect.FileDescriptor
 
 const file_internal_transport_hello_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/transport/hello.proto\x12\x11seam.transport.v1\"\xa2\x01\n" +
+	"\x1einternal/transport/hello.proto\x12\x11seam.transport.v1\"\xc4\x01\n" +
 	"\x05Hello\x12+\n" +
 	"\x04lane\x18\x01 \x01(\x0e2\x17.seam.transport.v1.LaneR\x04lane\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal*f\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12 \n" +
+	"\vcredentials\x18\a \x01(\fR\vcredentials*f\n" +
 	"\x04Lane\x12\f\n" +
 	"\bGREETING\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +

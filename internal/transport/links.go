@@ -288,7 +288,7 @@ func (ls *Links) serve(c *Conn, receive func(from uint64, frame []byte) error) e
 		body, err := frame.Read(frames, maxFrame)
 		if errors.Is(err, frame.ErrOversized) || errors.Is(err, frame.ErrDamaged) {
 			return err
-		} else if err != nil || ls.e.isBanned(c.Peer.Store) {
+		} else if err != nil || c.evicted.Load() {
 			return nil
 		}
 		if err := receive(c.Peer.Store, body); err != nil {

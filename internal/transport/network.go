@@ -34,7 +34,7 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 		if !travels(b, from, e.store) {
 			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}
-		if b.Via == from && e.isBanned(b.From) {
+		if b.Via == from && e.shuns(b) {
 			return nil
 		}
 		st.Receive(b)

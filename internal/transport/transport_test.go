@@ -208,6 +208,12 @@ func TestBulkDoesNotHoldUpTheRest(t *testing.T) {
 	}
 }
 
+type closedGate struct{}
+
+func (closedGate) Credentials() []byte       { return nil }
+func (closedGate) Shuns(_, _, _ uint64) bool { return true }
+func (closedGate) Admit(*Hello) error        { return errors.New("it was declared gone") }
+
 func TestHelloIsChecked(t *testing.T) {
 	a, b := pair(t, time.Minute)
 	b.Handle(Lane_GREETING, func(*Conn) {})
@@ -219,7 +225,7 @@ func TestHelloIsChecked(t *testing.T) {
 	}
 	refused("is store 2, not 3", Lane_STORE, 3)
 	refused("nothing serves", Lane_NEWS, 2)
-	b.Ban(1)
+	b.SetGate(closedGate{})
 	refused("declared gone", Lane_STORE, 2)
 	a.SetCluster("other")
 	refused(`in "other"`, Lane_STORE, 2)

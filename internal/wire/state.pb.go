@@ -85,7 +85,11 @@ type Identity struct {
 	Store  uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// A life lasts for as long as the disk is known to have forgotten nothing.
 	// The first is named after the store.
-	Life          uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	// The cluster that the store's data belongs to, and which history of it. They are
+	// unset until the store joins one.
+	Cluster       string `protobuf:"bytes,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History       uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +141,20 @@ func (x *Identity) GetStore() uint64 {
 func (x *Identity) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *Identity) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Identity) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -1369,11 +1387,13 @@ var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"L\n" +
+	"\x19internal/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\x80\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"4\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x18\n" +
+	"\acluster\x18\x0e \x01(\tR\acluster\x12\x18\n" +
+	"\ahistory\x18\x0f \x01(\x06R\ahistory\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd9\x02\n" +

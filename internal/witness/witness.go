@@ -26,10 +26,14 @@ type page struct {
 	// boot is the kernel's boot ID. The directory may be on a disk after all,
 	// where a reboot would leave an old counter.
 	boot [40]byte
+	// file is the file's own identity, so that a copy of it vouches for no copy of the disk.
+	file fileID
 }
 
+type fileID struct{ device, inode uint64 }
+
 const (
-	format     = 0x5345414d_00000001 // "SEAM", version 1
+	format     = 0x5345414d_00000002 // "SEAM", version 2
 	pageBytes  = int(unsafe.Sizeof(page{}))
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 )
@@ -42,7 +46,7 @@ type File struct {
 }
 
 // Open maps the store's counter in dir, such as /dev/shm. The counter is blank
-// if it is new or from before a reboot. Open fails if another user could have
+// if it is new, a copy, or from before a reboot. Open fails if another user could have
 // changed it, if another process has it open, or if the system has no boot ID;
 // a store then does without, and must Remove it first.
 func Open(dir string, store uint64) (*File, error) {
@@ -58,46 +62,47 @@ func open(path string, bootID []byte) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("witness: %w", err)
 	}
-	memory, err := claim(file)
+	memory, id, err := claim(file)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("witness: %s: %w", path, err), file.Close())
 	}
 	p := (*page)(unsafe.Pointer(&memory[0]))
 	var boot [len(p.boot)]byte
 	copy(boot[:], bootID)
-	if p.format.Load() != format || p.boot != boot {
+	if p.format.Load() != format || p.boot != boot || p.file != id {
 		p.life.Store(0)
 		p.seq.Store(0)
-		p.boot = boot
+		p.boot, p.file = boot, id
 		p.format.Store(format)
 	}
 	return &File{file: file, memory: memory, page: p}, nil
 }
 
 // claim checks that the file is ours alone, and maps it.
-func claim(file *os.File) ([]byte, error) {
+func claim(file *os.File) (memory []byte, id fileID, err error) {
 	fd := int(file.Fd())
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
-		return nil, err
+		return nil, id, err
 	}
 	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
-		return nil, errors.New("not private to this user")
+		return nil, id, errors.New("not private to this user")
 	}
 	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, fmt.Errorf("in use by another process: %w", err)
+		return nil, id, fmt.Errorf("in use by another process: %w", err)
 	}
 	// Writing takes the memory now. Touching a hole in a full file system
 	// would kill the process.
 	if stat.Size != int64(pageBytes) {
 		if _, err := file.WriteAt(make([]byte, pageBytes), 0); err != nil {
-			return nil, err
+			return nil, id, err
 		}
 		if err := file.Truncate(int64(pageBytes)); err != nil {
-			return nil, err
+			return nil, id, err
 		}
 	}
-	return unix.Mmap(fd, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err = unix.Mmap(fd, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return memory, fileID{uint64(stat.Dev), stat.Ino}, err
 }
 
 // Load returns what was last stored. A life of 0 means that nothing is known.

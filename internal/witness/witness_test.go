@@ -3,6 +3,7 @@
 package witness
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -45,6 +46,10 @@ func TestCounterInDoubtIsBlank(t *testing.T) {
 	for name, spoil := range map[string]func(path string) (bootID string, err error){
 		"reboot":    func(string) (string, error) { return "second", nil },
 		"cut short": func(path string) (string, error) { return "first", os.Truncate(path, 20) },
+		"a copy": func(path string) (string, error) {
+			content, err := os.ReadFile(path)
+			return "first", errors.Join(err, os.WriteFile(path+"2", content, 0o600), os.Rename(path+"2", path))
+		},
 		"garbage": func(path string) (string, error) {
 			return "first", os.WriteFile(path, []byte(path + path + path)[:pageBytes], 0)
 		},

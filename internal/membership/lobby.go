@@ -1,0 +1,176 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A node with an empty folder has only its command line to say where it belongs. That a
+// cluster comes looking at its address proves nothing, since addresses are reused. It
+// joins
+//
+//   - the cluster that most of its seeds are in;
+//   - one that comes looking, if that was given the very same seeds, as it is when the
+//     seeds themselves have been wiped;
+//   - the one whose founder it has promised to wait for;
+//   - or, if it was given a cluster's ID, that cluster by any of these ways, and no other.
+const (
+	// noticeTime is how long a node must have been up before it takes part in a
+	// founding, so that the peers it had before it was wiped can find it.
+	noticeTime = time.Second
+	// claimTerm is how long a claim binds. A founder trusts half of it.
+	claimTerm = 20 * time.Second
+)
+
+// lobby is what a node knows before it is in a cluster.
+type lobby struct {
+	opened time.Time
+	// visitors are the addresses of those in no cluster who greeted, and when they last did.
+	visitors  map[string]time.Time
+	claimant  uint64
+	claimedAt time.Time
+	// suitor is a cluster that knows all the node's seeds as its own, and when it last called.
+	suitor   string
+	suitedAt time.Time
+}
+
+func (l *lobby) claim(founder uint64, now time.Time) bool {
+	if now.Sub(l.opened) < noticeTime || l.claimant != 0 && l.claimant != founder && now.Sub(l.claimedAt) < claimTerm {
+		return false
+	}
+	l.claimant, l.claimedAt = founder, now
+	return true
+}
+
+// contacts returns the seeds and the recent visitors.
+func (s *Standing) contacts(now time.Time) []string {
+	maps.DeleteFunc(s.lobby.visitors, func(_ string, at time.Time) bool { return now.Sub(at) > greetingTimeout })
+	return slices.Concat(s.self.Seeds, slices.Sorted(maps.Keys(s.lobby.visitors)))
+}
+
+// Address fills in a greeting for the peer that was found at an address.
+func (s *Standing) Address(g *Greeting, p Peer, dialed string) {
+	switch {
+	case s.kin(p):
+		g.Yours = s.record(p.Store)
+	case p.Cluster == "" && s.identity != nil && s.fenced == nil:
+		s.letIn(p)
+		g.Identity, g.Seeds, g.Dialed = s.identity, s.self.Seeds, dialed
+		for _, r := range s.Records() {
+			if r.Facts != nil && !r.gone() {
+				g.Addrs = append(g.Addrs, r.Facts.Addr)
+			}
+		}
+	}
+}
+
+// letIn comes before a peer is told the cluster's identity. A founder must remember
+// that it has done so, or its next incarnation would begin another history.
+func (s *Standing) letIn(p Peer) {
+	if len(s.roster.entries) == 1 {
+		s.meetStore(p.Store)
+	}
+}
+
+// Visit notes a greeting, and reports whether the node should join the cluster that it offers.
+func (s *Standing) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
+	if s.identity != nil {
+		return false
+	}
+	if !g.Identity.complete() || g.Identity.Founding {
+		if p.Cluster == "" {
+			s.lobby.visitors[p.Addr] = now
+		}
+		return false
+	}
+	if s.self.Cluster != "" {
+		return g.Identity.Cluster == s.self.Cluster
+	}
+	seeds := s.self.Seeds
+	if len(seeds) == 0 {
+		seeds = []string{g.Dialed}
+	}
+	unknown := func(addr string) bool { return !slices.Contains(g.Seeds, addr) && !slices.Contains(g.Addrs, addr) }
+	if !slices.ContainsFunc(seeds, unknown) {
+		s.lobby.suitor, s.lobby.suitedAt = g.Identity.Cluster, now
+	}
+	return slices.Equal(seeds, g.Seeds) || p.Store == s.lobby.claimant
+}
+
+// Welcome answers a greeting.
+func (s *Standing) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
+	w := new(Welcome)
+	switch {
+	case s.identity == nil && !g.Wait:
+		w.Contacts, w.SoughtBy = s.contacts(now), s.self.Cluster
+		if now.Sub(s.lobby.suitedAt) < claimTerm {
+			w.SoughtBy = s.lobby.suitor
+		}
+		w.ClaimGranted = g.Claim && s.lobby.claim(p.Store, now)
+	case s.identity == nil:
+	case p.Cluster == "" && s.fenced == nil:
+		s.letIn(p)
+		w.Identity = s.identity
+	default:
+		w.Identity = &Identity{Cluster: s.identity.Cluster, History: s.identity.History}
+		if s.kin(p) {
+			w.Yours = s.record(p.Store)
+		}
+	}
+	return w
+}
+
+// Grants reports whether the answer to a claim lets the founder go on, or why it must give up.
+func (w *Welcome) Grants(force bool) (bool, error) {
+	switch {
+	case w.Identity != nil:
+		return false, ErrInCluster
+	case w.SoughtBy != "" && !force:
+		return false, fmt.Errorf("%w, %s: to rejoin it, name one of its running nodes in --join", ErrSought, w.SoughtBy)
+	}
+	return w.ClaimGranted, nil
+}
+
+// An Offer is a seed's answer to a node in no cluster. Its identity is nil if the seed is in none.
+type Offer struct {
+	From     uint64
+	Identity *Identity
+}
+
+var errNoOffer = errors.New("no --join node is in a cluster that this node may join")
+
+// Choose picks the cluster that most of the seeds are in. One of their addresses may have
+// passed to a node of another.
+func (self Self) Choose(offers []Offer) (best Offer, err error) {
+	type history struct {
+		cluster string
+		id      uint64
+	}
+	votes, tied := map[history]map[uint64]bool{}, false
+	most := 0
+	for _, o := range offers {
+		if !o.Identity.complete() || o.Identity.Cluster != cmp.Or(self.Cluster, o.Identity.Cluster) {
+			continue
+		}
+		h := history{o.Identity.Cluster, o.Identity.History}
+		if votes[h] == nil {
+			votes[h] = map[uint64]bool{}
+		} else if votes[h][o.From] {
+			continue
+		}
+		if votes[h][o.From] = true; len(votes[h]) >= most {
+			best, tied, most = o, len(votes[h]) == most, len(votes[h])
+		}
+	}
+	switch {
+	case most == 0:
+		return Offer{}, errNoOffer
+	case tied:
+		return Offer{}, errors.New("the --join nodes are in different clusters: correct the list, or use --cluster")
+	}
+	return best, nil
+}

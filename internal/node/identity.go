@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+)
+
+// accompanied reports whether --join names any node but this one.
+func (n *Node) accompanied() bool {
+	return slices.ContainsFunc(n.cfg.Join, func(addr string) bool {
+		return addr != n.addr && !leadsOnlyTo(addr, n.port.Addr().(*net.TCPAddr))
+	})
+}
+
+// leadsOnlyTo reports whether addr is another name for a listener. In doubt it is not.
+func leadsOnlyTo(addr string, listener *net.TCPAddr) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	host, service, _ := net.SplitHostPort(addr)
+	if port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service); err != nil || port != listener.Port {
+		return false
+	}
+	ips, err := net.DefaultResolver.LookupIP(ctx, "ip", host)
+	own, _ := net.InterfaceAddrs()
+	return err == nil && !slices.ContainsFunc(ips, func(ip net.IP) bool {
+		if listener.IP.IsUnspecified() {
+			return !slices.ContainsFunc(own, func(a net.Addr) bool { network, ok := a.(*net.IPNet); return ok && network.IP.Equal(ip) })
+		}
+		return !ip.Equal(listener.IP) && !(ip.Equal(net.IPv6loopback) && listener.IP.IsLoopback()) // "localhost" is both
+	})
+}
