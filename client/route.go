@@ -64,7 +64,8 @@ func (k *call) pick() (*node, *seampb.Error) {
 
 // learnFromSuccess draws the conclusions from an attempt that was served.
 func (k *call) learnFromSuccess() {
-	onlyLeaderCan := k.req.Write != nil || k.req.Read != nil && k.read.Mode == seampb.Read_CURRENT
+	read := k.req.Read // not every step of a scan is confirmed by a majority
+	onlyLeaderCan := k.req.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
 	if onlyLeaderCan && k.route != nil && k.store != k.route.Leader {
 		// It found the leader by luck, so no redirect told of it. That store had a
 		// quorum after the route was known, and so a later term than another leader.
@@ -90,7 +91,7 @@ func (k *call) isMovable() bool {
 		now := k.c.routes.Lookup(k.route.Range.Start)
 		return now.Leader != 0 && now.Leader != k.route.Leader
 	}
-	return k.failures == 0 && k.read.Shape == seampb.Read_GET
+	return k.failures == 0 && k.req.Read.GetShape() == seampb.Read_GET
 }
 
 // rank orders a range's replicas for a call that the leader need not or could

@@ -240,6 +240,7 @@ func (r *Replica) handOver(replica uint64) bool {
 	if f := l.follower(replica); f == nil || !r.caughtUp(f) || r.layout.Merge != nil {
 		return false
 	}
+	l.fences = fences{}
 	r.proposeWaitingWrites()
 	l.handingOver, l.handOverBy = replica, r.host.Now()+handOverTimeout
 	r.raft.node.TransferLeader(replica)
