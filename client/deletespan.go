@@ -21,6 +21,9 @@ type Piece struct {
 // timestamp that it returns. It is atomic for each range, not across them: after
 // [ErrUnknownOutcome] any part of the span may be gone.
 //
+// An empty start or end is [ErrInvalid] without [FromStart] or [ToEnd], so that a
+// variable that was never set cannot erase everything.
+//
 // The ranges are deleted in parallel, unless the write has a [RequestID]: then
 // they go one by one, so that a retry finds the same pieces whatever has split
 // or merged since.
@@ -32,6 +35,8 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 		return 0, err
 	case len(d.options.conditions) > 0 || d.options.hasFloor || d.options.wantPrevious:
 		return 0, invalid("a span delete takes no condition or floor, and returns no values")
+	case len(start) == 0 && !d.options.fromStart, len(end) == 0 && !d.options.toEnd:
+		return 0, invalid("a bound of the span is empty; an open end must be asked for, with FromStart or ToEnd")
 	case span.Empty():
 		page, err := c.Scan(ctx, start, end)
 		return page.Timestamp, err

@@ -130,6 +130,8 @@ type WriteOption struct {
 	wantPrevious bool
 	conditions   []*seampb.Condition
 	eachPiece    func(Piece) error
+	fromStart    bool
+	toEnd        bool
 }
 
 // mergeWriteOptions returns one option that says what all of them say.
@@ -145,6 +147,7 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 			o.eachPiece = option.eachPiece
 		}
 		o.wantPrevious = o.wantPrevious || option.wantPrevious
+		o.fromStart, o.toEnd = o.fromStart || option.fromStart, o.toEnd || option.toEnd
 		o.conditions = append(o.conditions, option.conditions...)
 	}
 	return o
@@ -169,6 +172,12 @@ func If(conditions ...*seampb.Condition) WriteOption { return WriteOption{condit
 // EachPiece makes [Client.DeleteSpan] call fn as soon as each piece of the span
 // is deleted, from several goroutines at once. An error stops the deletion.
 func EachPiece(fn func(Piece) error) WriteOption { return WriteOption{eachPiece: fn} }
+
+// FromStart lets [Client.DeleteSpan] take an empty start for the start of the keyspace.
+func FromStart() WriteOption { return WriteOption{fromStart: true} }
+
+// ToEnd lets [Client.DeleteSpan] take an empty end for the end of the keyspace.
+func ToEnd() WriteOption { return WriteOption{toEnd: true} }
 
 // ValueIs holds if the key exists and has that value.
 func ValueIs(value []byte) *seampb.Condition {

@@ -495,7 +495,7 @@ func TestBadInput(t *testing.T) {
 	if _, err := c.Scan(ctx, []byte("b"), []byte("a")); !errors.Is(err, ErrInvalid) {
 		t.Errorf("a reversed scan gave %v", err)
 	}
-	if _, err := c.DeleteSpan(ctx, nil, nil, If(VersionIs(1))); !errors.Is(err, ErrInvalid) {
+	if _, err := c.DeleteSpan(ctx, []byte("a"), []byte("b"), If(VersionIs(1))); !errors.Is(err, ErrInvalid) {
 		t.Errorf("a conditional span delete gave %v", err)
 	}
 	if _, err := New(Config{Endpoints: []string{"localhost"}}); !errors.Is(err, ErrInvalid) {

@@ -224,7 +224,7 @@ func TestDeleteSpanTilesWhileRangesChange(t *testing.T) {
 		f.churn(rnd, false)
 		var mu sync.Mutex
 		var pieces []Piece
-		at, err := f.client(Config{}).DeleteSpan(testContext(t), span.Start, span.End, RequestID(id), EachPiece(func(p Piece) error {
+		at, err := f.client(Config{}).DeleteSpan(testContext(t), span.Start, span.End, FromStart(), ToEnd(), RequestID(id), EachPiece(func(p Piece) error {
 			mu.Lock()
 			defer mu.Unlock()
 			pieces = append(pieces, p)
@@ -255,6 +255,19 @@ func TestDeleteSpanTilesWhileRangesChange(t *testing.T) {
 	}
 }
 
+func TestOpenEndOfADeleteMustBeAskedFor(t *testing.T) {
+	f := filled(t, 50)
+	c, ctx, key := f.client(Config{}), testContext(t), []byte("k100")
+	_, neither := c.DeleteSpan(ctx, nil, nil)
+	_, start := c.DeleteSpan(ctx, nil, key, ToEnd())
+	_, end := c.DeleteSpan(ctx, key, []byte{}, FromStart())
+	for i, err := range []error{neither, start, end} {
+		if !errors.Is(err, ErrInvalid) || len(f.sightings()) > 0 {
+			t.Errorf("delete %d gave %v", i, err)
+		}
+	}
+}
+
 func TestPartialDeleteSpanIsUnknown(t *testing.T) {
 	f := filled(t, 50)
 	c := f.client(Config{})
@@ -264,7 +277,7 @@ func TestPartialDeleteSpanIsUnknown(t *testing.T) {
 		}
 		return nil
 	})
-	if _, err := c.DeleteSpan(testContext(t), nil, nil); !errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrInvalid) {
+	if _, err := c.DeleteSpan(testContext(t), nil, nil, FromStart(), ToEnd()); !errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrInvalid) {
 		t.Errorf("a delete that was half done gave %v", err)
 	}
 	if _, err := c.DeleteSpan(testContext(t), []byte("k100"), []byte("k110")); !errors.Is(err, ErrInvalid) {
@@ -307,5 +320,17 @@ func TestMergeNamesItsBoundary(t *testing.T) {
 	}
 	if _, err := c.Merge(ctx, []byte("z")); !errors.Is(err, ErrRefused) {
 		t.Errorf("merging the last range gave %v", err)
+	}
+}
+
+func TestScanFromFollowersDoesNotMoveTheRoutes(t *testing.T) {
+	f := filled(t, 50)
+	c, ctx := f.warm(Config{}), testContext(t)
+	before := c.routes.Span(keys.Span{}, 0)
+	if _, err := c.Scan(ctx, nil, nil, At(f.clock)); err != nil {
+		t.Fatal(err)
+	}
+	if after := c.routes.Span(keys.Span{}, 0); !slices.Equal(before, after) {
+		t.Errorf("the routes were %v, and are %v", before, after)
 	}
 }

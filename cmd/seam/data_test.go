@@ -76,7 +76,16 @@ func testSpans(s shell) {
 	s.prints("span/b\tb\nspan/c\tc\n", "scan", "span/b", "span/d")
 	s.prints("span/a\nspan/b\nspan/c\n", "scan", "span/", "", "--keys-only", "--limit", "3")
 	s.prints("4\n", "scan", "span/", "span0", "--count")
-	decode[item](s, "timestamp", "del-range", "span/b", "span/d")
+	s.prints("4\n", "scan", "span/", "span0", "--count", "--snapshot")
+	s.fails(2, "--from-start", "del-range", "", "")
+	s.fails(2, "--from-start", "del-range", "", "span/b", "--to-end")
+	s.fails(2, "--to-end", "del-range", "span/b", "", "--from-start")
+	for range 2 {
+		s.prints("deleted 2 keys\n", "del-range", "span/b", "span/d", "--request-id", "trim")
+	}
+	decode[item](s, "timestamp deleted", "del-range", "span/b", "span/d")
+	s.ok("put", "zz", "last")
+	s.prints("deleted 1 key\n", "del-range", "zz", "", "--to-end")
 	var got []string
 	for _, it := range decode[[]item](s, "key value timestamp", "scan", "span/", "span0") {
 		got = append(got, it.Key, it.Value)
@@ -95,6 +104,7 @@ func testCounters(s shell) {
 		s.prints("12\n", "add", "n", "7", "--request-id", "payment-1")
 	}
 	s.fails(2, "request", "add", "n", "8", "--request-id", "payment-1")
+	s.fails(2, "cannot be empty", "add", "n", "8", "--request-id", "")
 	if got := decode[item](s, "key total timestamp", "add", "n", "-20"); got.Total != -8 {
 		s.Errorf("got %+v", got)
 	}

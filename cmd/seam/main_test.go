@@ -123,8 +123,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 type (
 	item struct {
-		Key, Value       string
-		Timestamp, Total int64
+		Key, Value string
+		Timestamp  int64 `json:",string"`
+		Total      int64
 	}
 	listedRange struct {
 		ID, Generation     uint64

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -27,6 +28,11 @@ func printJSON(w io.Writer, v any) error {
 	e.SetEscapeHTML(false)
 	return e.Encode(v)
 }
+
+// A stamp is a timestamp. In JSON it is a string, since JavaScript rounds a number so large.
+type stamp int64
+
+func (s stamp) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }
 
 // A table aligns its rows when it is flushed.
 type table struct{ *tabwriter.Writer }

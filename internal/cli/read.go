@@ -19,13 +19,13 @@ type itemJSON struct {
 	Key   string `json:"key"`
 	Value string `json:"value"`
 	// Timestamp is when this version was written.
-	Timestamp int64 `json:"timestamp"`
-	Created   int64 `json:"created"`
+	Timestamp stamp `json:"timestamp"`
+	Created   stamp `json:"created"`
 	Version   int64 `json:"version"`
 }
 
 func describeItem(key []byte, item client.Item) itemJSON {
-	return itemJSON{keys.Escape(key), keys.Escape(item.Value), item.Modified, item.Created, item.Version}
+	return itemJSON{keys.Escape(key), keys.Escape(item.Value), stamp(item.Modified), stamp(item.Created), item.Version}
 }
 
 // A moment is the value of --at. The zero moment is the present.
@@ -94,27 +94,36 @@ func newScan() *cobra.Command {
 		Short: "Print the keys from START up to END, as one snapshot",
 		Long: `Print the keys from START up to but not including END, as one snapshot. Each line
 is a key, a tab and its value, with unprintable bytes as \xNN. An empty START or
-END is that end of the keyspace.`,
+END is that end of the keyspace.
+
+The keys were all as they are shown at one instant while the command ran. To find
+such an instant it may hold back writes to the span for some milliseconds. With
+--snapshot it never does, and still shows every write that was acknowledged before
+it began; but of two writes made in turn while it runs, it may show only the second.`,
 		Example: "  seam scan account/ account0\n  seam scan '' '' --limit 10",
 	}
 	at := addAtFlag(cmd)
 	limit := cmd.Flags().Uint32("limit", 0, "print at most `N` keys")
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
 	count := cmd.Flags().Bool("count", false, "print only how many keys there are")
+	snapshot := cmd.Flags().Bool("snapshot", false, "make a cheaper scan, which is not linearizable")
 	cmd.MarkFlagsMutuallyExclusive("count", "limit")
 	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		options := at.options(c)
+		if *snapshot {
+			options = append(options, client.Snapshot())
+		}
 		if *count {
 			n, ts, err := c.Count(ctx, args[0], args[1], options...)
 			if err != nil {
 				return err
 			}
-			return s.print(map[string]int64{"count": n, "timestamp": ts}, "%d", n)
+			return s.print(map[string]any{"count": n, "timestamp": stamp(ts)}, "%d", n)
 		}
 		if *keysOnly {
 			options = append(options, client.KeysOnly())
 		}
-		items := c.Iterate(ctx, args[0], args[1], append(options, client.Limit(int(*limit)))...)
+		items := scanItems(ctx, c, args[0], args[1], int(*limit), options)
 		out := bufio.NewWriter(s.out)
 		defer out.Flush()
 		if s.json {
@@ -122,6 +131,26 @@ END is that end of the keyspace.`,
 		}
 		return writeItems(out, items, *keysOnly)
 	})
+}
+
+// scanItems streams a span. A few keys are read at once instead, which involves only
+// the ranges that hold them.
+func scanItems(ctx context.Context, c *client.Client, start, end []byte, limit int, options []client.ReadOption) iter.Seq2[client.Item, error] {
+	const few = 1000
+	if options = append(options, client.Limit(limit)); limit == 0 || limit > few {
+		return c.Iterate(ctx, start, end, options...)
+	}
+	return func(yield func(client.Item, error) bool) {
+		page, err := c.Scan(ctx, start, end, options...)
+		if err != nil {
+			yield(client.Item{}, err)
+		}
+		for _, item := range page.Items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
 }
 
 func writeItems(w *bufio.Writer, items iter.Seq2[client.Item, error], keysOnly bool) error {

@@ -14,7 +14,15 @@ import (
 )
 
 func addRequestIDFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("request-id", "", "an `ID` under which the write applies once, however often the command is run")
+	id := new(string)
+	const usage = "an `ID` under which the write applies once, however often the command is run"
+	cmd.Flags().Func("request-id", usage, func(text string) error {
+		if *id = text; text == "" { // a variable that was never set must not let the write apply twice
+			return errors.New("a request ID cannot be empty")
+		}
+		return nil
+	})
+	return id
 }
 
 func newPut() *cobra.Command {
@@ -59,7 +67,7 @@ func newPut() *cobra.Command {
 		case err != nil:
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(key), "timestamp": r.Timestamp}, "OK")
+		return s.print(map[string]any{"key": keys.Escape(key), "timestamp": stamp(r.Timestamp)}, "OK")
 	})
 }
 
@@ -71,24 +79,7 @@ func newDel() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(args[0]), "deleted": r.Found, "timestamp": r.Timestamp}, "OK")
-	})
-}
-
-func newDelRange() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "del-range START END",
-		Short: "Delete the keys from START up to END",
-		Long: `Delete the keys from START up to but not including END. An empty START or END is
-that end of the keyspace. Each range is deleted atomically, but not all at once.`,
-	}
-	id := addRequestIDFlag(cmd)
-	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
-		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.RequestID(*id))
-		if err != nil {
-			return err
-		}
-		return s.print(map[string]any{"start": keys.Escape(args[0]), "end": keys.Escape(args[1]), "timestamp": ts}, "OK")
+		return s.print(map[string]any{"key": keys.Escape(args[0]), "deleted": r.Found, "timestamp": stamp(r.Timestamp)}, "OK")
 	})
 }
 
@@ -121,7 +112,7 @@ func newAdd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": r.Timestamp}, "%d", r.Total)
+		return s.print(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": stamp(r.Timestamp)}, "%d", r.Total)
 	})
 }
 

@@ -69,6 +69,9 @@ func TestSpansAcrossRanges(t *testing.T) {
 	if first.Header.Revision < latest {
 		t.Fatalf("a scan at %d misses the write at %d", first.Header.Revision, latest)
 	}
+	if first.Count != 120 {
+		t.Errorf("a page of 120 keys has the count %d", first.Count)
+	}
 	deleted, err := c.Delete(ctx, "k/010", clientv3.WithRange("k/110"), clientv3.WithPrevKV())
 	check(t, err)
 	if kvs := deleted.PrevKvs; deleted.Deleted != 100 || len(kvs) != 100 || string(kvs[0].Value) != "10" || string(kvs[99].Value) != "109" {
@@ -93,13 +96,14 @@ func TestSpansAcrossRanges(t *testing.T) {
 	}
 	stream, err := pb.NewKVClient(cluster.Conn(1)).RangeStream(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 15})
 	check(t, err)
-	var streamed pb.RangeResponse
+	streamed, final := new(pb.RangeResponse), new(pb.RangeResponse)
 	for chunk, err := stream.Recv(); !errors.Is(err, io.EOF); chunk, err = stream.Recv() {
 		check(t, err)
-		streamed.Kvs, streamed.More = append(streamed.Kvs, chunk.RangeResponse.Kvs...), chunk.RangeResponse.More
+		final = chunk.RangeResponse
+		streamed.Kvs = append(streamed.Kvs, final.Kvs...)
 	}
-	if len(streamed.Kvs) != 15 || !streamed.More {
-		t.Errorf("streamed %d keys, more: %v", len(streamed.Kvs), streamed.More)
+	if len(streamed.Kvs) != 15 || len(final.Kvs) == 0 || !final.More || final.Count != 20 || final.Header.GetRevision() == 0 {
+		t.Errorf("streamed %d keys, and last of all %v", len(streamed.Kvs), final)
 	}
 	all, err := c.Delete(ctx, "", clientv3.WithPrefix())
 	check(t, err)
@@ -130,7 +134,7 @@ func TestErrors(t *testing.T) {
 		}
 	}
 	_, twoKeys := c.Txn(ctx).If(clientv3.Compare(clientv3.Version("a"), "=", 0)).Then(clientv3.OpPut("b", "")).Commit()
-	_, span := c.Txn(ctx).Then(clientv3.OpGet("a", clientv3.WithPrefix())).Commit()
+	_, span := c.Txn(ctx).Then(clientv3.OpDelete("a", clientv3.WithPrefix())).Commit()
 	_, compact := c.Compact(ctx, 1)
 	_, lease := c.Grant(ctx, 10)
 	for i, err := range []error{twoKeys, span, compact, lease} {
@@ -177,6 +181,32 @@ func TestResponseIsBoundedByTheNodesMemory(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	check(t, gets(20))
+
+	// After a write has committed, the error must not be one that invites a retry.
+	_, err = c.Txn(ctx).Then(append(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, 65), clientv3.OpDelete("k"))...).Commit()
+	if status.Code(err) != codes.Unknown || !strings.Contains(err.Error(), "was committed") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCountStopsAThousandKeysPastTheLimit(t *testing.T) {
+	t.Parallel()
+	c, ctx := dial(t, startCluster(t).Endpoints()[0]), t.Context()
+	var wg sync.WaitGroup
+	for i := range 1020 {
+		wg.Go(func() {
+			if _, err := c.Put(ctx, fmt.Sprintf("k/%04d", i), ""); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	for limit, want := range map[int64]int64{10: 1010, 21: 1020, 1019: 1020, 1020: 1020} {
+		page, err := c.Get(ctx, "k/", clientv3.WithPrefix(), clientv3.WithLimit(limit))
+		if check(t, err); page.Count != want || page.More != (limit < 1020) {
+			t.Errorf("with a limit of %d the count is %d, and more is %v", limit, page.Count, page.More)
+		}
+	}
 }
 
 func TestStatusAndMembers(t *testing.T) {

@@ -44,7 +44,8 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 	case "Range":
 		r := new(pb.RangeRequest)
 		if proto.Unmarshal(request, r) == nil && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
-			in.s.getStep(r).start(call, in.Batch)
+			var when [2]client.ReadOption
+			in.s.getStep(r, in.s.consistency(when[:0], r)).start(call, in.Batch)
 			return true
 		}
 	case "Put":
@@ -61,7 +62,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		}
 	case "Txn":
 		r, t := new(pb.TxnRequest), &txn{budget: in.s.budget}
-		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.past != nil || t.ranges > inlineRanges {
+		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
 			break
 		}
 		if st, err := in.s.txnStep(t, r); err == nil {

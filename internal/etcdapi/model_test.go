@@ -134,13 +134,18 @@ func (s *step) delete(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 func (s *step) txn(r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	resp, ops := &pb.TxnResponse{Succeeded: true}, r.Success
 	for _, c := range r.Compare {
-		kv := s.before[string(c.Key)]
-		order := [...]int{
-			cmp.Compare(kv.GetVersion(), c.GetVersion()), cmp.Compare(kv.GetCreateRevision(), c.GetCreateRevision()),
-			cmp.Compare(kv.GetModRevision(), c.GetModRevision()), bytes.Compare(kv.GetValue(), c.GetValue()), cmp.Compare(0, c.GetLease()),
-		}[c.Target]
-		if ![...]bool{order == 0, order > 0, order < 0, order != 0}[c.Result] || kv == nil && c.Target == pb.Compare_VALUE {
-			resp.Succeeded, ops = false, r.Failure
+		kvs := s.before.in(c.Key, c.RangeEnd)
+		if len(kvs) == 0 {
+			kvs = append(kvs, nil)
+		}
+		for _, kv := range kvs {
+			order := [...]int{
+				cmp.Compare(kv.GetVersion(), c.GetVersion()), cmp.Compare(kv.GetCreateRevision(), c.GetCreateRevision()),
+				cmp.Compare(kv.GetModRevision(), c.GetModRevision()), bytes.Compare(kv.GetValue(), c.GetValue()), cmp.Compare(0, c.GetLease()),
+			}[c.Target]
+			if ![...]bool{order == 0, order > 0, order < 0, order != 0}[c.Result] || kv == nil && c.Target == pb.Compare_VALUE {
+				resp.Succeeded, ops = false, r.Failure
+			}
 		}
 	}
 	for _, op := range ops {
@@ -276,6 +281,27 @@ func (g generator) txn(key []byte, depth int) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: r}}
 }
 
+// readTxn makes a Txn that only reads, of several keys and spans.
+func (g generator) readTxn(depth int) *pb.RequestOp {
+	end := func() []byte { return [][]byte{nil, g.key()}[g.IntN(2)] }
+	r := &pb.TxnRequest{}
+	for range g.IntN(3) {
+		c := g.compare(g.key())
+		c.RangeEnd = end()
+		r.Compare = append(r.Compare, c)
+	}
+	for _, branch := range []*[]*pb.RequestOp{&r.Success, &r.Failure} {
+		for range g.IntN(4) {
+			if depth < 2 && g.oneIn(6) {
+				*branch = append(*branch, g.readTxn(depth+1))
+			} else {
+				*branch = append(*branch, g.read(g.key(), end()))
+			}
+		}
+	}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: r}}
+}
+
 func (g generator) request() *pb.RequestOp {
 	switch n := g.IntN(40); {
 	case n == 0:
@@ -288,6 +314,8 @@ func (g generator) request() *pb.RequestOp {
 		return g.read(g.key(), g.key())
 	case n < 22:
 		return g.put(g.key())
+	case n < 26:
+		return g.readTxn(0)
 	}
 	return g.txn(g.key(), 0)
 }
@@ -367,9 +395,6 @@ func (m *model) compare(t *testing.T, kv pb.KVClient, op *pb.RequestOp) {
 		return
 	}
 	dropHeaders(got)
-	if r := got.GetResponseRange(); r.GetMore() && r.Count == int64(len(r.Kvs)) {
-		want.GetResponseRange().Count = r.Count // with a limit, it may stop there
-	}
 	if !proto.Equal(got, want) {
 		t.Fatalf("%v\ngave %v\nwant %v", op, got, want)
 	}

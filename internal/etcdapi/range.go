@@ -15,6 +15,10 @@ import (
 	"github.com/seamkv/seam/client"
 )
 
+// maxBeyond is how far past its limit a Range counts. To count all that is left would
+// make paging through a span cost the square of its size.
+const maxBeyond = 1000
+
 // footprint is about what a KeyValue takes in memory.
 func footprint(key, value []byte) int { return len(key) + len(value) + 128 }
 
@@ -64,22 +68,26 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
+	return s.read(ctx, r, s.consistency(nil, r))
+}
+
+// read answers a Range that has been checked, with options that say when and where.
+func (s *kvServer) read(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption) (*pb.RangeResponse, error) {
 	switch {
 	case isOneKey(r.Key, r.RangeEnd):
-		return s.getStep(r).run(ctx, s.c)
+		return s.getStep(r, when).run(ctx, s.c)
 	case r.CountOnly:
-		count, revision, err := s.c.Count(ctx, r.Key, endOf(r.Key, r.RangeEnd), s.consistency(nil, r)...)
+		count, revision, err := s.c.Count(ctx, r.Key, endOf(r.Key, r.RangeEnd), when...)
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
 		}
 		return &pb.RangeResponse{Header: s.node.header(revision), Count: count}, nil
 	}
-	return s.scan(ctx, r, nil)
+	return s.scan(ctx, r, when, nil)
 }
 
-func (s *kvServer) getStep(r *pb.RangeRequest) step[*pb.RangeResponse] {
-	var options [2]client.ReadOption
-	op := client.OpGet(r.Key, s.consistency(options[:0], r)...)
+func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*pb.RangeResponse] {
+	op := client.OpGet(r.Key, when...)
 	return step[*pb.RangeResponse]{op, func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
@@ -98,7 +106,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	case isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r):
 		last, err = s.Range(stream.Context(), r)
 	default:
-		last, err = s.scan(stream.Context(), r, send)
+		last, err = s.scan(stream.Context(), r, s.consistency(nil, r), send)
 	}
 	if err != nil {
 		return err
@@ -123,14 +131,15 @@ func rangeOfOne(r *pb.RangeRequest, kv *mvccpb.KeyValue, header *pb.ResponseHead
 	return resp
 }
 
-// scan answers a Range of a span. If the result is in key order, flush may take
-// its items as they come, and the response holds none.
-func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+// scan answers a Range of a span. If the result is in key order, flush may take its
+// items as they come. The last of them are always left for the response, since a caller
+// whose page is full looks no further for the revision, or for whether there is more.
+func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, flush func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	sel := selection{r: r, room: math.MaxInt32 - 1}
 	if r.Limit > 0 {
 		sel.room = int(min(r.Limit, int64(sel.room)))
 	}
-	options := s.consistency(nil, r)
+	options := slices.Clip(when)
 	if r.KeysOnly && r.SortTarget != pb.RangeRequest_VALUE {
 		options = append(options, client.KeysOnly())
 	}
@@ -154,17 +163,43 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, flush func(*pb.
 		if err := held.resize(sel.bytes); err != nil {
 			return nil, err
 		}
-		if flush != nil && len(sel.kvs) > 0 {
-			if err := flush(&pb.RangeResponse{Kvs: sel.take()}); err != nil {
-				return nil, err
+		if flush == nil {
+			continue
+		}
+		if next := sel.take(); len(next) > 0 {
+			if len(resp.Kvs) > 0 {
+				if err := flush(&pb.RangeResponse{Kvs: resp.Kvs}); err != nil {
+					return nil, err
+				}
 			}
+			resp.Kvs = next
 		}
 	}
-	resp.Kvs = sel.take()
+	if flush == nil {
+		resp.Kvs = sel.take()
+	}
 	if resp.More = sel.more; resp.More && stopsEarly {
-		resp.Count = r.Limit
+		beyond, err := s.countBeyond(ctx, r, resp, when)
+		if err != nil {
+			return nil, readStatusOf(ctx, r, err)
+		}
+		resp.Count = r.Limit + beyond
 	}
 	return resp, nil
+}
+
+// countBeyond counts the keys that a limit left out, up to maxBeyond. Kubernetes takes
+// a count that is no more than the keys returned for the end of a list.
+func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb.RangeResponse, when []client.ReadOption) (n int64, _ error) {
+	after := append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
+	options := slices.Concat(when, []client.ReadOption{client.AtConfirmed(page.Header.Revision), client.KeysOnly(), client.Limit(maxBeyond)})
+	for p, err := range s.c.Pages(ctx, after, endOf(r.Key, r.RangeEnd), options...) {
+		if err != nil {
+			return 0, err
+		}
+		n += int64(len(p.Items))
+	}
+	return n, nil
 }
 
 // A selection filters, sorts and limits items that arrive in key order. With a

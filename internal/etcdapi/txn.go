@@ -20,7 +20,7 @@ import (
 const maxTxnOps = 128
 
 var (
-	errSeveralKeys = status.Error(codes.Unimplemented, "seam: a transaction may name only one key")
+	errSeveralKeys = status.Error(codes.Unimplemented, "seam: a transaction that writes may name only one key")
 	errBadCompare  = status.Error(codes.InvalidArgument, "seam: a compare has an unknown target or result")
 	errEmptyOp     = status.Error(codes.InvalidArgument, "seam: a transaction holds an empty operation")
 )
@@ -33,6 +33,7 @@ var (
 // whole response follows.
 type txn struct {
 	key        []byte
+	several    bool // it names a span, or other keys besides
 	writes     bool
 	needsValue bool // the response depends on the previous value
 	compares   bool // so it is never answered from the past
@@ -55,7 +56,7 @@ type pastRange struct {
 	err  error
 }
 
-// Txn runs a transaction on one key.
+// Txn runs a transaction on one key, or one that only reads.
 func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	t := txn{budget: s.budget}
 	if err := t.survey(r, maxTxnOps); err != nil {
@@ -65,6 +66,11 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	defer held.release()
 	if err := held.resize(proto.Size(r)); err != nil {
 		return nil, err
+	}
+	if t.several && t.writes {
+		return nil, errSeveralKeys
+	} else if t.several {
+		return s.readTxn(ctx, r)
 	}
 	for request := range t.past {
 		resp, err := s.Range(ctx, request)
@@ -104,7 +110,11 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		}
 		t.header, t.before = s.node.header(result.Timestamp), foundIn(result)
 		t.state = t.before
-		return t.respond(r)
+		resp, err := t.respond(r)
+		if t.writes && status.Code(err) == codes.ResourceExhausted { // which would invite a retry
+			err = status.Errorf(codes.Unknown, "seam: the transaction was committed at revision %d, but its response is too large to send", result.Timestamp)
+		}
+		return resp, err
 	}
 	return st, nil
 }
@@ -173,7 +183,7 @@ func (t *txn) name(key, rangeEnd []byte) error {
 	case len(key) == 0:
 		return rpctypes.ErrGRPCEmptyKey
 	case !isOneKey(key, rangeEnd), t.key != nil && !bytes.Equal(t.key, key):
-		return errSeveralKeys
+		t.several = true
 	}
 	t.key = key
 	return nil

@@ -109,7 +109,7 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 // piece's timestamp, so the state just before it is exactly what was deleted.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	gone := graveyard{budget: s.budget}
-	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.EachPiece(func(p client.Piece) error {
+	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.ToEnd(), client.EachPiece(func(p client.Piece) error {
 		before := client.AtConfirmed(p.Timestamp - 1)
 		if !r.PrevKv {
 			count, _, err := s.c.Count(ctx, p.Start, p.End, before)

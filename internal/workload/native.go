@@ -45,11 +45,11 @@ func (n native) Send(req *Request, done func(Result)) {
 
 // Scan implements Store.
 func (n native) Scan(ctx context.Context, start, end []byte, at int64) ([]Item, int64, error) {
-	var options []client.ReadOption
+	when := client.Snapshot()
 	if at != 0 {
-		options = append(options, client.At(at))
+		when = client.At(at)
 	}
-	page, err := n.clients[0].Scan(ctx, start, end, options...)
+	page, err := n.clients[0].Scan(ctx, start, end, when)
 	items := make([]Item, len(page.Items))
 	for i, item := range page.Items {
 		items[i] = Item{item.Key, item.Value, item.Modified}

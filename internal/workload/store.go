@@ -12,8 +12,8 @@ type Store interface {
 	// Send starts a request, and calls done once, from any goroutine, soon after
 	// its deadline at the latest.
 	Send(req *Request, done func(Result))
-	// Scan returns all of a span as it was at a timestamp, which is the current
-	// one if at is 0.
+	// Scan returns all of a span as it was at a timestamp. If at is 0, any will do
+	// that holds every write acknowledged before the call: the ledger needs no more.
 	Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error)
 	// DeleteSpan deletes every key of a span, each at ts or before.
 	DeleteSpan(ctx context.Context, start, end []byte) (ts int64, err error)

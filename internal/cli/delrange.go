@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/keys"
+)
+
+func newDelRange() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "del-range START END",
+		Short: "Delete the keys from START up to END",
+		Long: `Delete the keys from START up to but not including END, and say how many there were.
+Each range is deleted atomically, but not all at once.
+
+An empty START needs --from-start, and an empty END --to-end, so that a variable
+that was never set cannot erase everything.`,
+		Example: "  seam del-range journal/2023/ journal/2024/\n  seam del-range journal/2031/ '' --to-end",
+	}
+	id := addRequestIDFlag(cmd)
+	fromStart := cmd.Flags().Bool("from-start", false, "let an empty START mean the start of the keyspace")
+	toEnd := cmd.Flags().Bool("to-end", false, "let an empty END mean the end of the keyspace")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		switch {
+		case args[0] == "" && !*fromStart:
+			return invalid(errors.New("START is empty, so nothing was deleted; to delete from the start of the keyspace, add --from-start"))
+		case args[1] == "" && !*toEnd:
+			return invalid(errors.New("END is empty, so nothing was deleted; to delete up to the end of the keyspace, add --to-end"))
+		}
+		return nil
+	}
+	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		var deleted atomic.Int64
+		var uncounted atomic.Bool
+		// A range does not visit the keys that it deletes, so they are counted in its history.
+		count := client.EachPiece(func(p client.Piece) error {
+			n, _, err := c.Count(ctx, p.Start, p.End, client.AtConfirmed(p.Timestamp-1))
+			if deleted.Add(n); err != nil {
+				uncounted.Store(true)
+			}
+			return nil
+		})
+		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.FromStart(), client.ToEnd(), client.RequestID(*id), count)
+		if err != nil {
+			return err
+		}
+		result := map[string]any{"start": keys.Escape(args[0]), "end": keys.Escape(args[1]), "timestamp": stamp(ts), "deleted": deleted.Load()}
+		if uncounted.Load() {
+			result["deleted"] = nil
+			return s.print(result, "deleted the span, but could not count its keys")
+		}
+		return s.print(result, "deleted %s", plural(int(deleted.Load()), "key"))
+	})
+}
