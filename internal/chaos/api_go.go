@@ -44,6 +44,9 @@ func (g *goAPI) read(ctx context.Context, op *checker.Op) error {
 	} else if op.At != 0 {
 		options = append(options, client.At(op.At))
 	}
+	if op.Snapshot {
+		options = append(options, client.Snapshot())
+	}
 	if op.Local {
 		options = append(options, client.PreferNode(g.endpoints[op.Client%len(g.endpoints)]))
 	}
@@ -91,7 +94,7 @@ func (g *goAPI) write(ctx context.Context, op *checker.Op) (err error) {
 	var request client.Op
 	switch op.Kind {
 	case checker.DeleteSpan:
-		op.TS, err = g.DeleteSpan(ctx, key, []byte(op.End))
+		op.TS, err = g.DeleteSpan(ctx, key, []byte(op.End), client.ToEnd())
 		return err
 	case checker.Add:
 		options := []client.WriteOption{client.RequestID(op.RequestID)}

@@ -16,6 +16,7 @@ import (
 //	LANE/account/N   put, swapped, created and deleted
 //	LANE/counter/N   added to, half of them with a floor
 //	LANE/journal/N   a ring, written at its tail and deleted in spans
+//	LANE/a/0, z/0    written in turn while the lane is scanned
 //	receipt/N        written once and kept
 //	swamp/N          one for each client of an overload
 const (
@@ -74,6 +75,7 @@ func (r *run) startWorkload() {
 		wk := &worker{w, r.random(uint64(100 + id)), id, via}
 		r.repeat(pace, wk.step)
 	}
+	w.startOrderProbe(vias)
 }
 
 func (w *worker) step() {

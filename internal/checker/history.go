@@ -71,6 +71,8 @@ type Op struct {
 	Page int `json:"page,omitempty"`
 	// Counted makes a current scan with no limit count its keys first, and then read them at the count's timestamp.
 	Counted bool `json:"counted,omitempty"`
+	// Snapshot marks a current scan that asked only for the writes acknowledged before it began.
+	Snapshot bool `json:"snapshot,omitempty"`
 	// A read is current unless it is At a timestamp, or leaves the choice of a Recent one to the replica.
 	At     int64 `json:"at,omitempty"`
 	Recent bool  `json:"recent,omitempty"`
@@ -146,6 +148,7 @@ func (op *Op) String() string {
 	field(op.Page != 0, " in pages of %d", op.Page)
 	field(op.At != 0, " at %d", op.At)
 	field(op.Recent, " recent")
+	field(op.Snapshot, " snapshot")
 	field(op.Local, " local")
 	field(true, " -> %s", op.Outcome)
 	field(op.TS != 0, " @%d", op.TS)

@@ -18,6 +18,7 @@ type Check string
 // The checks of what clients saw.
 const (
 	Linearizable Check = "linearizable"
+	AcrossKeys   Check = "across-keys"
 	ExactAt      Check = "exact-at"
 	Snapshot     Check = "snapshot"
 	Shape        Check = "shape"
@@ -87,6 +88,7 @@ func Judge(h *History, timeout time.Duration) *Verdict {
 	for _, k := range keys {
 		v.Violations = append(v.Violations, k.violations...)
 	}
+	v.checkAcrossKeys(keys)
 	return v
 }
 

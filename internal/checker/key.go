@@ -10,11 +10,14 @@ import (
 
 // key is all that a history says of one key. Keys are judged apart: a scan is
 // one snapshot exactly if every key in it is right at the scan's timestamp.
+// Only the order of real time is then judged across them.
 type key struct {
 	name       string
 	touches    []touch
 	steps      []*step
 	violations []Violation
+	// lineage is all that is kept for the check across keys.
+	lineage lineage
 }
 
 // touch is an operation that covers a key, and the row that it returned if any.
@@ -109,6 +112,9 @@ func (k *key) judge(timeout time.Duration) {
 	if k.resolveAdds() && k.resolvePuts() {
 		k.checkTimeline()
 		k.checkLinearizable(timeout)
+		if len(k.violations) == 0 {
+			k.lineage = k.newLineage()
+		}
 	}
 }
 
