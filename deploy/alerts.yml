@@ -8,8 +8,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} ranges have no majority, and refuse requests."
-          action: Run "seam status", and see "Lose a majority" in the operations guide.
+          summary: "{{ $value }} ranges cannot serve."
+          action: Run "seam status" for the reason, and see "Lose a majority" in the operations guide.
 
       - alert: SeamRangesUnderReplicated
         expr: quantile by (job) (0.5, seam_cluster_ranges_under_replicated) > 0
@@ -18,6 +18,22 @@ groups:
         annotations:
           summary: "{{ $value }} ranges would not survive another failure, and repair has not mended them."
           action: Bring back the node that is down, or add one.
+
+      - alert: SeamRangesFull
+        expr: quantile by (job) (0.5, seam_cluster_ranges_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges refuse to add data, as most of their disks are full."
+          action: Free some space, delete data, or add nodes.
+
+      - alert: SeamRangesBadlySpread
+        expr: quantile by (job) (0.5, seam_cluster_ranges_badly_spread) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have replicas in one zone or on one machine, though the cluster has others."
+          action: Run "seam status". Bring back, make room on or remove the nodes that cannot take replicas.
 
       - alert: SeamNodeDown
         expr: up{job=~"seam(-.*)?"} == 0

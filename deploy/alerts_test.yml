@@ -16,8 +16,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: seam, severity: critical}
             exp_annotations:
-              summary: 5 ranges have no majority, and refuse requests.
-              action: Run "seam status", and see "Lose a majority" in the operations guide.
+              summary: 5 ranges cannot serve.
+              action: Run "seam status" for the reason, and see "Lose a majority" in the operations guide.
 
   - name: staged data is stuck only if nothing is being installed
     interval: 1m

@@ -24,6 +24,130 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Finding_Effect int32
+
+const (
+	Finding_UNAVAILABLE      Finding_Effect = 0
+	Finding_FULL             Finding_Effect = 1
+	Finding_UNDER_REPLICATED Finding_Effect = 2
+	Finding_BADLY_SPREAD     Finding_Effect = 3
+)
+
+// Enum value maps for Finding_Effect.
+var (
+	Finding_Effect_name = map[int32]string{
+		0: "UNAVAILABLE",
+		1: "FULL",
+		2: "UNDER_REPLICATED",
+		3: "BADLY_SPREAD",
+	}
+	Finding_Effect_value = map[string]int32{
+		"UNAVAILABLE":      0,
+		"FULL":             1,
+		"UNDER_REPLICATED": 2,
+		"BADLY_SPREAD":     3,
+	}
+)
+
+func (x Finding_Effect) Enum() *Finding_Effect {
+	p := new(Finding_Effect)
+	*p = x
+	return p
+}
+
+func (x Finding_Effect) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Finding_Effect) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Finding_Effect) Type() protoreflect.EnumType {
+	return &file_api_seampb_admin_proto_enumTypes[0]
+}
+
+func (x Finding_Effect) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Finding_Effect.Descriptor instead.
+func (Finding_Effect) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{4, 0}
+}
+
+type Trouble_Kind int32
+
+const (
+	// The replicas know of no leader.
+	Trouble_LEADERLESS Trouble_Kind = 0
+	// They take no part until the other store has answered.
+	Trouble_WAITING Trouble_Kind = 1
+	// They have stopped at an entry that they cannot apply.
+	Trouble_HALTED Trouble_Kind = 2
+	// Their data is wrong.
+	Trouble_OUTVOTED Trouble_Kind = 3
+	// The rest come from leaders. Their follower on the other store is behind.
+	Trouble_BEHIND Trouble_Kind = 4
+	// What they propose is not applied.
+	Trouble_STALLED Trouble_Kind = 5
+	// Their ranges are frozen for a merge.
+	Trouble_FROZEN Trouble_Kind = 6
+	// Most voters' disks are full.
+	Trouble_FULL Trouble_Kind = 7
+)
+
+// Enum value maps for Trouble_Kind.
+var (
+	Trouble_Kind_name = map[int32]string{
+		0: "LEADERLESS",
+		1: "WAITING",
+		2: "HALTED",
+		3: "OUTVOTED",
+		4: "BEHIND",
+		5: "STALLED",
+		6: "FROZEN",
+		7: "FULL",
+	}
+	Trouble_Kind_value = map[string]int32{
+		"LEADERLESS": 0,
+		"WAITING":    1,
+		"HALTED":     2,
+		"OUTVOTED":   3,
+		"BEHIND":     4,
+		"STALLED":    5,
+		"FROZEN":     6,
+		"FULL":       7,
+	}
+)
+
+func (x Trouble_Kind) Enum() *Trouble_Kind {
+	p := new(Trouble_Kind)
+	*p = x
+	return p
+}
+
+func (x Trouble_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trouble_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (Trouble_Kind) Type() protoreflect.EnumType {
+	return &file_api_seampb_admin_proto_enumTypes[1]
+}
+
+func (x Trouble_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trouble_Kind.Descriptor instead.
+func (Trouble_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type NodeStatus_State int32
 
 const (
@@ -63,11 +187,11 @@ func (x NodeStatus_State) String() string {
 }
 
 func (NodeStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_admin_proto_enumTypes[0].Descriptor()
+	return file_api_seampb_admin_proto_enumTypes[2].Descriptor()
 }
 
 func (NodeStatus_State) Type() protoreflect.EnumType {
-	return &file_api_seampb_admin_proto_enumTypes[0]
+	return &file_api_seampb_admin_proto_enumTypes[2]
 }
 
 func (x NodeStatus_State) Number() protoreflect.EnumNumber {
@@ -76,7 +200,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type InitRequest struct {
@@ -238,10 +362,18 @@ type StatusResponse struct {
 	// By address. Removed nodes are left out once no range names them.
 	Nodes  []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Ranges uint32        `protobuf:"varint,4,opt,name=ranges,proto3" json:"ranges,omitempty"`
-	// Ranges with fewer live voters than they should and could have.
+	// Ranges with fewer working voters than they should and could have.
 	UnderReplicated uint32 `protobuf:"varint,5,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	// Ranges without a majority of voters able to take part.
-	Unavailable   uint32 `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// Ranges that cannot serve, and spans that no known range holds.
+	Unavailable uint32 `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// Ranges on fewer zones or machines than the cluster offers.
+	BadlySpread uint32 `protobuf:"varint,30,opt,name=badly_spread,json=badlySpread,proto3" json:"badly_spread,omitempty"`
+	// Ranges that serve reads and deletes, but refuse to add data.
+	Full uint32 `protobuf:"varint,31,opt,name=full,proto3" json:"full,omitempty"`
+	// The reasons behind those counts, the gravest first.
+	Findings []*Finding `protobuf:"bytes,32,rep,name=findings,proto3" json:"findings,omitempty"`
+	// The nodes that were left out.
+	Departed      []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +450,166 @@ func (x *StatusResponse) GetUnavailable() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetBadlySpread() uint32 {
+	if x != nil {
+		return x.BadlySpread
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFull() uint32 {
+	if x != nil {
+		return x.Full
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetDeparted() []*NodeStatus {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
+}
+
+// Finding is some ranges that fall short in the same way, for the same reason.
+type Finding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Effect Finding_Effect         `protobuf:"varint,1,opt,name=effect,proto3,enum=seam.v1.Finding_Effect" json:"effect,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Count  uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// The first few of them. A span that no known range holds has none.
+	Ranges        []uint64 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_api_seampb_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Finding) GetEffect() Finding_Effect {
+	if x != nil {
+		return x.Effect
+	}
+	return Finding_UNAVAILABLE
+}
+
+func (x *Finding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Finding) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Finding) GetRanges() []uint64 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// Trouble is a store's own account of what has ailed some of its replicas for a while.
+type Trouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Trouble_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.Trouble_Kind" json:"kind,omitempty"`
+	Other uint64                 `protobuf:"varint,2,opt,name=other,proto3" json:"other,omitempty"`
+	// In order.
+	Ranges        []uint64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trouble) Reset() {
+	*x = Trouble{}
+	mi := &file_api_seampb_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trouble) ProtoMessage() {}
+
+func (x *Trouble) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
+func (*Trouble) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Trouble) GetKind() Trouble_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Trouble_LEADERLESS
+}
+
+func (x *Trouble) GetOther() uint64 {
+	if x != nil {
+		return x.Other
+	}
+	return 0
+}
+
+func (x *Trouble) GetRanges() []uint64 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -339,14 +631,16 @@ type NodeStatus struct {
 	Waiting    uint32   `protobuf:"varint,13,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,14,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// A new store has its address, as after a wipe. It may yet return at another.
-	Displaced     bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// It answers gossip, but its peers cannot work with it. It counts as silent or dead.
+	Unusable      bool `protobuf:"varint,30,opt,name=unusable,proto3" json:"unusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_seampb_admin_proto_msgTypes[4]
+	mi := &file_api_seampb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +652,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[4]
+	mi := &file_api_seampb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +665,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetStore() uint64 {
@@ -479,17 +773,29 @@ func (x *NodeStatus) GetDisplaced() bool {
 	return false
 }
 
+func (x *NodeStatus) GetUnusable() bool {
+	if x != nil {
+		return x.Unusable
+	}
+	return false
+}
+
 type InspectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also look for data and staged files that no replica owns.
-	Audit         bool `protobuf:"varint,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit bool `protobuf:"varint,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	// A store that the caller, an admin, is about to declare gone. For a minute,
+	// the node lists it as written off.
+	WriteOff uint64 `protobuf:"varint,30,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
+	// Leave the replicas out.
+	Brief         bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[5]
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +807,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[5]
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,12 +820,26 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InspectRequest) GetAudit() bool {
 	if x != nil {
 		return x.Audit
+	}
+	return false
+}
+
+func (x *InspectRequest) GetWriteOff() uint64 {
+	if x != nil {
+		return x.WriteOff
+	}
+	return 0
+}
+
+func (x *InspectRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -530,16 +850,20 @@ type InspectResponse struct {
 	Addr     string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Replicas []*ReplicaInfo         `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What the audit found.
-	Problems      []string  `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	StagedBytes   int64     `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	Activity      *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
+	Problems    []string  `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	StagedBytes int64     `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	Activity    *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The stores that the node knows to be gone, or about to be declared so.
+	WrittenOff    []uint64 `protobuf:"varint,30,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	Draining      bool     `protobuf:"varint,31,opt,name=draining,proto3" json:"draining,omitempty"`
+	Leaving       bool     `protobuf:"varint,32,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[6]
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +875,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[6]
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +888,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectResponse) GetStore() uint64 {
@@ -609,6 +933,27 @@ func (x *InspectResponse) GetActivity() *Activity {
 	return nil
 }
 
+func (x *InspectResponse) GetWrittenOff() []uint64 {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *InspectResponse) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 // Activity counts what a node has done since it started, as its metrics do.
 type Activity struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +972,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +984,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +997,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -730,7 +1075,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +1087,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +1100,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -782,7 +1127,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +1139,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +1152,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -827,7 +1172,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1184,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1197,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -864,21 +1209,23 @@ func (x *DrainResponse) GetLeaders() uint32 {
 
 type RemoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A store's ID in decimal, or its advertised address.
-	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The store's ID.
+	Store uint64 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	// Declare that a silent store will never return, so that nothing waits for
 	// it. This cannot be undone: if it does return, it sets its data aside and
 	// joins as a new store.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Call off a removal that was not forced.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// End the removal of a leaving store, which no range names any more.
+	Retire        bool `protobuf:"varint,30,opt,name=retire,proto3" json:"retire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1237,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,14 +1250,14 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *RemoveRequest) GetNode() string {
+func (x *RemoveRequest) GetStore() uint64 {
 	if x != nil {
-		return x.Node
+		return x.Store
 	}
-	return ""
+	return 0
 }
 
 func (x *RemoveRequest) GetForce() bool {
@@ -927,17 +1274,22 @@ func (x *RemoveRequest) GetCancel() bool {
 	return false
 }
 
+func (x *RemoveRequest) GetRetire() bool {
+	if x != nil {
+		return x.Retire
+	}
+	return false
+}
+
 type RemoveResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node may be shut down for good when it has no replicas.
-	Node          *NodeStatus `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1301,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,14 +1314,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *RemoveResponse) GetNode() *NodeStatus {
-	if x != nil {
-		return x.Node
-	}
-	return nil
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
@@ -984,14 +1329,45 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\"\x0f\n" +
-	"\rStatusRequest\"\xd0\x01\n" +
+	"\rStatusRequest\"\xe6\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.seam.v1.NodeStatusR\x05nodes\x12\x16\n" +
 	"\x06ranges\x18\x04 \x01(\rR\x06ranges\x12)\n" +
 	"\x10under_replicated\x18\x05 \x01(\rR\x0funderReplicated\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\rR\vunavailable\"\xc9\x03\n" +
+	"\vunavailable\x18\x06 \x01(\rR\vunavailable\x12!\n" +
+	"\fbadly_spread\x18\x1e \x01(\rR\vbadlySpread\x12\x12\n" +
+	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
+	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12/\n" +
+	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\"\xcd\x01\n" +
+	"\aFinding\x12/\n" +
+	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
+	"\x06ranges\x18\x04 \x03(\x04R\x06ranges\"K\n" +
+	"\x06Effect\x12\x0f\n" +
+	"\vUNAVAILABLE\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\x14\n" +
+	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
+	"\fBADLY_SPREAD\x10\x03\"\xd0\x01\n" +
+	"\aTrouble\x12)\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
+	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
+	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\"l\n" +
+	"\x04Kind\x12\x0e\n" +
+	"\n" +
+	"LEADERLESS\x10\x00\x12\v\n" +
+	"\aWAITING\x10\x01\x12\n" +
+	"\n" +
+	"\x06HALTED\x10\x02\x12\f\n" +
+	"\bOUTVOTED\x10\x03\x12\n" +
+	"\n" +
+	"\x06BEHIND\x10\x04\x12\v\n" +
+	"\aSTALLED\x10\x05\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\x06\x12\b\n" +
+	"\x04FULL\x10\a\"\xe5\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -1010,22 +1386,29 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\awaiting\x18\r \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
 	"waitingFor\x12\x1c\n" +
-	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\"1\n" +
+	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\x12\x1a\n" +
+	"\bunusable\x18\x1e \x01(\bR\bunusable\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +
 	"\x06SILENT\x10\x01\x12\b\n" +
 	"\x04DEAD\x10\x02\x12\b\n" +
-	"\x04GONE\x10\x03\"&\n" +
+	"\x04GONE\x10\x03\"Y\n" +
 	"\x0eInspectRequest\x12\x14\n" +
-	"\x05audit\x18\x01 \x01(\bR\x05audit\"\xdb\x01\n" +
+	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
+	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05brief\"\xb2\x02\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
 	"\breplicas\x18\x03 \x03(\v2\x14.seam.v1.ReplicaInfoR\breplicas\x12\x1a\n" +
 	"\bproblems\x18\x04 \x03(\tR\bproblems\x12!\n" +
 	"\fstaged_bytes\x18\x05 \x01(\x03R\vstagedBytes\x12-\n" +
-	"\bactivity\x18\x06 \x01(\v2\x11.seam.v1.ActivityR\bactivity\"\xd9\x02\n" +
+	"\bactivity\x18\x06 \x01(\v2\x11.seam.v1.ActivityR\bactivity\x12\x1f\n" +
+	"\vwritten_off\x18\x1e \x03(\x04R\n" +
+	"writtenOff\x12\x1a\n" +
+	"\bdraining\x18\x1f \x01(\bR\bdraining\x12\x18\n" +
+	"\aleaving\x18  \x01(\bR\aleaving\"\xd9\x02\n" +
 	"\bActivity\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12%\n" +
 	"\x0efollower_reads\x18\x02 \x01(\x04R\rfollowerReads\x12\x16\n" +
@@ -1042,13 +1425,13 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"Q\n" +
-	"\rRemoveRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"q\n" +
+	"\rRemoveRequest\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"9\n" +
-	"\x0eRemoveResponse\x12'\n" +
-	"\x04node\x18\x01 \x01(\v2\x13.seam.v1.NodeStatusR\x04node2\xa8\x02\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
+	"\x06retire\x18\x1e \x01(\bR\x06retireJ\x04\b\x01\x10\x02\"\x10\n" +
+	"\x0eRemoveResponse2\xa8\x02\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
@@ -1068,48 +1451,55 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 	return file_api_seampb_admin_proto_rawDescData
 }
 
-var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_seampb_admin_proto_goTypes = []any{
-	(NodeStatus_State)(0),   // 0: seam.v1.NodeStatus.State
-	(*InitRequest)(nil),     // 1: seam.v1.InitRequest
-	(*InitResponse)(nil),    // 2: seam.v1.InitResponse
-	(*StatusRequest)(nil),   // 3: seam.v1.StatusRequest
-	(*StatusResponse)(nil),  // 4: seam.v1.StatusResponse
-	(*NodeStatus)(nil),      // 5: seam.v1.NodeStatus
-	(*InspectRequest)(nil),  // 6: seam.v1.InspectRequest
-	(*InspectResponse)(nil), // 7: seam.v1.InspectResponse
-	(*Activity)(nil),        // 8: seam.v1.Activity
-	(*Histogram)(nil),       // 9: seam.v1.Histogram
-	(*DrainRequest)(nil),    // 10: seam.v1.DrainRequest
-	(*DrainResponse)(nil),   // 11: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),   // 12: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),  // 13: seam.v1.RemoveResponse
-	(*ReplicaInfo)(nil),     // 14: seam.v1.ReplicaInfo
+	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
+	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
+	(NodeStatus_State)(0),   // 2: seam.v1.NodeStatus.State
+	(*InitRequest)(nil),     // 3: seam.v1.InitRequest
+	(*InitResponse)(nil),    // 4: seam.v1.InitResponse
+	(*StatusRequest)(nil),   // 5: seam.v1.StatusRequest
+	(*StatusResponse)(nil),  // 6: seam.v1.StatusResponse
+	(*Finding)(nil),         // 7: seam.v1.Finding
+	(*Trouble)(nil),         // 8: seam.v1.Trouble
+	(*NodeStatus)(nil),      // 9: seam.v1.NodeStatus
+	(*InspectRequest)(nil),  // 10: seam.v1.InspectRequest
+	(*InspectResponse)(nil), // 11: seam.v1.InspectResponse
+	(*Activity)(nil),        // 12: seam.v1.Activity
+	(*Histogram)(nil),       // 13: seam.v1.Histogram
+	(*DrainRequest)(nil),    // 14: seam.v1.DrainRequest
+	(*DrainResponse)(nil),   // 15: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),   // 16: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),  // 17: seam.v1.RemoveResponse
+	(*ReplicaInfo)(nil),     // 18: seam.v1.ReplicaInfo
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
-	5,  // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
-	0,  // 1: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	14, // 2: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	8,  // 3: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	9,  // 4: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	9,  // 5: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	5,  // 6: seam.v1.RemoveResponse.node:type_name -> seam.v1.NodeStatus
-	1,  // 7: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	3,  // 8: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	6,  // 9: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	10, // 10: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	12, // 11: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	2,  // 12: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	4,  // 13: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	7,  // 14: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	11, // 15: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	13, // 16: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
+	7,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
+	9,  // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
+	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
+	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
+	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
+	18, // 6: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	12, // 7: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	13, // 8: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	13, // 9: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	3,  // 10: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	5,  // 11: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	10, // 12: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	14, // 13: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	16, // 14: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	4,  // 15: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	6,  // 16: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	11, // 17: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	15, // 18: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	17, // 19: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -1123,8 +1513,8 @@ func file_api_seampb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

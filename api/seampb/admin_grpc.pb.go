@@ -45,8 +45,8 @@ type AdminClient interface {
 	// Drain moves leaders off the node that is called, and keeps new ones away
 	// until it restarts. It waits a few seconds at most, and is safe to repeat.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
-	// Remove decommissions a node, through any node. It returns at once: repeat
-	// it to follow the progress.
+	// Remove records, through any node, that a store is leaving or gone. It only
+	// records: "seam node remove" first proves that the ranges can do without it.
 	Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*RemoveResponse, error)
 }
 
@@ -124,8 +124,8 @@ type AdminServer interface {
 	// Drain moves leaders off the node that is called, and keeps new ones away
 	// until it restarts. It waits a few seconds at most, and is safe to repeat.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
-	// Remove decommissions a node, through any node. It returns at once: repeat
-	// it to follow the progress.
+	// Remove records, through any node, that a store is leaving or gone. It only
+	// records: "seam node remove" first proves that the ranges can do without it.
 	Remove(context.Context, *RemoveRequest) (*RemoveResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }

@@ -3,6 +3,7 @@
 package seampb
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/seamkv/seam/internal/keys"
@@ -59,6 +60,17 @@ func (d *Descriptor) HasMajority(match func(*Member) bool) bool {
 		}
 	}
 	return true
+}
+
+// Name is what an operator calls the node: its address, or failing that its ID.
+func (n *NodeStatus) Name() string {
+	switch {
+	case n.GetAddr() == "":
+		return fmt.Sprint(n.GetStore())
+	case n.Displaced:
+		return fmt.Sprintf("%d (the store that was at %s)", n.Store, n.Addr)
+	}
+	return n.Addr
 }
 
 // Key returns the key that decides which range a request goes to.

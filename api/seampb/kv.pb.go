@@ -968,6 +968,9 @@ type Read struct {
 	// range by asking the ranges beyond. It then gives their largest timestamp and
 	// the sum of their counts. It may stop at the end of any of them.
 	Relay bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Has a BOUNDS return the replica's account of itself too. If the read is
+	// CURRENT, a majority has thereby confirmed the descriptor.
+	Describe bool `protobuf:"varint,30,opt,name=describe,proto3" json:"describe,omitempty"`
 	// Makes a current BOUNDS a step in fixing the timestamp of a scan.
 	Fix           *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1063,6 +1066,13 @@ func (x *Read) GetMaxBytes() uint32 {
 func (x *Read) GetRelay() bool {
 	if x != nil {
 		return x.Relay
+	}
+	return false
+}
+
+func (x *Read) GetDescribe() bool {
+	if x != nil {
+		return x.Describe
 	}
 	return false
 }
@@ -1241,7 +1251,7 @@ type Response struct {
 	Resume []byte `protobuf:"bytes,11,opt,name=resume,proto3" json:"resume,omitempty"`
 	// The scan stopped at a limit, so a live key is known to follow.
 	More bool `protobuf:"varint,12,opt,name=more,proto3" json:"more,omitempty"`
-	// The range after a RangeOp.
+	// The range after a RangeOp, or as a read that asks to describe it found it.
 	Replica *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The read was answered by a replica that did not lead its range.
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
@@ -1851,7 +1861,18 @@ type ReplicaInfo struct {
 	// Snapshots that the replica has installed since its node started.
 	Snapshots uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The most that a snapshot would carry: live data, history, tombstones and request records.
-	StoredBytes   int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// From the leader: the stores whose replicas are out of reach, far behind, or do
+	// not count in full since a restart.
+	Behind []uint64 `protobuf:"varint,30,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// From the leader: the last entry of its log, as of a moment ago.
+	Proposed uint64 `protobuf:"varint,31,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// Why the replica has stopped applying its log, if it has.
+	Halted string `protobuf:"bytes,50,opt,name=halted,proto3" json:"halted,omitempty"`
+	// From the leader: most voters' disks are full, so it refuses to add data.
+	Full bool `protobuf:"varint,33,opt,name=full,proto3" json:"full,omitempty"`
+	// The replica's data was found to differ from the others'.
+	Outvoted      bool `protobuf:"varint,34,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1961,6 +1982,41 @@ func (x *ReplicaInfo) GetStoredBytes() int64 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetBehind() []uint64 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetProposed() uint64 {
+	if x != nil {
+		return x.Proposed
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetHalted() string {
+	if x != nil {
+		return x.Halted
+	}
+	return ""
+}
+
+func (x *ReplicaInfo) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *ReplicaInfo) GetOutvoted() bool {
+	if x != nil {
+		return x.Outvoted
+	}
+	return false
 }
 
 type RoutesRequest struct {
@@ -2223,7 +2279,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +
 	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\x94\x03\n" +
+	"\aGREATER\x10\x03\"\xb0\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2233,7 +2289,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12\x14\n" +
-	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1e\n" +
+	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1a\n" +
+	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1e\n" +
 	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
@@ -2338,7 +2395,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc9\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc5\x03\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2353,7 +2410,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"waitingFor\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
 	" \x01(\rR\tsnapshots\x12!\n" +
-	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\"M\n" +
+	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12\x16\n" +
+	"\x06behind\x18\x1e \x03(\x04R\x06behind\x12\x1a\n" +
+	"\bproposed\x18\x1f \x01(\x04R\bproposed\x12\x16\n" +
+	"\x06halted\x182 \x01(\tR\x06halted\x12\x12\n" +
+	"\x04full\x18! \x01(\bR\x04full\x12\x1a\n" +
+	"\boutvoted\x18\" \x01(\bR\boutvoted\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

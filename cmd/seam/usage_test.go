@@ -24,7 +24,6 @@ func TestUsageErrors(t *testing.T) {
 		"add k -1 --min":                   "needs an argument",
 		"get k --at yesterday":             "a time ago such as -2s",
 		"range split":                      "missing KEY",
-		"node drain db --insecure":         "neither HOST:PORT nor an ID",
 		"certs":                            "missing HOST",
 		"local --nodes 0":                  "--nodes",
 		"local --set x=1":                  "unknown setting",

@@ -163,20 +163,6 @@ func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
 	})
 }
 
-// Remove starts, follows or calls off the removal of a node.
-func (c *Client) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
-	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RemoveResponse, error) {
-		return seampb.NewAdminClient(conn).Remove(ctx, req)
-	})
-}
-
-// Drain moves leaders off the node at addr, or lets them return.
-func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
-	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.DrainResponse, error) {
-		return seampb.NewAdminClient(conn).Drain(ctx, req)
-	})
-}
-
 // Inspect describes the replicas of the node at addr.
 func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error) {
 	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InspectResponse, error) {

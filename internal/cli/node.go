@@ -1,160 +1,194 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/inquiry"
 	"github.com/seamkv/seam/internal/sleep"
 )
 
 func newNode() *cobra.Command {
-	return group("node", "Drain or remove a node", []*cobra.Command{newDrain(), newRemove()})
+	return group("node", "List, drain or remove nodes", []*cobra.Command{newNodeList(), newDrain(), newRemove()})
+}
+
+func newNodeList() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "list",
+		Short: "List the nodes",
+	}, requestTimeout, func(ctx context.Context, s *session, _ []string) error {
+		r, err := s.admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return printJSON(s.out, describeCluster(r).Nodes)
+		}
+		return nodeTable(s.out, describeCluster(r).Nodes).Flush()
+	})
+}
+
+// findNode returns the node that a command names, or else the one that it is aimed at.
+func (s *session) findNode(ctx context.Context, args []string, find func(*seampb.StatusResponse, string) (*seampb.NodeStatus, error)) (*seampb.NodeStatus, error) {
+	if len(args) == 0 && len(s.endpoints) > 1 {
+		return nil, invalid(errors.New("there are several endpoints: name the node"))
+	}
+	status, err := s.admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(args) == 0 {
+		args = []string{fmt.Sprint(status.Store)}
+	}
+	return find(status, args[0])
 }
 
 func newDrain() *cobra.Command {
-	req := new(seampb.DrainRequest)
+	var cancel bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "drain [NODE]",
 		Short: "Move leaders off a node, so that it can be stopped unnoticed",
 		Long: `Move leaders off a node, and keep them away until it restarts. It keeps its
-replicas. NODE is an address or an ID; the default is the one endpoint given.`,
+replicas. NODE is an address, an ID or a machine's name; the default is the one
+endpoint given.
+
+It refuses if a range would have no majority without the node. If a range needs
+either this node or another that is drained, it drains and warns you ("can_stop" is
+false in JSON).`,
 	}, time.Minute, func(ctx context.Context, s *session, args []string) error {
-		addr, err := s.resolve(ctx, args)
+		node, err := s.findNode(ctx, args, admin.Find)
 		if err != nil {
 			return err
 		}
-		var leaders uint32
-		err = s.countDown(ctx, "Moving leaders", "leader", func() (uint32, error) {
-			r, err := s.admin.Drain(ctx, addr, req)
-			if leaders = r.GetLeaders(); req.Cancel {
-				return 0, err
-			}
-			return leaders, err
-		})
+		if !cancel {
+			return s.drain(ctx, node)
+		}
+		r, err := s.admin.Drain(ctx, node.Addr, &seampb.DrainRequest{Cancel: true})
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"addr": addr, "leaders": leaders}
-		if req.Cancel {
-			return s.print(result, "%s takes leaders again.", addr)
-		}
-		return s.print(result, "%s leads no ranges, and can be stopped.", addr)
+		return s.print(map[string]any{"addr": node.Addr, "leaders": r.Leaders}, "%s takes leaders again.", node.Addr)
 	})
-	cmd.Flags().BoolVar(&req.Cancel, "cancel", false, "let the node take leaders again")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "let the node take leaders again")
 	return cmd
 }
 
-// resolve returns the address of the node that a command names or is aimed at.
-func (s *session) resolve(ctx context.Context, args []string) (string, error) {
-	if len(args) == 0 {
-		if len(s.endpoints) > 1 {
-			return "", invalid(errors.New("there are several endpoints: name the node"))
+func (s *session) drain(ctx context.Context, node *seampb.NodeStatus) error {
+	if err := s.admin.MayStop(ctx, node); err != nil && !errors.Is(err, inquiry.ErrOthersDrain) {
+		return err
+	}
+	count := s.countDown("Moving leaders")
+	defer count.clear()
+	for left := uint32(0); ; sleep.For(ctx, 250*time.Millisecond) {
+		r, err := s.admin.Drain(ctx, node.Addr, &seampb.DrainRequest{})
+		if err != nil && left > 0 && ctx.Err() != nil {
+			return fmt.Errorf("the node still has %s", plural(left, "leader"))
+		} else if err != nil {
+			return err
 		}
-		return s.endpoints[0], nil
-	}
-	store, err := strconv.ParseUint(args[0], 10, 64)
-	if err != nil {
-		if _, _, err := net.SplitHostPort(args[0]); err != nil {
-			return "", invalid(fmt.Errorf("node %q is neither HOST:PORT nor an ID", args[0]))
+		if left = r.Leaders; left == 0 {
+			break
 		}
-		return args[0], nil
+		count.show(left)
 	}
-	status, err := s.admin.Status(ctx)
-	if err != nil {
-		return "", err
+	// This is the answer that counts: from now on, other operators see the drain.
+	err := s.admin.MayStop(ctx, node)
+	count.clear()
+	result := map[string]any{"addr": node.Addr, "leaders": 0, "can_stop": err == nil}
+	switch {
+	case errors.Is(err, inquiry.ErrOthersDrain):
+		return s.print(result, "%s leads no ranges. Do not stop both: %v.", node.Addr, err)
+	case err != nil:
+		return fmt.Errorf("%s is drained, but must keep running: %w", node.Addr, err)
 	}
-	if addr := admin.Addr(status, store); addr != "" && addr != args[0] {
-		return addr, nil
-	}
-	return "", fmt.Errorf(`no node has the ID %d: see "seam status"`, store)
+	return s.print(result, "%s leads no ranges, and can be stopped.", node.Addr)
 }
 
 func newRemove() *cobra.Command {
-	req := new(seampb.RemoveRequest)
-	var noWait bool
+	var force, cancel, noWait bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "remove NODE",
 		Short: "Move all replicas off a node, for good",
-		Long: `Move all replicas off a node, and wait until it can be shut down for good. NODE
-is an address or an ID. The move goes on if this command is interrupted, and
-running it again shows the progress.
+		Long: `Move all replicas off a node, and wait until every range has confirmed that it can
+be shut down for good. NODE is an address, an ID or a machine's name. The move goes
+on if this command is interrupted: run it again to finish the removal.
 
 With --force, declare that a node which is down will never return, so that no
 restarted replica waits for it. Do that only if its disk is lost, or no other
-node's disk was restored from a copy: see "Lose a majority" in docs/operations.md.`,
+node's disk was restored from a copy. It refuses unless most replicas of every range
+answer: see "Lose a majority" in docs/operations.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
-		req.Node = args[0]
-		r, err := s.admin.Remove(ctx, req)
+		find := admin.Find
+		if force {
+			find = admin.FindDown
+		}
+		node, err := s.findNode(ctx, args, find)
 		if err != nil {
 			return err
 		}
-		node, name := r.Node, cmp.Or(r.Node.Addr, args[0])
 		switch {
-		case req.Cancel:
-			return s.print(describeNode(node), "%s stays in the cluster.", name)
-		case req.Force:
-			return s.print(describeNode(node), "%s is declared gone. Its %s will be rebuilt on other nodes.", name, plural(node.Replicas, "replica"))
-		case noWait:
-			return s.print(describeNode(node), "%s is leaving, and has %s left.", name, plural(node.Replicas, "replica"))
-		}
-		err = s.countDown(ctx, "Moving replicas", "replica", func() (uint32, error) {
-			status, err := s.admin.Status(ctx)
-			node.Replicas, node.Leaders = 0, 0 // an empty node that is down is not listed
-			for _, n := range status.GetNodes() {
-				if n.Store == node.Store {
-					node = n
-				}
+		case cancel:
+			if err := s.admin.Stay(ctx, node); err != nil {
+				return err
 			}
-			return node.Replicas, err
-		})
-		if err != nil {
-			return err
+			node.Leaving = false
+			return s.print(describeNode(node), "%s stays in the cluster.", node.Name())
+		case force:
+			if err := s.admin.DeclareGone(ctx, node); err != nil {
+				return err
+			}
+			node.State = seampb.NodeStatus_GONE
+			return s.print(describeNode(node), "%s is declared gone. Its %s will be rebuilt on other nodes.", node.Name(), plural(node.Replicas, "replica"))
 		}
-		return s.print(describeNode(node), "%s has no replicas, and can be shut down for good.", name)
+		return s.remove(ctx, node, noWait)
 	})
-	cmd.Flags().BoolVar(&req.Force, "force", false, "declare that a node which is down will never return")
-	cmd.Flags().BoolVar(&req.Cancel, "cancel", false, "call off a removal that was not forced")
+	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the move has begun")
 	cmd.MarkFlagsMutuallyExclusive("force", "cancel")
 	return cmd
 }
 
-// countDown polls until nothing is left. It shows a bar on a terminal, and
-// otherwise a line every few seconds.
-func (s *session) countDown(ctx context.Context, doing, noun string, poll func() (left uint32, err error)) error {
-	bar := s.progress(doing)
-	defer bar.clear()
-	var most, last uint32
-	var told time.Time
-	for {
-		left, err := poll()
-		if err == nil && left == 0 {
-			return nil
-		}
-		if err == nil {
-			most, last = max(most, left), left
-			bar.update(int(most-left), int(left))
-			if !s.json && !isTerminal(s.err) && time.Since(told) > 5*time.Second {
-				fmt.Fprintf(s.out, "%s: %d left\n", doing, left)
-				told = time.Now()
-			}
-			sleep.For(ctx, 250*time.Millisecond)
-			err = ctx.Err()
-		}
-		if err != nil && ctx.Err() != nil && last > 0 {
-			return fmt.Errorf("the node still has %s", plural(last, noun))
-		}
-		if err != nil {
-			return err
-		}
+func (s *session) remove(ctx context.Context, node *seampb.NodeStatus, noWait bool) error {
+	if err := s.admin.Leave(ctx, node); err != nil {
+		return err
+	}
+	if node.Leaving = true; noWait {
+		return s.print(describeNode(node), "%s is leaving, and has %s left.", node.Name(), plural(node.Replicas, "replica"))
+	}
+	count := s.countDown("Moving replicas")
+	err := s.admin.Retire(ctx, node, count.show)
+	if count.clear(); err != nil {
+		return err
+	}
+	node.State, node.Replicas, node.Leaders = seampb.NodeStatus_GONE, 0, 0
+	return s.print(describeNode(node), "%s has no replicas, and can be shut down for good.", node.Name())
+}
+
+// A countDown shows a bar on a terminal, and otherwise a line every few seconds.
+type countDown struct {
+	*progress
+	s     *session
+	doing string
+	most  uint32
+	told  time.Time
+}
+
+func (s *session) countDown(doing string) *countDown {
+	return &countDown{progress: s.progress(doing), s: s, doing: doing}
+}
+
+func (c *countDown) show(left uint32) {
+	c.most = max(c.most, left)
+	c.update(int(c.most-left), int(left))
+	if !c.s.json && !isTerminal(c.s.err) && time.Since(c.told) > 5*time.Second {
+		fmt.Fprintf(c.s.out, "%s: %d left\n", c.doing, left)
+		c.told = time.Now()
 	}
 }

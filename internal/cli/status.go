@@ -17,11 +17,36 @@ import (
 )
 
 type statusJSON struct {
-	Cluster         string     `json:"cluster"`
-	Nodes           []nodeJSON `json:"nodes"`
-	Ranges          uint32     `json:"ranges"`
-	UnderReplicated uint32     `json:"under_replicated"`
-	Unavailable     uint32     `json:"unavailable"`
+	Cluster         string        `json:"cluster"`
+	Nodes           []nodeJSON    `json:"nodes"`
+	Ranges          uint32        `json:"ranges"`
+	UnderReplicated uint32        `json:"under_replicated"`
+	Unavailable     uint32        `json:"unavailable"`
+	Full            uint32        `json:"full"`
+	BadlySpread     uint32        `json:"badly_spread"`
+	Findings        []findingJSON `json:"findings"`
+}
+
+type findingJSON struct {
+	Effect string `json:"effect"`
+	Reason string `json:"reason"`
+	Count  uint32 `json:"count"`
+	// Ranges are the first few.
+	Ranges []uint64 `json:"ranges,omitempty"`
+}
+
+func (f findingJSON) String() string {
+	ids := make([]string, len(f.Ranges))
+	for i, id := range f.Ranges {
+		ids[i] = fmt.Sprint(id)
+	}
+	if len(ids) < int(f.Count) {
+		ids = append(ids, "...")
+	}
+	if len(f.Ranges) == 0 {
+		return fmt.Sprintf("%s: %s.", strings.ToUpper(f.Effect), f.Reason)
+	}
+	return fmt.Sprintf("%s: %s (%s): %s.", strings.ToUpper(f.Effect), plural(f.Count, "range"), strings.Join(ids, ", "), f.Reason)
 }
 
 type nodeJSON struct {
@@ -46,7 +71,10 @@ func describeNode(n *seampb.NodeStatus) nodeJSON {
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
-	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable}
+	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}}
+	for _, f := range r.Findings {
+		status.Findings = append(status.Findings, findingJSON{admin.Effect(f), f.Reason, f.Count, f.Ranges})
+	}
 	for _, n := range r.Nodes {
 		node := describeNode(n)
 		for _, store := range n.WaitingFor {
@@ -73,17 +101,30 @@ func newStatus() *cobra.Command {
 	})
 }
 
-func (c statusJSON) write(w io.Writer) error {
+func nodeTable(w io.Writer, nodes []nodeJSON) table {
 	t := newTable(w, "ID", "ADDRESS", "STATE", "ZONE", "MACHINE", "REPLICAS", "LEADERS", "REQ/S")
-	live := 0
-	for _, n := range c.Nodes {
+	for _, n := range nodes {
 		t.row(n.ID, n.Addr, n.State, n.Zone, n.Machine, n.Replicas, n.Leaders, n.Load)
+	}
+	return t
+}
+
+func (c statusJSON) write(w io.Writer) error {
+	const shown = 12
+	t, live := nodeTable(w, c.Nodes), 0
+	for _, n := range c.Nodes {
 		if n.Live {
 			live++
 		}
 	}
 	fmt.Fprintf(t, "\n%d of %s live. %s: %d under-replicated, %d unavailable.\n",
 		live, plural(len(c.Nodes), "node"), plural(c.Ranges, "range"), c.UnderReplicated, c.Unavailable)
+	for _, f := range c.Findings[:min(shown, len(c.Findings))] {
+		fmt.Fprintln(t, f)
+	}
+	if len(c.Findings) > shown {
+		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
+	}
 	waiting := false
 	for _, n := range c.Nodes {
 		if n.Live && len(n.WaitingFor) > 0 {

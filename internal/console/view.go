@@ -15,14 +15,21 @@ import (
 
 type clusterView struct {
 	// Time and Interval are in milliseconds.
-	Time            int64       `json:"time"`
-	Interval        int64       `json:"interval"`
-	Cluster         string      `json:"cluster"`
-	Via             string      `json:"via"`
-	UnderReplicated uint32      `json:"underReplicated"`
-	Unavailable     uint32      `json:"unavailable"`
-	Nodes           []nodeView  `json:"nodes"`
-	Ranges          []rangeView `json:"ranges"`
+	Time            int64         `json:"time"`
+	Interval        int64         `json:"interval"`
+	Cluster         string        `json:"cluster"`
+	Via             string        `json:"via"`
+	UnderReplicated uint32        `json:"underReplicated"`
+	Unavailable     uint32        `json:"unavailable"`
+	Findings        []findingView `json:"findings"`
+	Nodes           []nodeView    `json:"nodes"`
+	Ranges          []rangeView   `json:"ranges"`
+}
+
+type findingView struct {
+	Effect string `json:"effect"`
+	Reason string `json:"reason"`
+	Count  uint32 `json:"count"`
 }
 
 type nodeView struct {
@@ -63,7 +70,10 @@ type replicaView struct {
 
 func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	v := clusterView{Time: at.UnixMilli(), Interval: interval(s).Milliseconds(), Cluster: s.Status.Cluster, Via: s.Addr(s.Status.Store),
-		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Nodes: []nodeView{}, Ranges: []rangeView{}}
+		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}}
+	for _, f := range s.Status.Findings {
+		v.Findings = append(v.Findings, findingView{admin.Effect(f), f.Reason, f.Count})
+	}
 	for _, n := range s.Nodes {
 		state := admin.State(n.NodeStatus)
 		if n.Report == nil && n.State == seampb.NodeStatus_LIVE {

@@ -199,6 +199,16 @@ func (t *Table) Span(span keys.Span, limit int) (routes []*seampb.Route) {
 	return routes
 }
 
+// Gaps returns the parts of a span that no known route covers, in order.
+func (t *Table) Gaps(span keys.Span) (gaps []keys.Span) {
+	for p := range t.index.Load().Overlapping(span) {
+		if p.Value == nil {
+			gaps = append(gaps, p.Intersect(span))
+		}
+	}
+	return gaps
+}
+
 // Changes returns the routes learned after the position since and not wholly
 // superseded by now, oldest first, and the position to go on from. Position 0
 // is the beginning, and a limit of 0 is no limit.

@@ -31,6 +31,9 @@ const (
 	Mark_LEAVING Mark_Kind = 1
 	// Final, whatever its version.
 	Mark_GONE Mark_Kind = 2
+	// The ranges have confirmed that the leaving store holds nothing. Nothing waits for it
+	// any more, though it may go on running. Only GONE overrides this.
+	Mark_RETIRED Mark_Kind = 3
 )
 
 // Enum value maps for Mark_Kind.
@@ -39,11 +42,13 @@ var (
 		0: "NONE",
 		1: "LEAVING",
 		2: "GONE",
+		3: "RETIRED",
 	}
 	Mark_Kind_value = map[string]int32{
 		"NONE":    0,
 		"LEAVING": 1,
 		"GONE":    2,
+		"RETIRED": 3,
 	}
 )
 
@@ -284,9 +289,14 @@ type Usage struct {
 	// Stores that this one cannot use. The failure detector takes seconds longer, or never knows.
 	Missed []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	// The bytes of its replicas that are not garbage, and the size and free space of its disk.
-	DataBytes     int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	DiskBytes     int64 `protobuf:"varint,41,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	FreeBytes     int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	DataBytes int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	DiskBytes int64 `protobuf:"varint,41,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// Each replica is named a few times at most, so all stores' lists together are
+	// no longer than the directory.
+	Troubles []*seampb.Trouble `protobuf:"bytes,30,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// The store's disk has stopped answering.
+	Stalled       bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +406,20 @@ func (x *Usage) GetFreeBytes() int64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetTroubles() []*seampb.Trouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+func (x *Usage) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // Mark is an operator's word about a store, or that of the node which set it aside.
@@ -1027,7 +1051,7 @@ var File_internal_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x13api/seampb/kv.proto\"l\n" +
+	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"l\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1044,7 +1068,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xc1\x02\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\x89\x03\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1060,14 +1084,17 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18) \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18* \x01(\x03R\tfreeBytes\"|\n" +
+	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12,\n" +
+	"\btroubles\x18\x1e \x03(\v2\x10.seam.v1.TroubleR\btroubles\x12\x18\n" +
+	"\astalled\x18\x1f \x01(\bR\astalled\"\x89\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\"'\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\"4\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"\xa4\x01\n" +
+	"\x04GONE\x10\x02\x12\v\n" +
+	"\aRETIRED\x10\x03\"\xa4\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1126,41 +1153,43 @@ func file_internal_membership_membership_proto_rawDescGZIP() []byte {
 var file_internal_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_membership_membership_proto_goTypes = []any{
-	(Mark_Kind)(0),       // 0: seam.membership.v1.Mark.Kind
-	(*Identity)(nil),     // 1: seam.membership.v1.Identity
-	(*Facts)(nil),        // 2: seam.membership.v1.Facts
-	(*Usage)(nil),        // 3: seam.membership.v1.Usage
-	(*Mark)(nil),         // 4: seam.membership.v1.Mark
-	(*Tenure)(nil),       // 5: seam.membership.v1.Tenure
-	(*Credentials)(nil),  // 6: seam.membership.v1.Credentials
-	(*Record)(nil),       // 7: seam.membership.v1.Record
-	(*Records)(nil),      // 8: seam.membership.v1.Records
-	(*Greeting)(nil),     // 9: seam.membership.v1.Greeting
-	(*Welcome)(nil),      // 10: seam.membership.v1.Welcome
-	(*Cursor)(nil),       // 11: seam.membership.v1.Cursor
-	(*News)(nil),         // 12: seam.membership.v1.News
-	(*seampb.Route)(nil), // 13: seam.v1.Route
+	(Mark_Kind)(0),         // 0: seam.membership.v1.Mark.Kind
+	(*Identity)(nil),       // 1: seam.membership.v1.Identity
+	(*Facts)(nil),          // 2: seam.membership.v1.Facts
+	(*Usage)(nil),          // 3: seam.membership.v1.Usage
+	(*Mark)(nil),           // 4: seam.membership.v1.Mark
+	(*Tenure)(nil),         // 5: seam.membership.v1.Tenure
+	(*Credentials)(nil),    // 6: seam.membership.v1.Credentials
+	(*Record)(nil),         // 7: seam.membership.v1.Record
+	(*Records)(nil),        // 8: seam.membership.v1.Records
+	(*Greeting)(nil),       // 9: seam.membership.v1.Greeting
+	(*Welcome)(nil),        // 10: seam.membership.v1.Welcome
+	(*Cursor)(nil),         // 11: seam.membership.v1.Cursor
+	(*News)(nil),           // 12: seam.membership.v1.News
+	(*seampb.Trouble)(nil), // 13: seam.v1.Trouble
+	(*seampb.Route)(nil),   // 14: seam.v1.Route
 }
 var file_internal_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	0,  // 1: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	5,  // 2: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	2,  // 3: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 4: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 5: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	7,  // 6: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 7: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	7,  // 8: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 9: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	7,  // 10: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	11, // 11: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	13, // 12: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	7,  // 13: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	0,  // 2: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
+	5,  // 3: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	2,  // 4: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	4,  // 5: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	5,  // 6: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	7,  // 7: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 8: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	7,  // 9: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 10: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	7,  // 11: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	11, // 12: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	14, // 13: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	7,  // 14: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membership_proto_init() }

@@ -110,10 +110,11 @@ func (m *Membership) publish(now time.Time) {
 	}
 }
 
-// startles reports whether a peer has been missed or found, or the replicas have
-// doubled or halved, as they do only while a cluster grows.
+// startles reports whether a peer has been missed or found, a trouble has begun or ended,
+// or the replicas have doubled or halved, as they do only while a cluster grows.
 func startles(now, was *Usage) bool {
-	return !slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
+	return len(now.Troubles) != len(was.Troubles) || now.Stalled != was.Stalled ||
+		!slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
 }
 
 // differs ignores a change of load within a twentieth, of delay within a quarter and a

@@ -124,8 +124,10 @@ func sameButForUsage(a, b *Facts) bool {
 }
 
 func (m *Mark) overrides(old *Mark) bool {
-	if gone, wasGone := m.GetKind() == Mark_GONE, old.GetKind() == Mark_GONE; gone != wasGone {
-		return gone
+	for _, final := range []Mark_Kind{Mark_GONE, Mark_RETIRED} {
+		if is, was := m.GetKind() == final, old.GetKind() == final; is != was {
+			return is
+		}
 	}
 	return cmp.Or(cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
 }
@@ -253,6 +255,8 @@ func (r *roster) view(now time.Time) *View {
 		switch death := e.silentSince.Add(r.deadAfter); {
 		case e.gone() && e.goneAt <= r.saved:
 			m.Status = placement.Gone
+		case e.Mark.GetKind() == Mark_RETIRED:
+			m.Status, m.Leaving = placement.Gone, true
 		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
 			m.Status, m.Displaced = placement.Dead, true
 		case e.silentSince.IsZero():

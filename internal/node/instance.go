@@ -31,11 +31,12 @@ const (
 
 // instance is one opening of a store, with all that depends on its ID.
 type instance struct {
-	n       *Node
-	id      uint64
-	store   *store.Running
-	witness *witness.File
-	space   spaceVerdict
+	n        *Node
+	id       uint64
+	store    *store.Running
+	witness  *witness.File
+	space    spaceVerdict
+	troubles troubles
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -93,6 +94,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.links.Store(l)
 	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
+	in.every(retireEvery, in.retire)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil
 }
@@ -161,6 +163,7 @@ func (in *instance) facts() *membership.Facts {
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		DelayMicros: uint32(in.store.Delay().Microseconds()), Missed: in.store.Missed(),
+		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(),
 	}
 	disk := in.n.diskUsage()
 	usage.DataBytes, usage.DiskBytes, usage.FreeBytes = stats.DataBytes, int64(disk.TotalBytes), int64(disk.AvailBytes)

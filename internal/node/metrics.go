@@ -148,8 +148,10 @@ func (s scrape) server(srv *server.Server) {
 func (s scrape) cluster(status *seampb.StatusResponse) {
 	const help = ", as this node knows the whole cluster."
 	s.gauge("cluster_ranges", "Ranges"+help, float64(status.GetRanges()))
-	s.gauge("cluster_ranges_under_replicated", "Ranges with too few live voters"+help, float64(status.GetUnderReplicated()))
-	s.gauge("cluster_ranges_unavailable", "Ranges without a majority"+help, float64(status.GetUnavailable()))
+	s.gauge("cluster_ranges_under_replicated", "Ranges with too few working voters"+help, float64(status.GetUnderReplicated()))
+	s.gauge("cluster_ranges_unavailable", "Ranges that cannot serve, and spans that no known range holds"+help, float64(status.GetUnavailable()))
+	s.gauge("cluster_ranges_full", "Ranges that refuse to add data"+help, float64(status.GetFull()))
+	s.gauge("cluster_ranges_badly_spread", "Ranges on fewer zones or machines than there are"+help, float64(status.GetBadlySpread()))
 	counts := map[seampb.NodeStatus_State]float64{}
 	for _, node := range status.GetNodes() {
 		counts[node.State]++

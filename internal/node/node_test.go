@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -211,10 +210,11 @@ func TestDeadNodeIsReplacedAndALiveOneRemoved(t *testing.T) {
 	c.WaitHealthy()
 	c.Kill(0)
 	c.WaitHealthy()
-	eventually(t, "the replicas to leave", func() bool {
-		removal, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Node: c.Endpoints()[1]})
-		must(t, err)
-		return removal.Node.Replicas == 0
+	leaving := c.Node(1).StoreID()
+	_, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Store: leaving})
+	must(t, err)
+	c.WaitStatus("the node to retire by itself", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Departed, func(n *seampb.NodeStatus) bool { return n.Store == leaving })
 	})
 	c.Stop(1)
 	c.WaitStatus("the node to be forgotten", func(s *seampb.StatusResponse) bool { return len(s.Nodes) == 4 && s.UnderReplicated == 0 })
@@ -232,7 +232,7 @@ func TestOperatorDecidesWhatRestartedReplicasCannot(t *testing.T) {
 		return s.Unavailable == 3 && slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return slices.Equal(n.WaitingFor, []uint64{away}) }) &&
 			slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.State == seampb.NodeStatus_SILENT })
 	})
-	_, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Node: fmt.Sprint(away), Force: true})
+	_, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Store: away, Force: true})
 	must(t, err)
 	check()
 

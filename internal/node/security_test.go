@@ -58,7 +58,7 @@ func TestRoles(t *testing.T) {
 		}
 		_, initErr := admin.Init(ctx, &seampb.InitRequest{})
 		_, drainErr := admin.Drain(ctx, &seampb.DrainRequest{Cancel: true})
-		_, removeErr := admin.Remove(ctx, &seampb.RemoveRequest{Node: addr, Cancel: true})
+		_, removeErr := admin.Remove(ctx, &seampb.RemoveRequest{Store: c.Node(0).StoreID(), Cancel: true})
 		for _, err := range []error{initErr, drainErr, removeErr} {
 			if (status.Code(err) == codes.PermissionDenied) == isAdmin {
 				t.Errorf("%s: %v", role, err)

@@ -11,9 +11,9 @@ import (
 // store is a Store and what follows from the facts about all of them.
 type store struct {
 	Store
-	// zone and machine number the failure domains. Machines of one name in
-	// different zones are different machines.
-	zone, machine int
+	// zone and machine number the failure domains, of which each machine lies in one zone.
+	// host is the machine too, but the same for both parts of one that is changing zones.
+	zone, machine, host int
 	// place is the store's index in the ring, or offRing.
 	place int
 	// part is the fraction of all ranges that it should hold, and share how many that is.
@@ -30,7 +30,10 @@ type store struct {
 func (s *store) staying() bool { return s.Status <= Silent && !s.Leaving }
 
 // open stores may be given replicas and leaders.
-func (s *store) open() bool { return s.Status == Live && !s.Draining && !s.Leaving && !s.Full }
+func (s *store) open() bool { return s.usable() && !s.Draining }
+
+// usable stores may be given a replica that would otherwise cost its range some spread.
+func (s *store) usable() bool { return s.Status == Live && !s.Leaving && !s.Full }
 
 func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 
@@ -44,6 +47,10 @@ type Cluster struct {
 	// spread that they offer.
 	open       []*store
 	attainable spread
+	// usable and restorable are the same with draining stores included. owed is the best
+	// spread over all that are not leaving or gone, whether they work or not.
+	usable           []*store
+	restorable, owed spread
 	// The means are over the stores that may lead; rangeLoad is over their leaders.
 	meanLeaders, meanLoad, rangeLoad float64
 	// slowAbove is the Delay from which a store is slow.
@@ -66,7 +73,7 @@ func NewCluster(facts []Store) *Cluster {
 	slices.SortFunc(stores, func(a, b store) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
 	})
-	var staying []*store
+	var staying, members []*store
 	for i := range stores {
 		s := &stores[i]
 		if i > 0 {
@@ -82,9 +89,16 @@ func NewCluster(facts []Store) *Cluster {
 		if s.open() {
 			c.open = append(c.open, s)
 		}
+		if s.usable() {
+			c.usable = append(c.usable, s)
+		}
+		if s.Status != Gone && !s.Leaving && (s.Zone != "" || s.Machine != "") {
+			members = append(members, s)
+		}
 	}
+	numberHosts(stores)
 	c.takeMeans()
-	c.attainable = newSpread(len(split(c.open, zoneOf)), len(split(c.open, machineOf)))
+	c.attainable, c.restorable, c.owed = bestSpread(c.open), bestSpread(c.usable), bestSpread(members)
 	weigh(staying)
 	assignShares(staying)
 	assignByteShares(staying)
@@ -166,36 +180,4 @@ func split(stores []*store, domain func(*store) int) (domains [][]*store) {
 		}
 	}
 	return domains
-}
-
-// spread ranks a set of stores by its zones, then its machines. More is safer.
-type spread int
-
-func newSpread(zones, machines int) spread {
-	return spread(min(zones, Replication)*(Replication+1) + min(machines, Replication))
-}
-
-// spreadOf is the spread of the best Replication among stores and, unless it
-// is nil, one more.
-func spreadOf(stores []*store, extra *store) spread {
-	var zones, machines int
-	count := func(s *store, earlier []*store) {
-		newZone, newMachine := 1, 1
-		for _, e := range earlier {
-			if e.zone == s.zone {
-				newZone = 0
-			}
-			if e.machine == s.machine {
-				newMachine = 0
-			}
-		}
-		zones, machines = zones+newZone, machines+newMachine
-	}
-	for i, s := range stores {
-		count(s, stores[:i])
-	}
-	if extra != nil {
-		count(extra, stores)
-	}
-	return newSpread(zones, machines)
 }

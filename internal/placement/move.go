@@ -154,6 +154,9 @@ func (p *plan) repair() Step {
 	if step.Action == Stay {
 		step = p.addBeside(kept, p.c.open, 0)
 	}
+	if wider := p.addDraining(kept, step); wider.Action != Stay {
+		step = wider
+	}
 	if step.Action == Stay {
 		return p.dropOutvoted()
 	}
@@ -172,7 +175,7 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 	for range 2 * reach {
 		stores = append(stores, p.c.open[p.rnd.IntN(len(p.c.open))])
 	}
-	return slices.DeleteFunc(stores, func(s *store) bool { return failed(s.ID) })
+	return slices.DeleteFunc(stores, func(s *store) bool { return !s.open() || failed(s.ID) })
 }
 
 // dropOutvoted frees an outvoted replica's store for its successor, when there is no other.
@@ -211,10 +214,23 @@ func (p *plan) carryOn() Step {
 func (p *plan) widen() Step {
 	p.goal, p.heading = nil, false
 	step := p.addBeside(p.voters, p.c.open, spreadOf(p.voters, nil)+1)
+	if step.Action == Stay {
+		step = p.addBeside(p.voters, p.c.usable, spreadOf(p.voters, nil)+1)
+	}
 	if step.Action != Stay {
 		step.Repair, step.Reason = true, "replicas share a zone or a machine"
 	}
 	return step
+}
+
+// addDraining adds a draining store, if that spreads the range better than the step would.
+// A drain is for a restart, and should not cost a range a zone.
+func (p *plan) addDraining(kept []*store, step Step) Step {
+	if step.Action == Stay || p.c.restorable == p.c.attainable {
+		return Step{}
+	}
+	draining := slices.DeleteFunc(slices.Clone(p.c.usable), func(s *store) bool { return s.open() || slices.Contains(p.r.Failed, s.ID) })
+	return p.addBeside(kept, draining, spreadOf(kept, p.store(step.Store))+1)
 }
 
 // addBeside picks among candidates a store to join the kept ones: for the best
@@ -225,7 +241,7 @@ func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
 	var draw lottery
 	best := 2 * int(least)
 	for _, s := range candidates {
-		if !p.canAdd(s) {
+		if _, has := p.member(s); has || !s.usable() {
 			continue
 		}
 		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach

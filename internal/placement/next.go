@@ -60,7 +60,7 @@ func (p *plan) next() Step {
 		return p.align()
 	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):
 		return p.carryOn()
-	case spreadOf(p.voters, nil) < p.c.attainable:
+	case spreadOf(p.voters, nil) < p.c.restorable:
 		return p.widen()
 	}
 	if r.Splitting {
@@ -95,7 +95,7 @@ func (p *plan) store(id uint64) *store {
 		return s
 	}
 	domain := -1 - int(id>>1)
-	return &store{Store: Store{ID: id, Status: Silent}, zone: domain, machine: domain, place: offRing}
+	return &store{Store: Store{ID: id, Status: Silent}, zone: domain, machine: domain, host: domain, place: offRing}
 }
 
 func (p *plan) member(s *store) (Member, bool) {

@@ -76,6 +76,9 @@ func TestNext(t *testing.T) {
 		{"healthy", "a1 b2 c3 a4", "1 2 3", nil, ""},
 		{"spreads to a new zone", "a1 b2 b3:silent c4", "1 2 3?", nil, "A4! J4/3 L! R3!"},
 		{"spreads to a new machine", "a1 a2 a2 a3", "1 2 3?", nil, "A4! J4/3 L! R3!"},
+		{"spreads to a zone that drains", "a1 b2 b3:silent c4:draining", "1 2 3?", nil, "A4! J4/3 L! R3!"},
+		{"repairs there too", "a1 b2 c3:dead c4:draining a5", "1 2 3?", nil, "A4! J4/3! L! R3!"},
+		{"knows a machine that is changing zones", "a1 b1 b2 b3", "1 2 3", nil, "A4! J4/2 L! R2!"},
 
 		{"waits for a slow learner", "a1 b2 c3 c4", "1 2 3 4L.", nil, ""},
 		{"but not for ever", "a1 b2 c3 c4", "1 2 3 4L....", nil, "R4"},
@@ -275,7 +278,8 @@ func TestTeamsAreFewAndGiveEachStoreItsShare(t *testing.T) {
 		var facts []Store
 		zones, machines := 1+rnd.IntN(5), 1+rnd.IntN(9)
 		for i := range Replication + rnd.IntN(40) {
-			facts = append(facts, Store{ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(zones)), Machine: fmt.Sprint(rnd.IntN(machines))})
+			facts = append(facts, Store{ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(zones))})
+			facts[i].Machine = fmt.Sprint(facts[i].Zone, "-", rnd.IntN(machines))
 		}
 		c, teams, held := NewCluster(facts), map[team]bool{}, map[*store]float64{}
 		const points = 1009

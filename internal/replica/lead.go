@@ -105,6 +105,7 @@ func (l *leader) follower(replica uint64) *follower {
 }
 
 func (r *Replica) followerChanged(c peers.Change) {
+	defer r.noteCondition()
 	r.countQuorum()
 	f := r.raft.leader.follower(r.desc().OnStore(c.Store).Replica)
 	if f == nil {
@@ -169,6 +170,7 @@ func (r *Replica) tickFollowers() {
 			r.watchFollowers()
 		}
 	}
+	r.noteCondition()
 }
 
 // leavesBehind reports whether to stop trying to bring a follower up to date. One

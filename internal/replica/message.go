@@ -187,8 +187,8 @@ func (r *Replica) outgoing(m *raftpb.Message) *wire.Message {
 // introduce lets the receiver create its replica, if it has none yet.
 func (r *Replica) introduce(m *wire.Message) {
 	desc := r.desc()
-	if desc.Replica(m.To) != nil {
-		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation}
+	if member := desc.Replica(m.To); member != nil {
+		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation, Learner: member.Learner}
 	}
 }
 

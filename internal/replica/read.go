@@ -62,6 +62,9 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 		err = eval.Get(r.env.Engine, v.tombstones, at, read, reading.Response)
 	case seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span(), at, read, reading.Response)
+		if read.Describe {
+			reading.Response.Replica = r.info(v)
+		}
 	default:
 		reading.pinned, err = r.env.Engine.Pin(eval.SpanOf(read).Intersect(v.Span()), v.tombstones)
 	}

@@ -18,9 +18,10 @@ type Replica struct {
 	host        Host
 	rangeID, id uint64
 
-	gate    gate
-	meter   meter
-	awaited atomic.Pointer[[]uint64]
+	gate      gate
+	meter     meter
+	awaited   atomic.Pointer[[]uint64]
+	condition condition
 
 	// The rest belongs to the worker.
 	state State
@@ -88,11 +89,16 @@ func (r *Replica) desc() *seampb.Descriptor { return r.layout.GetRange() }
 func (r *Replica) logger() *slog.Logger { return r.env.Logger.With("range", r.rangeID) }
 
 // Info describes the replica as last published. It may be called from anywhere.
-func (r *Replica) Info() *seampb.ReplicaInfo {
-	v := r.View()
+func (r *Replica) Info() *seampb.ReplicaInfo { return r.info(r.View()) }
+
+func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Last: v.Last, Horizon: v.horizon,
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: r.WaitingFor(), Snapshots: v.snapshots,
+	}
+	info.Outvoted = v.Layout.GetOutvoted() == r.id
+	if v.Leader == r.env.Store {
+		r.condition.describe(info)
 	}
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}

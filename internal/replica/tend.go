@@ -89,6 +89,7 @@ func (r *Replica) doChores() (idle bool) {
 	r.reviewIncarnations()
 	r.recount()
 	l.full = r.majorityFull()
+	r.noteCondition()
 	r.collectIfObsolete()
 	r.checkHandOver()
 	if !r.serving() {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -60,14 +59,18 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	defer cancel()
 	resp, founded := &seampb.InitResponse{Cluster: members.ClusterID(), Missing: founding.Missing}, time.Now()
 	err = await(ctx, func() bool {
-		c := s.census(members)
-		if len(c.routes) == 0 {
+		first, view := s.cfg.Directory.Lookup(nil), members.View()
+		if first == nil {
 			return false
 		}
-		nodes, voters := c.count(isLive), c.voters(c.routes[0], isLive)
+		nodes := count(view.Members, func(m membership.Member) bool { return m.Status == placement.Live })
+		voters := count(first.Range.Members, func(m *seampb.Member) bool {
+			store, known := view.Member(m.Store)
+			return !m.Learner && known && store.Status == placement.Live
+		})
 		resp.Nodes, resp.Voters = uint32(nodes), uint32(voters)
 		gathered := nodes >= founding.Nodes || time.Since(founded) > gatherTime
-		return gathered && voters >= min(placement.Replication, nodes) && c.routes[0].Leader != 0
+		return gathered && voters >= min(placement.Replication, nodes) && first.Leader != 0
 	})
 	if err != nil {
 		return nil, status.Errorf(codes.DeadlineExceeded, "the cluster was founded, but its first range has only %d voters so far", resp.Voters)
@@ -106,7 +109,7 @@ func (s *Server) ShedLeaders(ctx context.Context) (left int) {
 		if now := s.leaders(); now != left {
 			left, progress = now, time.Now()
 		}
-		successors := takeCensus(members.View().Members, nil).count(func(n *seampb.NodeStatus) bool { return isLive(n) && !n.Draining })
+		successors := count(members.View().Members, func(m membership.Member) bool { return m.Status == placement.Live && !m.Facts.GetDraining() })
 		return left == 0 || successors == 0 || time.Since(progress) > drainStall
 	})
 	emptied := time.Now()
@@ -117,71 +120,4 @@ func (s *Server) ShedLeaders(ctx context.Context) (left int) {
 func (s *Server) leaders() (n int) {
 	s.withStore(func(st Store) { n = st.Leaders() })
 	return n
-}
-
-// Remove marks a store as leaving, as gone, or as neither.
-func (s *Server) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
-	if !isAdmin(ctx) {
-		return nil, errNotAdmin
-	}
-	members, err := s.cluster()
-	if err != nil {
-		return nil, err
-	} else if !s.withStore(func(Store) {}) {
-		return nil, errNoStore
-	}
-	c := s.census(members)
-	node := c.find(req.Node)
-	if node == nil {
-		return nil, status.Errorf(codes.NotFound, "no node has the ID or address %q", req.Node)
-	}
-	mark, err := c.markFor(node, req)
-	if err != nil {
-		return nil, err
-	}
-	if err := members.Mark(node.Store, mark); err != nil {
-		return nil, status.Errorf(codes.Internal, "recording the removal: %v", err)
-	}
-	return &seampb.RemoveResponse{Node: s.census(members).nodes[node.Store]}, nil
-}
-
-// find returns the store with an ID, or the liveliest at an address.
-func (c census) find(name string) (found *seampb.NodeStatus) {
-	if id, err := strconv.ParseUint(name, 10, 64); err == nil {
-		return c.nodes[id]
-	}
-	for _, node := range c.nodes {
-		if name != "" && node.Addr == name && (found == nil || node.State < found.State) {
-			found = node
-		}
-	}
-	return found
-}
-
-// markFor returns the mark that a request asks for, unless it could only do harm.
-func (c census) markFor(node *seampb.NodeStatus, req *seampb.RemoveRequest) (membership.Mark_Kind, error) {
-	refuse := func(format string, args ...any) (membership.Mark_Kind, error) {
-		return 0, status.Errorf(codes.FailedPrecondition, format, args...)
-	}
-	remains := func(n *seampb.NodeStatus) bool { return n != node && n.State != seampb.NodeStatus_GONE }
-	switch {
-	case req.Cancel && (req.Force || node.State == seampb.NodeStatus_GONE):
-		return refuse("a store that is gone cannot be brought back")
-	case req.Cancel:
-		return membership.Mark_NONE, nil
-	case req.Force && isLive(node):
-		return refuse("%s is running: remove it without force, or stop it first", node.Addr)
-	case req.Force:
-		for _, route := range c.routes {
-			if node.State != seampb.NodeStatus_GONE && route.Range.OnStore(node.Store) != nil && !c.hasMajority(route, remains) {
-				return refuse("range %d could never regain a majority without store %d", route.Range.Id, node.Store)
-			}
-		}
-		return membership.Mark_GONE, nil
-	}
-	staying := c.count(func(n *seampb.NodeStatus) bool { return remains(n) && isListed(n) && !n.Leaving })
-	if isLive(node) && !node.Leaving && node.Replicas > 0 && staying < placement.Replication {
-		return refuse("only %d nodes would be left for %d replicas of each range: add a node first", staying, placement.Replication)
-	}
-	return membership.Mark_LEAVING, nil
 }

@@ -12,25 +12,25 @@ import (
 // watchEvery is how often a watch of the node's health looks for a change.
 const watchEvery = 100 * time.Millisecond
 
-// health is gRPC's standard service. All of a node's services are as well as the node.
-type health struct {
+// healthService is gRPC's standard service. All of a node's services are as well as the node.
+type healthService struct {
 	pb.UnimplementedHealthServer
 	s *Server
 }
 
-func (h health) has(service string) bool {
+func (h healthService) has(service string) bool {
 	_, ok := h.s.rpc.GetServiceInfo()[service]
 	return ok || service == ""
 }
 
-func (h health) now() pb.HealthCheckResponse_ServingStatus {
+func (h healthService) now() pb.HealthCheckResponse_ServingStatus {
 	if h.s.Ready() != nil {
 		return pb.HealthCheckResponse_NOT_SERVING
 	}
 	return pb.HealthCheckResponse_SERVING
 }
 
-func (h health) Check(_ context.Context, req *pb.HealthCheckRequest) (*pb.HealthCheckResponse, error) {
+func (h healthService) Check(_ context.Context, req *pb.HealthCheckRequest) (*pb.HealthCheckResponse, error) {
 	if !h.has(req.Service) {
 		return nil, status.Errorf(codes.NotFound, "there is no service %q", req.Service)
 	}
@@ -38,7 +38,7 @@ func (h health) Check(_ context.Context, req *pb.HealthCheckRequest) (*pb.Health
 }
 
 // Watch ends when the server stops, which would otherwise wait for it.
-func (h health) Watch(req *pb.HealthCheckRequest, stream pb.Health_WatchServer) error {
+func (h healthService) Watch(req *pb.HealthCheckRequest, stream pb.Health_WatchServer) error {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for known, last := h.has(req.Service), pb.HealthCheckResponse_UNKNOWN; ; {

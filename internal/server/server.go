@@ -77,7 +77,9 @@ type Server struct {
 	store   Store
 	members atomic.Pointer[membership.Membership]
 
-	draining atomic.Bool
+	draining  atomic.Bool
+	outage    outage
+	writeOffs writeOffs
 	// closing ends when no more requests are taken, and life when connections are dropped.
 	closing, life context.Context
 	close, drop   context.CancelFunc
@@ -95,7 +97,7 @@ func New(cfg Config) *Server {
 	s.rpc = rpc.NewServer(codec{}, cfg.Budget)
 	seampb.RegisterKVServer(s.rpc, s)
 	seampb.RegisterAdminServer(s.rpc, s)
-	grpc_health_v1.RegisterHealthServer(s.rpc, health{s: s})
+	grpc_health_v1.RegisterHealthServer(s.rpc, healthService{s: s})
 	registerReflection(s.rpc)
 	for range runtime.GOMAXPROCS(0) {
 		go s.read()
@@ -190,7 +192,8 @@ func (s *Server) clusterID() string {
 
 // Ready says why the node should get no new clients, or returns nil.
 func (s *Server) Ready() error {
-	if _, err := s.cluster(); err != nil {
+	members, err := s.cluster()
+	if err != nil {
 		return err
 	}
 	stalled, unrecorded := false, 0
@@ -206,5 +209,5 @@ func (s *Server) Ready() error {
 	case s.cfg.Directory.Lookup(nil) == nil:
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
-	return nil
+	return s.serving(members)
 }

@@ -1,11 +1,15 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/health"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/placement"
@@ -16,99 +20,61 @@ var nodeStates = map[placement.Status]seampb.NodeStatus_State{
 	placement.Dead: seampb.NodeStatus_DEAD, placement.Gone: seampb.NodeStatus_GONE,
 }
 
-// census is the directory counted up against a view of the stores.
-type census struct {
-	routes []*seampb.Route
-	nodes  map[uint64]*seampb.NodeStatus
-}
-
-func takeCensus(members []membership.Member, routes []*seampb.Route) census {
-	c := census{routes: routes, nodes: map[uint64]*seampb.NodeStatus{}}
-	for _, m := range members {
-		f, u := m.Facts, m.Facts.GetUsage()
-		node := &seampb.NodeStatus{
-			Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
-			State: nodeStates[m.Status], Leaving: m.Leaving, Displaced: m.Displaced, Full: f.GetFull(),
-		}
-		if m.Status == placement.Live {
-			node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
-			node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
-		}
-		c.nodes[m.Store] = node
+// judge describes the cluster as a view of its stores and the directory have it.
+func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
+	nodes := make([]*health.Node, len(view.Members))
+	for i, m := range view.Members {
+		nodes[i] = describe(m)
 	}
-	for _, route := range routes {
-		for _, replica := range route.Range.Members {
-			if c.nodes[replica.Store] == nil {
-				c.nodes[replica.Store] = &seampb.NodeStatus{Store: replica.Store, State: seampb.NodeStatus_SILENT}
-			}
-			c.nodes[replica.Store].Replicas++
-			if replica.Store == route.Leader {
-				c.nodes[replica.Store].Leaders++
-			}
-		}
+	return health.Judge(nodes, s.cfg.Directory, view.Cluster)
+}
+
+func describe(m membership.Member) *health.Node {
+	f, u := m.Facts, m.Facts.GetUsage()
+	node := &health.Node{NodeStatus: &seampb.NodeStatus{
+		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
+		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
+	}}
+	if m.Status == placement.Live {
+		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
+		node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
+		node.Troubles, node.Stalled = u.GetTroubles(), u.GetStalled()
 	}
-	return c
+	return node
 }
 
-func (s *Server) census(members *membership.Membership) census {
-	return takeCensus(members.View().Members, s.cfg.Directory.Span(keys.Span{}, 0))
-}
-
-// count returns how many nodes satisfy ok.
-func (c census) count(ok func(*seampb.NodeStatus) bool) (n int) {
-	for _, node := range c.nodes {
-		if ok(node) {
+func count[T any](all []T, ok func(T) bool) (n int) {
+	for _, each := range all {
+		if ok(each) {
 			n++
 		}
 	}
 	return n
 }
 
-// voters returns how many of a range's voters are on nodes that satisfy ok.
-func (c census) voters(route *seampb.Route, ok func(*seampb.NodeStatus) bool) (n int) {
-	for _, replica := range route.GetRange().GetMembers() {
-		if !replica.Learner && ok(c.nodes[replica.Store]) {
-			n++
-		}
-	}
-	return n
+// outage remembers for a moment whether any range can serve, since anyone may probe a
+// node's readiness, and as often as they like.
+type outage struct {
+	mu    sync.Mutex
+	until time.Time
+	err   error
 }
 
-// hasMajority reports whether most of a range's voters are on nodes that satisfy ok.
-func (c census) hasMajority(route *seampb.Route, ok func(*seampb.NodeStatus) bool) bool {
-	return 2*c.voters(route, ok) > c.voters(route, anyNode)
-}
-
-func anyNode(*seampb.NodeStatus) bool  { return true }
-func isLive(n *seampb.NodeStatus) bool { return n.State == seampb.NodeStatus_LIVE }
-
-// isListed leaves out the stores that have gone for good and hold nothing.
-func isListed(n *seampb.NodeStatus) bool {
-	departed := n.State == seampb.NodeStatus_GONE || n.Displaced || n.Addr == "" || n.Leaving && !isLive(n)
-	return n.Replicas > 0 || !departed
-}
-
-func (c census) status() *seampb.StatusResponse {
-	resp := &seampb.StatusResponse{Ranges: uint32(len(c.routes))}
-	for _, node := range c.nodes {
-		if isListed(node) {
-			resp.Nodes = append(resp.Nodes, node)
+// serving returns nil unless every range is unavailable, as this node sees them. A node
+// does not give up its clients over some ranges: every other node would do the same.
+func (s *Server) serving(members *membership.Membership) error {
+	o := &s.outage
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if began := time.Now(); began.After(o.until) {
+		o.err = nil
+		r := s.judge(members.View())
+		if gaps := len(s.cfg.Directory.Gaps(keys.Span{})); int(r.Unavailable) >= int(r.Ranges)+gaps && len(r.Findings) > 0 {
+			o.err = status.Errorf(codes.Unavailable, "no range can serve: %s", r.Findings[0].Reason)
 		}
+		o.until = began.Add(100 * time.Since(began)) // so it takes a hundredth of a processor at most
 	}
-	slices.SortFunc(resp.Nodes, func(a, b *seampb.NodeStatus) int {
-		return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(b.State, a.State), cmp.Compare(a.Store, b.Store))
-	})
-	usable := c.count(func(n *seampb.NodeStatus) bool { return isListed(n) && n.State != seampb.NodeStatus_GONE })
-	for _, route := range c.routes {
-		if c.voters(route, isLive) < min(placement.Replication, max(usable, c.voters(route, anyNode))) {
-			resp.UnderReplicated++
-		}
-		inRange := func(store uint64) bool { return route.Range.OnStore(store) != nil }
-		if !c.hasMajority(route, func(n *seampb.NodeStatus) bool { return isLive(n) && !slices.ContainsFunc(n.WaitingFor, inRange) }) {
-			resp.Unavailable++
-		}
-	}
-	return resp
+	return o.err
 }
 
 // Status describes the cluster as this node knows it.
@@ -117,7 +83,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 	if err != nil {
 		return nil, err
 	}
-	resp := s.census(members).status()
+	resp := s.judge(members.View())
 	resp.Cluster = members.ClusterID()
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too
@@ -126,13 +92,26 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 }
 
 // Inspect describes this node's replicas.
-func (s *Server) Inspect(_ context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
+func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
+	if req.WriteOff != 0 && !isAdmin(ctx) {
+		return nil, errNotAdmin
+	}
 	if !s.withStore(func(st Store) { resp, err = st.Inspect(req.Audit) }) {
 		return nil, errNoStore
 	} else if err != nil {
 		return nil, err
 	}
-	resp.Addr = s.cfg.Addr
+	if req.Brief {
+		resp.Replicas = nil
+	}
+	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
 	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds = s.metrics.Reads.Histogram(), s.metrics.Writes.Histogram()
+	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
+	for _, m := range s.members.Load().View().Members {
+		if m.Status == placement.Gone {
+			resp.WrittenOff = append(resp.WrittenOff, m.Store)
+		}
+		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
+	}
 	return resp, nil
 }

@@ -147,6 +147,8 @@ func (w *worker) stepAbsent(from replica.Sender, m *wire.Message) {
 	switch {
 	case err != nil:
 		s.fail(err)
+	case m.Introduction.GetLearner() && s.leaving():
+		// With no learner the store gains no vote, so once no range names it, none will rely on it.
 	case m.To > grave.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
 		s.index.add(r)
@@ -169,4 +171,9 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 		held = r.View().Layout.GetRange()
 	}
 	w.Send(asker, s.env.AnswerSurvey(rangeID, q, grave.Proof, held))
+}
+
+func (s *Store) leaving() bool {
+	self, _ := s.env.Cluster().Store(s.env.Store)
+	return self.Leaving
 }

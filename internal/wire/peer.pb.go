@@ -645,6 +645,7 @@ type Introduction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Learner       bool                   `protobuf:"varint,30,opt,name=learner,proto3" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +692,13 @@ func (x *Introduction) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Introduction) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
 }
 
 // Control holds exactly one of its parts.
@@ -1508,12 +1516,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"D\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"^\n" +
 	"\fIntroduction\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x88\x06\n" +
+	"generation\x12\x18\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\x88\x06\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +

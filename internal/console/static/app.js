@@ -13,7 +13,7 @@ let paused = false;
 // A key is picked, not a range, so that the choice survives splits and merges.
 let pickedKey = new URLSearchParams(location.hash.slice(1)).get("key");
 
-const tones = { live: "good", silent: "bad", dead: "bad", gone: "bad", "no answer": "bad" };
+const tones = { live: "good", silent: "bad", unusable: "bad", dead: "bad", gone: "bad", "no answer": "bad" };
 const tone = (state) => tones[state.toLowerCase()] ?? "warn";
 const pill = (state) => element("span", `pill ${tone(state)}`, state.toLowerCase());
 const keyText = (label) => element("span", "key", label || "(start)");
@@ -62,15 +62,18 @@ function render() {
 function renderHealth(view) {
   const present = view.nodes.filter((n) => n.state !== "gone");
   const down = present.filter((n) => tone(n.state) === "bad").length;
-  const [level, word] = view.unavailable ? ["bad", "Unavailable"] : down || view.underReplicated ? ["warn", "Degraded"] : ["good", "Healthy"];
+  const [level, word] = view.unavailable ? ["bad", "Unavailable"] : down || view.underReplicated || view.findings.length ? ["warn", "Degraded"] : ["good", "Healthy"];
   $("#health").className = `pill ${level}`;
   $("#health").textContent = word;
   $("#summary").textContent = [
     `${count(present.length - down)} of ${plural(present.length, "node")} up`,
-    view.unavailable && `${plural(view.unavailable, "range")} without a majority`,
+    view.unavailable && `${plural(view.unavailable, "range")} unavailable`,
     view.underReplicated && `${plural(view.underReplicated, "range")} under-replicated`,
     `${bytes(view.ranges.reduce((sum, r) => sum + r.bytes, 0))} of live data`,
   ].filter(Boolean).join(" · ");
+  $("#findings").hidden = !view.findings.length;
+  $("#findings").replaceChildren(...view.findings.slice(0, 6).map((f) =>
+    Object.assign(document.createElement("li"), {textContent: `${plural(f.count, "range")} ${f.effect}: ${f.reason}`})));
   $("#via").textContent = `Cluster ${view.cluster}, seen from ${view.via}`;
 }
 
