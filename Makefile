@@ -2,7 +2,7 @@ TOOLS := bin/tools
 # No cached results: many tests build and run the program, which the cache cannot see.
 GOTEST := go test -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench chaos sim mutants lint generate
+.PHONY: build demo test test-race test-system test-bench chaos sim model mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -43,6 +43,10 @@ test-bench: $(TOOLS)/buf
 SIM ?= -seeds 1000
 sim:
 	go run ./cmd/seam-sim $(SIM)
+
+# The long searches of the model of returning disks: half an hour on three cores, and 4 GB.
+model:
+	go test -count=1 -timeout 0 -v ./internal/model/recovery -long -walks 20000
 
 # Takes out each guard of the rules in turn, in a copy of the last commit, and
 # requires a test to fail. For a few: make mutants MUTANTS="-only R8".

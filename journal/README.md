@@ -54,6 +54,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | | the question |
 | --- | --- |
 | [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
+| [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |

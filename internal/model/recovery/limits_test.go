@@ -1,0 +1,38 @@
+package recovery
+
+import "testing"
+
+// limits are the faults just outside the promise. Each loses a committed entry, or reads past one.
+var limits = []trial{
+	{"one restored and one gone", scenario{voters: abc, victims: "A", losable: "B", unpromised: true, budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
+	{"two restored at once", scenario{voters: abc, victims: "AB", unpromised: true, budget: budget{restores: 2, campaigns: 1, writes: 1}}},
+	{"a sole voter restored", scenario{voters: "A", spare: "B", victims: "A", unpromised: true, budget: budget{restores: 1, campaigns: 1, writes: 1}}},
+	{"a second restored while a stale replica lists both", scenario{voters: abc, learners: "D", victims: "AB", healing: ownReplicas,
+		plan: plan(joint("ABD"), leave, joint("AD"), leave, drop('B')), budget: budget{restores: 2, campaigns: 1},
+		opening: opening(agree("joint(ABD)", 1, "BD"), agree("leave", 2, "BD"), agree("joint(AD)", 3, "BD"), agree("leave", 4, "BD"), agree("drop(B)", 5, "D"))}},
+	{"a second restored while a clone's original can speak", scenario{voters: abc, cloned: "B", victims: "A", healing: despiteClone,
+		budget:  budget{restores: 1, records: 1, writes: 1, campaigns: 1},
+		opening: opening("B is cloned", agree("record(B8)", 1, "C"), "A sends C up to 1; A sends B' up to 1")}},
+}
+
+func TestLimitsAreReal(t *testing.T) {
+	for _, trial := range limits {
+		t.Run(trial.name, func(t *testing.T) { mustBreak(t, trial.scenario) })
+	}
+}
+
+// After one of three voters reboots, the third must take the record before anything commits.
+// Its mere answer would do, but only with no clone and no change of members under way.
+func TestAnswerInPlaceOfAcknowledgement(t *testing.T) {
+	promoting := scenario{voters: abc, learners: "D", plan: swap[:2], victims: "B", answering: always, budget: budget{restores: 1, campaigns: 1, records: 1},
+		opening: opening("A logs joint(ABD); A sends B up to 1; A commits 1; A sends D up to 1; D campaigns in term 2")}
+	mustBreak(t, promoting)
+	mustBreak(t, scenario{voters: abc, cloned: "B", answering: betweenChanges, budget: budget{campaigns: 1, writes: 1}})
+	promoting.answering = betweenChanges
+	mustHold(t, promoting)
+	if *long {
+		promoting.opening = nil
+		mustHold(t, promoting)
+		mustHold(t, scenario{voters: abc, victims: "AB", answering: betweenChanges, budget: budget{restores: 1, campaigns: 2, writes: 1, records: 1}})
+	}
+}
