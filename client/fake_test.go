@@ -32,6 +32,7 @@ type fake struct {
 	nextID   uint64
 	versions map[string][]*seampb.Item // oldest first; Version 0 is a deletion
 	seen     []sighting
+	fences   map[uint64]keys.Span
 	// script may answer a request in place of the node, or drop it by returning
 	// noAnswer. It runs under mu.
 	script func(n *fakeNode, req *seampb.Request) *seampb.Response
@@ -67,7 +68,7 @@ type fakeNode struct {
 const fakeEpoch = int64(1) << 50
 
 func newFake(t testing.TB, nodes int) *fake {
-	f := &fake{t: t, id: rand.Text(), clock: fakeEpoch, versions: make(map[string][]*seampb.Item), nextID: 2}
+	f := &fake{t: t, id: rand.Text(), clock: fakeEpoch, versions: make(map[string][]*seampb.Item), fences: make(map[uint64]keys.Span), nextID: 2}
 	first := &seampb.Descriptor{Id: 1, Generation: 1}
 	for i := range nodes {
 		n := &fakeNode{f: f, store: uint64(i + 1)}
@@ -229,6 +230,10 @@ func (f *fake) keysIn(span keys.Span, at int64) []string {
 	})
 }
 
+func (f *fake) fenced(key string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.fences)), func(s keys.Span) bool { return s.Contains([]byte(key)) })
+}
+
 // put stores a version; a nil value deletes.
 func (f *fake) put(key string, value []byte) int64 {
 	f.clock++
@@ -301,7 +306,15 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 	var span keys.Span
 	span, resp.Resume = r.clip(read.Key, read.End)
 	resp.Whole = resp.Resume == nil
-	if read.Fix.GetStep() == seampb.Fix_SEAL {
+	switch read.Fix.GetStep() {
+	case seampb.Fix_FENCE:
+		if _, ok := f.fences[read.Fix.Fence]; !ok {
+			f.fences[read.Fix.Fence] = keys.Span{Start: read.Key, End: read.End}
+		}
+	case seampb.Fix_SEAL:
+		if resp.Whole {
+			delete(f.fences, read.Fix.Fence)
+		}
 		for key, versions := range f.versions {
 			resp.Changed = resp.Changed || span.Contains([]byte(key)) && versions[len(versions)-1].Modified > read.Fix.Since
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -47,7 +48,7 @@ func (f *fake) churn(rnd *rand.Rand, writes bool) {
 		case 5:
 			return failure(seampb.Error_UNAVAILABLE)
 		case 6, 7:
-			if writes {
+			if writes && !f.fenced(key) {
 				f.put(key, [][]byte{value, nil}[rnd.IntN(2)])
 			}
 		}
@@ -205,6 +206,21 @@ func TestScanStartsOverIfHistoryRunsOut(t *testing.T) {
 		} else if !errors.Is(err, ErrTooOld) || seen != 150 {
 			t.Errorf("after %d items: %v", seen, err)
 		}
+	}
+}
+
+func TestScanThatFindsNoInstantNamesTheCheaperOne(t *testing.T) {
+	f := filled(t, 50)
+	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+		f.put("k000", value) // whatever the fences say
+		return nil
+	})
+	c, ctx := f.client(Config{}), testContext(t)
+	if _, err := c.Scan(ctx, nil, nil); !errors.Is(err, ErrTooBusy) || !IsRetryable(err) || !strings.Contains(err.Error(), "--snapshot") {
+		t.Errorf("a current scan gave %v", err)
+	}
+	if page, err := c.Scan(ctx, nil, nil, Snapshot()); err != nil || len(page.Items) != fakeKeys {
+		t.Errorf("a snapshot scan gave %d items: %v", len(page.Items), err)
 	}
 }
 

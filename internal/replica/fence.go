@@ -16,7 +16,7 @@ const (
 	// that is forgiven, so that one slow sync does not hold up the next scan.
 	tolerableWait = 5 * time.Millisecond
 	restFactor    = 100
-	restCredit    = time.Second
+	restCredit    = 250 * time.Millisecond
 	maxRest       = time.Second
 )
 

@@ -10,27 +10,10 @@ import (
 )
 
 // A current scan of several ranges needs an instant at which all of them stood still
-// (R20). Its caller notes each one's last, and then has each sealed: an empty entry
+// (R21). Its caller notes each one's last, and then has each sealed: an empty entry
 // raises last to the scan's timestamp, and applying it shows whether any write came
 // between. So the proof is the order of the log, whoever leads and whatever has split
 // or merged. A fence (fence.go) only makes it likely that no write did come.
-
-// A lull is a run of entries that raised last and wrote nothing. It lasts only while
-// last and the descriptor are as it left them, so writes need not keep it up to date.
-type lull struct {
-	generation uint64
-	from, to   int64
-}
-
-// written returns a timestamp after which none of the range's keys has been written.
-func (l lull) written(generation uint64, last int64) int64 {
-	if l.generation == generation && l.to == last {
-		return l.from
-	}
-	return last
-}
-
-func (r *Replica) written() int64 { return r.lull.written(r.desc().Generation, r.data.Last) }
 
 // sealed reports whether a step is a seal with no fence to lift, nothing to raise and
 // plainly no write to find. It is then a current read like any other.
@@ -59,7 +42,7 @@ func (r *Replica) handleLook(c Call) {
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		r.park(c, "another scan has fenced it")
 	} else {
-		c.Respond(r.bounded(c, &seampb.Response{Written: r.written(), Rest: int64(f.rest(r.host.Now()))}))
+		c.Respond(r.bounded(c, &seampb.Response{Written: r.written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
 	}
 }
 
@@ -98,15 +81,15 @@ func (r *Replica) handleSeal(c Call) {
 // applyAdvance applies an entry that only raises last, and answers the seal that it
 // was proposed for, if any.
 func (r *Replica) applyAdvance(to int64, seals []Call) {
-	written := r.written()
+	parts := r.lullParts()
 	r.data.Last = max(r.data.Last, to)
-	r.lull = lull{r.desc().Generation, written, r.data.Last}
+	r.resumeLull(parts)
 	for _, c := range seals {
 		if !r.desc().Span().Contains(c.Request.Key()) { // a split came first
 			r.outcome.retries = append(r.outcome.retries, c)
 			continue
 		}
-		responses := []seampb.Response{{Changed: written > c.Request.Read.Fix.Since}}
+		responses := []seampb.Response{{Changed: r.written(c.Request.Read) > c.Request.Read.Fix.Since}}
 		r.bounded(c, &responses[0])
 		r.outcome.answers = append(r.outcome.answers, answers{[]Call{c}, responses})
 	}

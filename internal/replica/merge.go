@@ -107,11 +107,13 @@ func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) erro
 		!right.desc().EqualVT(c.Right) || right.data.Last != c.Last {
 		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrSenseless, r.rangeID, c.Right.Id)
 	}
+	before := r.lullParts()
 	layout := r.nextGeneration()
 	layout.Merge = nil
 	layout.Range.End = c.Right.End
 	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation+1)
 	r.joinData(right)
+	r.resumeLull(before, right.lullParts())
 
 	right.destroy(b, layout.Range)
 	r.saveAll(b)

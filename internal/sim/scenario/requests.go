@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/scan"
 	"github.com/seamkv/seam/internal/sim"
 )
 
@@ -40,6 +41,10 @@ func (s *Script) send(verb string, a *args) *sim.Call {
 	if verb == "on" {
 		return a.node().Ask(s.request(a.word(), a))
 	}
+	if verb == "scan-all" {
+		span := keys.Span{Start: a.key(), End: a.key()}
+		return s.Scan(&scan.Scan{Span: span, Shape: seampb.Read_SCAN, Snapshot: a.skip("snapshot")}, requestTime, nil)
+	}
 	return s.Do(s.request(verb, a), requestTime, nil)
 }
 
@@ -58,7 +63,20 @@ func (s *Script) request(verb string, a *args) *seampb.Request {
 	write := func(key []byte, m *seampb.Mutation) *seampb.Request {
 		return &seampb.Request{Write: &seampb.Write{Key: key, Mutation: m}}
 	}
+	step := func(kind seampb.Fix_Step) *seampb.Read {
+		return &seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: kind}}
+	}
 	switch verb {
+	case "look":
+		return &seampb.Request{Read: step(seampb.Fix_LOOK)}
+	case "fence":
+		read := step(seampb.Fix_FENCE)
+		read.Fix.Fence, read.Fix.Hold = uint64(a.number()), int64(a.duration())
+		return &seampb.Request{Read: read}
+	case "seal":
+		read := step(seampb.Fix_SEAL)
+		read.Fix.Fence, read.Fix.Since, read.Timestamp = uint64(a.number()), named(a, s.marks), named(a, s.marks)
+		return &seampb.Request{Read: read}
 	case "put":
 		return write(s.knownKey(a), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: fmt.Append(nil, a.number())})
 	case "add":
@@ -115,6 +133,9 @@ func (s *Script) report(call *sim.Call) {
 	var words []string
 	switch read := call.Request.Read; {
 	case read == nil:
+	case read.Fix.GetStep() == seampb.Fix_SEAL:
+		words = append(words, key+map[bool]string{true: ": changed", false: ": sealed"}[response.Changed])
+	case read.Fix != nil:
 	case response.Item != nil:
 		words = append(words, pair(read.Key, response.Item))
 	case len(response.Items) == 0:
