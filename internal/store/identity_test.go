@@ -81,3 +81,23 @@ func TestSoleVoterGoesOnAloneUntilItHearsBetter(t *testing.T) {
 		t.Errorf("it went on: %v", s.failure)
 	}
 }
+
+// The old copy has heard only of a store that holds nothing, but that one knows of more.
+func TestSurveyGoesOnUntilTheStoresKnowOfTheSameStores(t *testing.T) {
+	c, s := restoreSoleVoter(t)
+	bystander := c.open(8, vfs.NewMem())
+	c.stores = append(c.stores, bystander)
+	c.gossip.announce(s.Store, bystander.Store, c.stores[1].Store, c.stores[2].Store)
+	var little gossip
+	little.announce(s.Store, bystander.Store)
+	s.env.Cluster = little.cluster.Load
+	c.tap = func(b *wire.Batch) {
+		if pair := b.From + b.To; pair != s.ID()+bystander.ID() && (b.From == s.ID() || b.To == s.ID()) {
+			b.To = 0
+		}
+	}
+	c.run(10 * time.Second)
+	if response := s.get("a"); response.Error == nil {
+		t.Fatalf("it took itself for the range: %v", response)
+	}
+}

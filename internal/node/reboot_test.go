@@ -1,0 +1,55 @@
+package node_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+func isReady(n *node.Node) bool {
+	response, err := http.Get("http://" + n.HTTPAddr() + "/readyz")
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// With no sync counter, every restart is as a reboot.
+func startWithoutSyncCounters(t *testing.T) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.WitnessDir, cfg.HTTP = "", "127.0.0.1:0" }})
+}
+
+func TestRebootedNodeIsReadyOnlyOnceItsRestartIsRecorded(t *testing.T) {
+	t.Parallel()
+	c := startWithoutSyncCounters(t)
+	write(t, c)
+	c.Kill(0)
+	c.Restart(1)
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); isReady(c.Node(1)) {
+			t.Fatal("it is ready, though no range can have recorded its restart")
+		}
+	}
+	c.Restart(0)
+	eventually(t, "the node to be ready", func() bool { return isReady(c.Node(1)) })
+}
+
+func TestRebootingInTurnStopsNoRange(t *testing.T) {
+	t.Parallel()
+	c := startWithoutSyncCounters(t)
+	check := write(t, c)
+	for i := range 6 {
+		c.Kill(i % 3)
+		check()
+		c.Restart(i % 3)
+		for deadline := time.Now().Add(time.Minute); !isReady(c.Node(i % 3)); {
+			if time.Now().After(deadline) {
+				t.Fatal("the node is not ready")
+			}
+		}
+	}
+}
