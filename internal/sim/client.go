@@ -247,7 +247,7 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)
 	case call.write != nil:
-		return errors.Join(call.c.watch.checkStored(call.Request.Write.Nonce), call.write.Answered(response, node))
+		return errors.Join(call.c.checkStored(call.Request.Write.Nonce), call.write.Answered(response, node))
 	}
 	return nil
 }

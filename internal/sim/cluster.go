@@ -79,6 +79,8 @@ type Cluster struct {
 	// panicked means that a store's locks may be held, so it cannot be closed.
 	panicked bool
 
+	// young is set during a storm that began with too few nodes to lose one.
+	young bool
 	// unproven is set once some store has had to restart without its witness.
 	unproven bool
 
@@ -110,7 +112,7 @@ func newCluster(config Config) *Cluster {
 	return c
 }
 
-// New starts a cluster, and runs it until its first range has three voters.
+// New starts a cluster, and runs it until its first range has all its voters.
 // The caller must check Err, and call Close.
 func New(config Config) *Cluster {
 	c := newCluster(config)

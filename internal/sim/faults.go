@@ -9,6 +9,9 @@ import (
 	"github.com/seamkv/seam/internal/store"
 )
 
+// maxNodes is where a storm stops adding nodes, unless to replace one.
+const maxNodes = 7
+
 // A fault begins on a node and returns how to end it, or nil if it cannot begin.
 type fault struct {
 	name   string
@@ -38,6 +41,7 @@ var faults = []fault{
 	{"join", 1, (*storm).join},
 	{"leave", 1, (*storm).leave},
 	{"rollback", 3, (*storm).rollback},
+	{"rewind", 3, (*storm).rewind},
 	{"wipe", 1, (*storm).wipe},
 	{"death", 1, (*storm).death},
 }
@@ -187,7 +191,7 @@ func (s *storm) staying() int {
 }
 
 func (s *storm) join(*Node) func() {
-	if s.staying() >= 2*placement.Replication {
+	if s.staying() >= maxNodes {
 		return nil
 	}
 	s.c.Add()
@@ -204,14 +208,14 @@ func (s *storm) leave(n *Node) func() {
 }
 
 func (s *storm) replace() {
-	if s.staying() < placement.Replication {
+	for s.staying() < placement.Replication {
 		s.c.Add()
 	}
 }
 
 // lose claims the storm's one loss of a disk.
 func (s *storm) lose(n *Node) bool {
-	if s.lost != nil {
+	if s.lost != nil || s.c.young {
 		return false
 	}
 	s.lost = n

@@ -126,7 +126,7 @@ func (c *Cluster) whole() error {
 	for _, n := range c.running() {
 		replicas += len(n.Store().Replicas())
 	}
-	if extra := replicas - placement.Replication*len(ranges); extra != 0 || len(ranges) == 0 {
+	if extra := replicas - c.replication()*len(ranges); extra != 0 || len(ranges) == 0 {
 		return fmt.Errorf("%d ranges have %d obsolete replicas", len(ranges), extra)
 	}
 	for _, n := range c.running() {
@@ -137,8 +137,11 @@ func (c *Cluster) whole() error {
 	return nil
 }
 
+// replication is how many replicas each range should have.
+func (c *Cluster) replication() int { return min(placement.Replication, len(c.Nodes)) }
+
 func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
-	if len(d.Members) != placement.Replication {
+	if len(d.Members) != c.replication() {
 		return errors.New("it has too many or too few members")
 	}
 	var first *seampb.ReplicaInfo

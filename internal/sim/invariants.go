@@ -51,8 +51,8 @@ func (w *watch) stored(n *Node, data []byte) {
 }
 
 // checkStored is the first promise, at the moment of an acknowledgement.
-func (w *watch) checkStored(nonce uint64) error {
-	if n := len(w.durable[nonce]); n < 2 {
+func (c *Cluster) checkStored(nonce uint64) error {
+	if n := len(c.watch.durable[nonce]); n == 0 || n == 1 && !(c.young && c.config.Nodes == 1) {
 		return fmt.Errorf("only %d stores have made the write durable", n)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/settings"
 	"github.com/seamkv/seam/internal/sim/disk"
 )
@@ -45,7 +46,10 @@ func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	defer c.catch()
 	w := newWorkload(c)
 	w.start()
-	c.spy = s.ambush
+	c.spy, c.young = s.ambush, len(c.Nodes) < placement.Replication
+	if c.young && c.chance(0.7) {
+		s.rewind(pick(c, c.Nodes...))
+	}
 	s.after(s.gap, s.blow)
 	s.after(time.Duration(c.rnd.Int64N(int64(length))), s.rehearse)
 	c.RunFor(length)
@@ -86,7 +90,7 @@ func randomConfig(seed uint64) Config {
 		keys[i] = fmt.Sprintf("k%02d", i)
 	}
 	return Config{
-		Seed: seed, Nodes: pick(c, 3, 3, 3, 4, 5), Workers: pick(c, 1, 2, 3), Zones: pick(c, 1, 3),
+		Seed: seed, Nodes: pick(c, 1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, maxNodes), Workers: pick(c, 1, 2, 3), Zones: pick(c, 1, 3),
 		Settings: s, Keys: keys, Pace: pace, PatrolShare: time.Duration(seed%2) * time.Second,
 	}
 }

@@ -129,6 +129,9 @@ func (s *storm) strike(n *Node) {
 func (s *storm) rehearse() { s.rehearseWithout(pick(s.c, s.members()...)) }
 
 func (s *storm) rehearseWithout(n *Node) {
+	if s.c.young {
+		return
+	}
 	without := cmp.Or(s.lost, n)
 	if s.wiped {
 		without = nil // the store that it was is the one that is lost
