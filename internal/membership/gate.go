@@ -28,12 +28,7 @@ func (g gate) Admit(h *transport.Hello) error {
 	m.mu.Lock()
 	before := m.roster.position
 	err := m.standing.Admit(peer)
-	news := m.roster.position != before
-	if news {
-		m.spreadRecords()
-		m.noteStanding()
-		m.changed(urgent)
-	}
+	news := m.followUp(before)
 	m.mu.Unlock()
 	if news {
 		m.reviewConnections()

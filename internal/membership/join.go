@@ -151,11 +151,10 @@ func (m *Membership) welcome(c *transport.Conn) {
 // hearOfSelf takes in what a peer knows of this store.
 func (m *Membership) hearOfSelf(p Peer, own *Record) {
 	m.mu.Lock()
-	kin := m.standing.kin(p)
-	m.mu.Unlock()
-	if kin && own.GetStore() == m.self.store {
-		m.hear([]*Record{own})
-	}
+	defer m.mu.Unlock()
+	before := m.roster.position
+	m.standing.HearOfSelf(p, own)
+	m.followUp(before)
 }
 
 // checkOutlived hands the folder over to the real cluster, if a peer shows that there is one.

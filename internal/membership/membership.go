@@ -207,6 +207,18 @@ func (m *Membership) hear(records []*Record) {
 	}
 }
 
+// followUp spreads whatever the roster has learned since a position, and reports whether
+// there was anything. The caller holds mu.
+func (m *Membership) followUp(position uint64) bool {
+	news := m.roster.position != position
+	if news {
+		m.spreadRecords()
+		m.noteStanding()
+		m.changed(urgent)
+	}
+	return news
+}
+
 // noteStanding follows a change to who is in the cluster. The caller holds mu.
 func (m *Membership) noteStanding() {
 	signal(m.unsaved)

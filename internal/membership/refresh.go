@@ -78,16 +78,13 @@ func (m *Membership) Refresh() {
 // if a rumor has a higher one.
 func (m *Membership) publish(now time.Time) {
 	facts := m.cfg.Facts()
-	facts.Addr = m.self.addr
 	if d := m.detector.Load(); d != nil {
 		facts.Usage.NeedsTcp = d.needsTCP()
 	}
 
 	m.mu.Lock()
 	own, rival := m.own, m.roster.rival
-	if e := m.roster.entries[m.self.store]; e != nil && e.Facts != nil {
-		facts.Moved = e.Facts.Moved || e.Facts.Addr != facts.Addr
-	}
+	m.standing.locate(facts)
 	pause := time.Duration(len(m.roster.entries)) * usagePause
 	if own != nil && startles(facts.Usage, own.Usage) {
 		pause /= startledSooner

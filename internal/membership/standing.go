@@ -130,6 +130,26 @@ func (s *Standing) hear(r *Record) urgency {
 	return change
 }
 
+// HearOfSelf takes in what a peer knows of the process's store, if they share a history.
+func (s *Standing) HearOfSelf(p Peer, own *Record) {
+	if s.kin(p) && own.GetStore() == s.self.Store {
+		s.hear(own)
+	}
+}
+
+// locate fills in where the store is.
+func (s *Standing) locate(facts *Facts) {
+	last := s.record(s.self.Store).Facts
+	facts.Addr, facts.Moved = s.self.Addr, last != nil && (last.Moved || last.Addr != s.self.Addr)
+}
+
+// Publish makes facts the store's own, with a version above any that rivals them.
+func (s *Standing) Publish(facts *Facts, wall int64) {
+	s.locate(facts)
+	facts.Version = max(s.roster.rival+1, wall)
+	s.hear(&Record{Store: s.self.Store, Facts: facts})
+}
+
 // succeed takes the tenure that follows another.
 func (s *Standing) succeed(last *Tenure) {
 	s.tenure = s.tenure.succeed(last)

@@ -24,6 +24,8 @@ type Config struct {
 	Keys []string
 	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
 	Still bool
+	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
+	Mistakes bool
 	// PatrolShare lets a few ranges be left alone for as long as thousands would be.
 	PatrolShare time.Duration
 	// CheckEvery is how often every replica is looked over.
@@ -93,6 +95,7 @@ type Cluster struct {
 	history *oracle.History
 	clients clients
 	watch   watch
+	operator
 }
 
 func newCluster(config Config) *Cluster {
@@ -106,6 +109,7 @@ func newCluster(config Config) *Cluster {
 		clients: newClients(),
 		watch:   newWatch(),
 	}
+	c.strangers = map[string]*member{}
 	c.trace = newTrace(config.Log)
 	c.every(gossipInterval, c.gossip)
 	c.every(cmp.Or(config.CheckEvery, watchInterval), c.checkStores)
@@ -121,7 +125,7 @@ func New(config Config) *Cluster {
 		c.Add()
 	}
 	c.Nodes[0].act(func(p *process) {
-		if err := p.store.Bootstrap(); err != nil {
+		if err := c.found(p); err != nil {
 			c.Failf("bootstrap: %w", err)
 		}
 	})
@@ -143,6 +147,7 @@ func (c *Cluster) addNode(d *disk.Disk) *Node {
 		name += fmt.Sprint(i / 26)
 	}
 	n := &Node{Name: name, c: c, zone: fmt.Sprint("zone", i%c.config.Zones), disk: d, links: make(map[*Node]*link)}
+	n.addr, n.seeds = c.newAddr(), []string{"addr1", "addr2", "addr3"}
 	c.Nodes = append(c.Nodes, n)
 	return n
 }

@@ -30,15 +30,20 @@ type identity struct {
 	node  *Node
 	gone  bool
 	facts *placement.Store // as last published
+	// copied is set once two processes may have run it.
+	copied bool
 }
 
 // register notes which store a node has opened.
 func (c *Cluster) register(n *Node, id uint64) {
-	if n.identity != nil && n.identity.id != id {
+	if n.identity != nil && n.identity.id != id && !c.config.Mistakes {
 		n.identity.gone = true
 	}
 	if c.byID[id] == nil {
 		c.adopt(&identity{id: id, node: n})
+	}
+	if c.config.Mistakes {
+		n.identity = c.byID[id]
 	}
 	n.publish()
 }
@@ -52,6 +57,9 @@ func (c *Cluster) adopt(s *identity) {
 
 func (n *Node) publish() {
 	s := n.process.store
+	if m := n.process.member; m != nil && m.Fenced() == nil {
+		n.identity.node = n
+	}
 	var stats store.Stats
 	if !n.c.config.Still {
 		stats = s.Stats()
@@ -92,8 +100,11 @@ func (c *Cluster) gossip() {
 	}
 	for i, n := range nodes {
 		p := n.process
+		if p.member != nil && p.alive() {
+			p.seek()
+		}
 		p.hearGossip(false)
-		if from := c.neighbor(nodes, i); from != n && !from.cutFrom(n) {
+		if from := c.neighbor(nodes, i); from != n && !from.cutFrom(n) && p.hears(from.process) {
 			routes, next := from.process.directory.Changes(p.view.copied[from.process], 0)
 			p.view.copied[from.process] = next
 			for _, route := range routes {
@@ -138,7 +149,7 @@ func (p *process) hearGossip(joining bool) {
 		if r.facts == nil {
 			*r = rumor{facts: s.facts, heard: c.now}
 		}
-		answers := s.node.responsive() && s.node.reaches(p.node)
+		answers := s.node.responsive() && s.node.reaches(p.node) && (p.member == nil || s.node.identity == s && p.hears(s.node.process))
 		r.unusable = answers && slices.Contains(missed, s.id)
 		switch quiet := c.now - r.heard; {
 		case lucky && s.gone:
@@ -153,7 +164,9 @@ func (p *process) hearGossip(joining bool) {
 		}
 	}
 	if c.now >= v.renewAt {
-		v.renew(c.now)
+		if v.renew(c.now); p.member != nil {
+			v.cluster = p.judge(v.cluster)
+		}
 	}
 }
 

@@ -62,6 +62,7 @@ func (n *Node) heal() {
 func (c *Cluster) Settle() {
 	began := c.now
 	for c.err == nil {
+		c.tidyUp()
 		c.RunFor(settlePoll)
 		err := c.whole()
 		if err == nil {
@@ -150,7 +151,7 @@ func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
 		info := s.node.Replica(d.Id)
 		first = cmp.Or(first, info)
 		switch {
-		case m.Learner || m.Joining || m.Leaving || s.gone || s.node.Leaving:
+		case m.Learner || m.Joining || m.Leaving || s.gone || s.node.identity != s || s.node.Leaving:
 			return fmt.Errorf("%d should not be the member that it is", m.Store)
 		case info.GetState() != replica.Live.String() || len(info.WaitingFor) > 0:
 			return fmt.Errorf("%d does not serve it", m.Store)

@@ -128,11 +128,11 @@ func (c *Cluster) Repeat(p Packet) { c.transmit(p) }
 // Send implements store.Network.
 func (p *process) Send(b *wire.Batch) {
 	c := p.c
-	to := c.byID[b.To]
+	to := p.nodeOf(b.To)
 	if !p.alive() || to == nil {
 		return
 	}
-	packet := Packet{p.node, to.node, b}
+	packet := Packet{p.node, to, b}
 	if b.Via == p.node.identity.id { // the rules have seen it already
 		c.carry(packet)
 		return
@@ -227,6 +227,7 @@ func (c *Cluster) carry(p Packet) {
 	if p.Batch.Bulk {
 		lane = &l.bulkClear
 	}
+	sender := p.From.process
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
 		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks)
 		if c.chance(c.Pace.Reorder) {
@@ -235,11 +236,11 @@ func (c *Cluster) carry(p Packet) {
 			at = max(at, *lane)
 			*lane = at
 		}
-		c.After(at-c.now, func() { c.deliver(p.From, p.To, data) })
+		c.After(at-c.now, func() { c.deliver(p.From, p.To, sender, data) })
 	}
 }
 
-func (c *Cluster) deliver(from, to *Node, data []byte) {
+func (c *Cluster) deliver(from, to *Node, sender *process, data []byte) {
 	p := to.process
 	if p == nil {
 		return
@@ -248,6 +249,9 @@ func (c *Cluster) deliver(from, to *Node, data []byte) {
 		b := &wire.Batch{}
 		if err := b.UnmarshalVT(data); err != nil {
 			c.Failf("decoding a batch: %w", err)
+			return
+		}
+		if !p.takes(sender, b) {
 			return
 		}
 		if chunk := b.Transfer.GetChunk(); len(chunk) > 0 && c.chance(c.Pace.Damage) {

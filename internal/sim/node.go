@@ -30,6 +30,11 @@ type Node struct {
 	links     map[*Node]*link
 	everCut   bool
 	firewalls int
+	// addr and seeds are its --advertise and --join, and refused is set while it
+	// will not start on its folder. They matter only with Config.Mistakes.
+	addr    string
+	seeds   []string
+	refused bool
 	// retired nodes are never started again.
 	retired bool
 
@@ -158,8 +163,8 @@ func (n *Node) Restore(backup *disk.Disk) {
 	n.disk, n.c.unproven = backup.Crash(disk.Loss{}), true
 }
 
-// Wipe empties the disk of a node that is down. The store that it will start
-// takes the old one's address, which makes that one Gone.
+// Wipe empties the disk of a node that is down. The operator declares the old
+// store gone as the new one starts, or with Config.Mistakes when the storm is over.
 func (n *Node) Wipe() {
 	n.c.Logf("%s: wiped", n.Name)
 	n.disk, n.c.unproven = disk.New(), true

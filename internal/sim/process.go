@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -47,6 +48,8 @@ type process struct {
 
 	directory *directory.Table
 	view      view
+	// member is nil without Config.Mistakes.
+	member *member
 }
 
 // Start starts the node's process, unless it has one.
@@ -64,13 +67,17 @@ func (n *Node) Start() {
 	p.disk.Watch(func(data []byte) { c.watch.stored(n, data) })
 	c.Logf("%s: starting", n.Name)
 	var err error
-	p.store, err = store.Open(store.Config{
+	p.store, err = p.open(store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, PatrolShare: c.config.PatrolShare,
 		Witness: func(id uint64) (store.Witness, error) { return witnessOf{p, id}, nil },
 	})
-	if err != nil {
+	if n.refused = errors.Is(err, errRefused); n.refused {
+		n.Disarm()
+		n.disk = n.disk.Crash(disk.Loss{})
+		return
+	} else if err != nil {
 		c.Failf("%s cannot open its store: %w", n.Name, err)
 		return
 	}
@@ -119,6 +126,8 @@ func (p *process) run(fn func()) {
 	} else if err := p.failure.Load(); err != nil && !p.dying {
 		p.dying = true
 		p.giveUp(*err)
+	} else {
+		p.checkStanding()
 	}
 }
 

@@ -8,6 +8,9 @@ package sim
 // It must not be used while another node's disk is forgetful or lost. With nil,
 // only the stores that are lost already are left out.
 func (c *Cluster) Rehearse(without *Node) {
+	if c.config.Mistakes {
+		return // which nodes have which stores is the very thing in doubt
+	}
 	name := "the lost store"
 	if without != nil {
 		name = without.Name

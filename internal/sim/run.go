@@ -27,6 +27,7 @@ type Result struct {
 // Run makes a cluster from a seed, and puts it through a few storms.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
+	config.Mistakes = seed >= FirstMistakeSeed
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm

@@ -49,6 +49,9 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 			}
 		}
 	}
+	if c.config.Mistakes {
+		s.addMistakes()
+	}
 	return s
 }
 
