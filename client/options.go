@@ -48,8 +48,8 @@ func At(timestamp int64) ReadOption {
 }
 
 // AtConfirmed is [At] for a timestamp no later than one that the cluster has
-// returned, as when reading the next page of a scan. It is never refused as
-// being in the future, and is served for as long as the data lasts.
+// returned, as when reading the next page of a scan. It waits for a node whose
+// clock is a few seconds behind, and is served for as long as the data lasts.
 func AtConfirmed(timestamp int64) ReadOption {
 	return ReadOption{n: timestamp, apply: func(o readOptions, arg ReadOption) readOptions {
 		o.mode, o.timestamp, o.confirmed = seampb.Read_AT, arg.n, true

@@ -7,12 +7,17 @@ import (
 )
 
 const (
+	// Margin is how far ahead of the cluster's clock a range's time may be raised.
+	Margin = int64(500 * time.Millisecond)
 	// tolerance is how far the machine's own clock may be from its peers' and still
 	// be used. It hides the network's delay, which the peers' readings include.
 	tolerance = int64(200 * time.Millisecond)
-	// A clock that moves by more than jump at once is doubted for doubtLasts.
+	// Clocks that are more than jump apart disagree. One that moves so far at once is
+	// doubted for doubtLasts.
 	jump       = int64(time.Second)
 	doubtLasts = 10 * time.Minute
+	// floorStep is the least that the floor is raised by, so that workers seldom write to it.
+	floorStep = int64(5 * time.Millisecond)
 )
 
 // Source is the machine's clocks.
@@ -23,18 +28,35 @@ type Source interface {
 	Mono() time.Duration
 }
 
-// clock is the monotonic clock plus an offset that the peers vote on, so a wall
-// clock that jumps is outvoted before anything reads it. No answer depends on
-// this: a bad clock would cost freshness only.
+// clock is the cluster's clock, as one store sees it. A timestamp cannot be taken
+// back, so the clock errs on the early side, and is the later of two things:
+//
+//   - The vote: the monotonic clock plus an offset that the machines' wall clocks
+//     vote on. It goes forwards only on the word of two, unless there is only one.
+//   - The floor: the latest committed timestamp that any store has seen, less Margin.
+//     It matters only if the vote was once wrong. Ranges that were left in the future
+//     then go on as ever, until the wall clocks have caught up with them.
 type clock struct {
 	source Source
-	offset atomic.Int64
-	// highest is the latest that the clock has been, and lowest its least offset.
-	highest, lowest atomic.Int64
-	// leaptAt is the monotonic time of its last jump forwards, or 0.
-	leaptAt atomic.Int64
+	// offset is the vote less the monotonic clock, and floor the floor less slowed.
+	offset, floor atomic.Int64
+	// highest is the offset of the latest wall clock that may be right.
+	highest atomic.Int64
+	// accompanied is set once a peer has been heard.
+	accompanied atomic.Bool
+
+	// As of the last vote, lead is the clock less the monotonic one, lowest the least
+	// that lead has been, and leaptAt the monotonic time of its last leap forwards, or 0.
+	lead, lowest, leaptAt atomic.Int64
+	began                 time.Duration
+
+	// The rest is under Table.mu. settled is set once two machines have agreed on the time.
+	settled bool
 	steady  steadiness // of the machine's own wall clock
 }
+
+// slowed is the pace of the floor, which lets the wall clocks gain on it.
+func slowed(mono time.Duration) int64 { return int64(mono - mono/8) }
 
 // steadiness watches one machine's wall clock against its monotonic one.
 type steadiness struct {
@@ -49,85 +71,183 @@ func (s *steadiness) note(lead int64, now time.Duration) {
 	s.lead = lead
 }
 
-// A vote is a wall clock, less our monotonic one.
+// A vote is what one machine thinks of the time, less our monotonic clock.
 type vote struct {
-	offset  int64
+	wall    int64
 	doubted bool
+	// agreed is the outcome of its own vote, if that is settled.
+	agreed  int64
+	settled bool
 }
 
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
 func (c *clock) start(source Source) {
-	c.source = source
+	c.source, c.began = source, source.Mono()
 	own := c.own()
-	c.offset.Store(own)
-	c.lowest.Store(own)
+	for _, offset := range []*atomic.Int64{&c.offset, &c.highest, &c.lead, &c.lowest} {
+		offset.Store(own)
+	}
+	c.floor.Store(-slowed(c.began))
 	c.steady.lead = own
-}
-
-// Now is the cluster's clock, in Unix nanoseconds.
-func (t *Table) Now() int64 { return int64(t.clock.source.Mono()) + t.clock.offset.Load() }
-
-// Latest is Now, unless the clock has been set back. Timestamps up to it may have been given out.
-func (t *Table) Latest() int64 { return max(t.Now(), t.clock.highest.Load()) }
-
-// Ago is no later than what Now was so long ago, so nothing ages by a jump.
-func (t *Table) Ago(d time.Duration) int64 {
-	c := &t.clock
-	then, offset := int64(c.source.Mono()-d), c.offset.Load()
-	if leapt := c.leaptAt.Load(); leapt != 0 && then <= leapt {
-		offset = c.lowest.Load()
-	}
-	return then + offset
-}
-
-// Ahead reports whether Now is later than most of the peers that answer think it
-// is. Two clocks cannot outvote each other, so this can last.
-func (t *Table) Ahead() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	offset, balance := t.clock.offset.Load(), 0
-	for _, p := range t.peers {
-		switch {
-		case p.health == Silent:
-		case offset-p.wallOffset > int64(timeout)+tolerance:
-			balance++
-		default:
-			balance--
-		}
-	}
-	return balance > 0
 }
 
 func (c *clock) own() int64 { return c.source.Wall() - int64(c.source.Mono()) }
 
-// agree moves the clock to the median of the peers' and its own. Unless they all
-// agree, one that has lately jumped counts for the time so far: several may be wrong
-// alike, and the timestamps of a clock that was ahead cannot be taken back.
-func (c *clock) agree(votes []vote, now time.Duration) {
-	own, sofar := c.own(), c.offset.Load()
+func (c *clock) floorAt(mono time.Duration) int64 { return slowed(mono) + c.floor.Load() }
+
+func (c *clock) at(mono time.Duration) int64 {
+	return max(int64(mono)+c.offset.Load(), c.floorAt(mono))
+}
+
+func (c *clock) raiseFloor(to int64, mono time.Duration) {
+	for to -= slowed(mono); ; {
+		if old := c.floor.Load(); to < old+floorStep || c.floor.CompareAndSwap(old, to) {
+			return
+		}
+	}
+}
+
+// Now is the cluster's clock, in Unix nanoseconds.
+func (t *Table) Now() int64 { return t.clock.at(t.clock.source.Mono()) }
+
+// Limit is the latest time to which a range may be raised. A machine that has only
+// its own clock cannot tell a jump from a correction, and lets a reader side with it.
+func (t *Table) Limit() int64 {
+	if !t.clock.accompanied.Load() {
+		return t.Latest() + Margin
+	}
+	return t.Now() + Margin
+}
+
+// Latest is the latest that the true time may be. It is Now, unless clocks disagree
+// and none can be outvoted.
+func (t *Table) Latest() int64 {
+	mono := t.clock.source.Mono()
+	return max(t.clock.at(mono), int64(mono)+t.clock.highest.Load())
+}
+
+// Committed tells the clock of a timestamp that a range has reached, and returns Now.
+func (t *Table) Committed(timestamp int64) int64 {
+	mono := t.clock.source.Mono()
+	t.clock.raiseFloor(timestamp-Margin, mono)
+	return t.clock.at(mono)
+}
+
+// Floor returns the clock if its floor holds it ahead of the wall clocks, and otherwise
+// 0. Gossip takes it to RaiseFloor, on the stores that heartbeats do not reach.
+func (t *Table) Floor() int64 {
+	mono := t.clock.source.Mono()
+	if floor := t.clock.floorAt(mono); floor > int64(mono)+t.clock.offset.Load()+tolerance {
+		return floor
+	}
+	return 0
+}
+
+// RaiseFloor takes what Floor returned on another store, however long ago.
+func (t *Table) RaiseFloor(to int64) { t.clock.raiseFloor(to, t.clock.source.Mono()) }
+
+// Ago is no later than what Now was so long ago, so nothing ages by a jump.
+func (t *Table) Ago(d time.Duration) int64 {
+	c := &t.clock
+	then, lead := int64(c.source.Mono()-d), c.lead.Load()
+	if leapt := c.leaptAt.Load(); leapt != 0 && then <= leapt {
+		lead = c.lowest.Load()
+	}
+	return then + lead
+}
+
+// Expired returns the time up to which history that is kept so long may go, or 0.
+// The clock may have leapt while the store was down, so starting counts as a leap,
+// though for no longer than any jump is doubted.
+func (t *Table) Expired(keep time.Duration) int64 {
+	if t.clock.source.Mono()-t.clock.began < min(keep, doubtLasts) {
+		return 0
+	}
+	return t.Ago(keep)
+}
+
+// agree moves the clock to what the peers that answer think, and its own machine.
+func (c *clock) agree(peers []vote, now time.Duration) {
+	own, offset := c.own(), c.offset.Load()
 	c.steady.note(own, now)
-	votes = append(votes, vote{own, now < c.steady.doubtedUntil})
-	divided := slices.ContainsFunc(votes, func(v vote) bool { return apart(v.offset, own) > jump })
+	doubted := now < c.steady.doubtedUntil
+	if len(peers) > 0 {
+		c.accompanied.Store(true)
+	}
+	if i := slices.IndexFunc(peers, func(v vote) bool { return v.settled }); i >= 0 && !c.settled {
+		offset, c.settled = peers[i].agreed, true
+	}
+	votes := append(peers, vote{wall: own, doubted: doubted})
+	switch {
+	case len(peers) == 0:
+		if apart(own, offset) <= jump || !doubted && !c.accompanied.Load() {
+			offset = own
+		}
+	case c.settled:
+		offset = median(votes, own, offset)
+	default:
+		offset, c.settled = firstMedian(votes)
+	}
+	if apart(own, offset) <= tolerance {
+		offset = own
+	}
+	c.offset.Store(offset)
+
+	highest := offset
+	for _, v := range votes {
+		if !c.settled {
+			highest = max(highest, v.wall)
+		}
+	}
+	c.highest.Store(highest)
+
+	lead := c.at(now) - int64(now)
+	if lead-c.lead.Load() > jump {
+		c.leaptAt.Store(int64(now))
+	}
+	c.lowest.Store(min(c.lowest.Load(), lead))
+	c.lead.Store(lead)
+}
+
+// median is the vote of a settled clock. Unless all agree, a machine whose clock has
+// lately jumped counts for the time so far, since several may be wrong alike.
+func median(votes []vote, own, sofar int64) int64 {
+	divided := slices.ContainsFunc(votes, func(v vote) bool { return apart(v.wall, own) > jump })
 	offsets := make([]int64, 0, len(votes)+1)
 	for _, v := range votes {
 		if divided && v.doubted {
-			v.offset = sofar
+			v.wall = sofar
 		}
-		offsets = append(offsets, v.offset)
+		offsets = append(offsets, v.wall)
 	}
 	if len(offsets)%2 == 0 {
 		offsets = append(offsets, sofar) // which also breaks a tie
 	}
 	slices.Sort(offsets)
-	median := offsets[len(offsets)/2]
-	if apart(own, median) <= tolerance {
-		median = own
+	return offsets[len(offsets)/2]
+}
+
+// firstMedian is the vote when there is no time so far to go by. The earlier clock
+// wins a tie, and the outcome is settled only if two agree on it.
+func firstMedian(votes []vote) (offset int64, settled bool) {
+	walls := make([]int64, len(votes))
+	for i, v := range votes {
+		walls[i] = v.wall
 	}
-	if median-sofar > jump {
-		c.leaptAt.Store(int64(now))
+	slices.Sort(walls)
+	offset = walls[(len(walls)-1)/2]
+	return offset, len(slices.DeleteFunc(walls, func(wall int64) bool { return apart(wall, offset) > jump })) > 1
+}
+
+// voteOnClock runs under mu.
+func (t *Table) voteOnClock(peers []*peer, now time.Duration) {
+	var votes []vote
+	for _, p := range peers {
+		if p.health != Silent {
+			p.vote.doubted = now < p.steady.doubtedUntil
+			votes = append(votes, p.vote)
+		}
 	}
-	c.lowest.Store(min(c.lowest.Load(), median))
-	c.highest.Store(max(c.highest.Load(), int64(now)+sofar))
-	c.offset.Store(median)
+	t.clock.agree(votes, now)
 }

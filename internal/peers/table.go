@@ -81,9 +81,9 @@ type peer struct {
 	refusedAt time.Duration
 	// doubtedEcho is what echo was when another store last gave up on it.
 	doubtedEcho time.Duration
-	// wallOffset is its wall clock less our monotonic one.
-	wallOffset int64
-	steady     steadiness
+	// vote is its word on the time.
+	vote   vote
+	steady steadiness
 
 	sentAt, watchUntil, watchedUntil time.Duration
 }
@@ -182,7 +182,10 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
 	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
-	b.Delay = int64(t.delay.Duration)
+	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(now)
+	if b.ClockSettled = t.clock.settled; b.ClockSettled {
+		b.ClockCorrection = (int64(now) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
+	}
 	p.describePath(b)
 	if !b.Bulk {
 		p.sentAt = now
@@ -232,13 +235,19 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	if b.Sent >= p.heard {
 		p.heard = b.Sent
 		if !t.overdue(p, now) {
-			p.health, p.lagging, p.wallOffset = Healthy, b.Lagging, b.Wall-int64(now)
+			p.health, p.lagging = Healthy, b.Lagging
+			wall := b.Wall - int64(now)
+			p.vote = vote{wall: wall, agreed: wall + b.ClockCorrection*int64(time.Millisecond), settled: b.ClockSettled}
 			p.steady.note(b.Wall-b.Sent, now)
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)
 			}
 		}
+	}
+	t.clock.raiseFloor(b.ClockFloor, now)
+	if before == Silent && p.health != Silent && !t.clock.settled {
+		t.voteOnClock(t.sorted(), now) // before the peer can help to commit anything
 	}
 	if p.health != before || restarted {
 		// The reply lets the peer see us before anything that the change prompts.
@@ -259,7 +268,6 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 	}
 	t.lastTick, t.sick = now, sick
 	t.delay.fade()
-	var votes []vote
 	anySick := false
 	all := t.sorted()
 	for _, p := range all {
@@ -269,9 +277,6 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 			changes = append(changes, Change{Store: p.id})
 		}
 		anySick = anySick || p.health == Sick
-		if p.health != Silent {
-			votes = append(votes, vote{p.wallOffset, now < p.steady.doubtedUntil})
-		}
 		if t.countUseless(p); now >= max(p.watchUntil, p.watchedUntil) {
 			p.unechoed = 0
 			continue
@@ -282,7 +287,7 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 		heartbeats = append(heartbeats, t.probes(p, all, now)...)
 	}
 	t.anySick.Store(anySick)
-	t.clock.agree(votes, now)
+	t.voteOnClock(all, now)
 	return heartbeats, changes
 }
 

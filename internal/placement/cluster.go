@@ -61,7 +61,12 @@ type Cluster struct {
 	surplus float64
 	calm    bool
 	roster  uint64
+	// clockFloor is the latest of any store.
+	clockFloor int64
 }
+
+// ClockFloor is the latest Store.ClockFloor.
+func (c *Cluster) ClockFloor() int64 { return c.clockFloor }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
 func NewCluster(facts []Store) *Cluster {
@@ -69,6 +74,7 @@ func NewCluster(facts []Store) *Cluster {
 	stores := make([]store, len(facts))
 	for i, f := range facts {
 		stores[i] = store{Store: f, place: offRing}
+		c.clockFloor = max(c.clockFloor, f.ClockFloor)
 	}
 	slices.SortFunc(stores, func(a, b store) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))

@@ -48,6 +48,8 @@ type Store struct {
 	Delay time.Duration
 	// Bytes is the data of its replicas. DiskBytes is 0 if the disk's size is not known.
 	Bytes, DiskBytes, FreeBytes int64
+	// ClockFloor is its clock, if committed timestamps hold that ahead of the wall clocks.
+	ClockFloor int64
 }
 
 // Member is a replica as its leader sees it.

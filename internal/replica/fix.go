@@ -64,7 +64,8 @@ func (r *Replica) handleSeal(c Call) {
 	read := c.Request.Read
 	r.raft.leader.fences.lift(read.Fix.Fence)
 	r.host.Schedule(r)
-	if read.Timestamp > max(r.env.Peers.Now()+confirmedMargin, r.data.Last) {
+	if read.Timestamp > max(r.env.Peers.Limit(), r.data.Last) {
+		r.wakeIn(followerPatience)
 		r.park(c, "the timestamp is ahead of the clock")
 		return
 	}

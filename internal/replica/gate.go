@@ -131,7 +131,7 @@ func (r *Replica) newView() *View {
 	}
 	if old := r.View(); old != nil && old.Last == v.Last {
 		v.fresh = old.fresh
-	} else if now := r.env.Peers.Now(); old != nil || v.Last <= now {
+	} else if now := r.env.Peers.Committed(v.Last); old != nil || v.Last <= now {
 		v.fresh = min(v.Last, now)
 	}
 	v.Members = r.members()

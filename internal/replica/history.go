@@ -46,15 +46,12 @@ func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.countin
 func (r *Replica) raiseHorizons() bool {
 	d, ago := &r.data, r.env.Peers.Ago
 	keep, keepRequests := int64(max(r.env.Settings.HistoryKeep, minHistory)), int64(r.env.Settings.RequestKeep)
-	h := &wire.Horizons{History: ago(time.Duration(keep)), Requests: ago(time.Duration(keepRequests))}
+	h := &wire.Horizons{History: r.env.Peers.Expired(time.Duration(keep)), Requests: ago(time.Duration(keepRequests))}
 	history := d.WorthSweeping(h.History, keep)
 	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
 	deleted := d.WorthReclaiming(h.History) && h.History >= d.Horizon+min(keep/2, int64(reclaimEvery))
 	if !deleted && (!history && !requests || h.History < d.Horizon+keep/2) {
 		return false
-	}
-	if r.env.Peers.Ahead() {
-		return false // a horizon cannot be taken back
 	}
 	r.proposeChange(&wire.Change{Horizons: h})
 	return true

@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// clockMargin is how far ahead of the clock a caller's timestamp may be.
-	clockMargin = int64(500 * time.Millisecond)
-	// confirmedMargin is the same for a timestamp that another range gave out.
-	confirmedMargin = int64(24 * time.Hour)
+	// confirmedWait is how far past the clock's limit a read may be and wait for it, if
+	// its caller says that another range gave the timestamp out. That raises nothing.
+	confirmedWait = int64(5 * time.Second)
 	// recentAge is the oldest that a recent timestamp may be.
 	recentAge = int64(time.Second)
 	// headroom is how close to last a read may come before the replica asks for
@@ -76,14 +75,14 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 	if read.Mode != seampb.Read_AT || !v.State.HasData() || !v.Span().Contains(read.Key) {
 		return 0, ""
 	}
-	keep, margin := r.env.Settings.HistoryKeep, clockMargin
+	keep, wait := r.env.Settings.HistoryKeep, int64(0)
 	if read.Confirmed {
-		margin = confirmedMargin
+		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
 	case at < v.horizon, !read.Confirmed && at < min(v.Last, now-int64(keep)) && at < r.env.Peers.Ago(keep):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
-	case at > max(v.Last, now+margin) && at > r.env.Peers.Latest()+clockMargin:
+	case at > max(v.Last, now) && at > r.env.Peers.Limit()+wait:
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
 	}
 	return 0, ""
@@ -192,10 +191,14 @@ func (r *Replica) seekAdvance(to int64) {
 }
 
 // advanceTo makes sure that an entry will raise last to the timestamp, and that
-// the followers hear promptly when it has.
+// the followers hear promptly when it has. Nobody's word raises it past the clock's limit.
 func (r *Replica) advanceTo(to int64) {
 	l, now := r.raft.leader, r.env.Peers.Now()
-	if r.state != Live || to > max(now+confirmedMargin, r.data.Last+1) {
+	if r.state != Live {
+		return
+	}
+	if limit := max(r.env.Peers.Limit(), r.data.Last+1); to > limit {
+		r.wakeIn(min(time.Duration(to-limit), patience)) // for the calls that wait
 		return
 	}
 	// An entry comes to nothing if a split or a Freeze gets in before it, so only

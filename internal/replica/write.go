@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/peers"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (r *Replica) proposeWaitingWrites() {
 	calls, now := r.writes, r.env.Peers.Now()
 	r.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
-		early := len(c.Request.Write.RequestId) == 0 && c.Request.Write.Born > max(now+clockMargin, r.data.Last)
+		early := len(c.Request.Write.RequestId) == 0 && c.Request.Write.Born > max(now+peers.Margin, r.data.Last)
 		if early {
 			r.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
 		}

@@ -67,7 +67,7 @@ func (n *Node) publish() {
 	n.identity.facts = &placement.Store{
 		ID: s.ID(), Life: s.Life(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
 		Full: n.Store().Space() != replica.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
-		Delay: s.Delay(), Bytes: stats.DataBytes,
+		Delay: s.Delay(), Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
 	}
 }
 

@@ -86,6 +86,7 @@ func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
 	s.delay.tick(s.Pressure())
+	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
 	heartbeats, changes := s.env.Peers.Tick(c.sick())
 	for _, b := range heartbeats {
 		s.network.Send(b)

@@ -21,6 +21,9 @@ func (s *Store) Life() uint64 { return s.env.Life }
 // Now is the cluster's clock, in Unix nanoseconds.
 func (s *Store) Now() int64 { return s.env.Peers.Now() }
 
+// ClockFloor is for placement.Store.ClockFloor.
+func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
+
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 
