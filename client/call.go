@@ -81,7 +81,7 @@ func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 	w := &k.write
 	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.wantPrevious, max(rand.Uint64(), 1)
 	if o.requestID != "" {
-		w.RequestId = []byte(o.requestID)
+		w.RequestId, w.Dated, w.Born = []byte(o.requestID), o.date != 0, o.date
 	}
 	for m := chain; m != nil; m = m.Otherwise {
 		k.branches++
@@ -240,7 +240,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	}
 	if w := k.req.Write; w != nil {
 		// (nonce, born) is fixed by the first attempt that may have been applied.
-		if w.Replay = k.doubt; !k.doubt {
+		if w.Replay = k.doubt; !k.doubt && !w.Dated {
 			w.Born = max(k.c.Now(), k.goodBirth)
 		}
 	}

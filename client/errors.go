@@ -36,7 +36,8 @@ var (
 	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = errors.New("invalid request")
-	// ErrRefused means that a range cannot be changed in that way as things stand.
+	// ErrRefused means that a range cannot be changed in that way as things stand,
+	// or that a key has no room for another [RequestID].
 	ErrRefused = errors.New("refused")
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("client closed")

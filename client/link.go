@@ -32,6 +32,7 @@ type link struct {
 
 	sending sync.Mutex
 	out     []byte
+	batch   numberedBatch
 	// asked has those who wait for routes, in the order in which they asked.
 	asked chan chan *seampb.RoutesResponse
 }
@@ -66,7 +67,23 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 func (l *link) send(batch []byte) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	l.write(frame.Batch, frame.Bytes(batch))
+	l.batch.requests = batch
+	l.batch.Sequence++
+	l.write(frame.Batch, &l.batch)
+	l.batch.requests = nil
+}
+
+// numberedBatch is encoded requests, and then the rest of their RequestBatch.
+type numberedBatch struct {
+	requests []byte
+	seampb.RequestBatch
+}
+
+func (b *numberedBatch) SizeVT() int { return len(b.requests) + b.RequestBatch.SizeVT() }
+
+func (b *numberedBatch) MarshalToSizedBufferVT(buf []byte) (int, error) {
+	n, err := b.RequestBatch.MarshalToSizedBufferVT(buf)
+	return n + copy(buf[len(buf)-n-len(b.requests):], b.requests), err
 }
 
 func (l *link) write(kind frame.Kind, m frame.Message) {

@@ -125,6 +125,7 @@ func ForPaging() ReadOption {
 // A WriteOption changes a write.
 type WriteOption struct {
 	requestID    string
+	date         int64
 	floor        int64
 	hasFloor     bool
 	wantPrevious bool
@@ -138,7 +139,7 @@ type WriteOption struct {
 func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 	for _, option := range options {
 		if option.requestID != "" {
-			o.requestID = option.requestID
+			o.requestID, o.date = option.requestID, option.date
 		}
 		if option.hasFloor {
 			o.floor, o.hasFloor = option.floor, true
@@ -157,7 +158,19 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 // client, it changes nothing and returns the first result. Names are kept for
 // the cluster's request.keep setting; using one for a different write to the
 // same key is [ErrInvalid]. An empty id names nothing.
+//
+// A key that holds request.max-bytes of names, by default over two million, answers
+// new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].
 func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
+
+// DatedRequestID is [RequestID] for a name that comes with a date: [Client.Now] from
+// before its first use, which must be saved with it and given unchanged every time.
+// Such a write never applies twice, however late it is repeated. It fails with
+// [ErrUnknownOutcome] if the name may have been forgotten, which is after
+// request.keep, or sooner on a key with request.max-bytes of newer ones.
+func DatedRequestID(id string, date int64) WriteOption {
+	return WriteOption{requestID: id, date: max(date, 1)}
+}
 
 // Floor makes an add fail with [ErrBelowFloor] if the total would be lower.
 func Floor(floor int64) WriteOption { return WriteOption{floor: floor, hasFloor: true} }

@@ -50,7 +50,8 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		k.last = e
 	}
 	k.inFlight = false
-	k.doubt = k.doubt || k.req.Write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
+	forgotten := k.write.Dated && e.GoodBirth != 0 // another call may have applied it
+	k.doubt = k.doubt || forgotten || k.req.Write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
 	if err := k.verdict(e); err != nil {
 		return false, err
 	}

@@ -437,7 +437,8 @@ const (
 	// The write's born is ahead of the clock, or older than the range's memory
 	// of writes. Whether an earlier attempt was applied cannot be told.
 	Error_BAD_BIRTH Error_Code = 7
-	// The RangeOp cannot be done as things stand.
+	// The RangeOp cannot be done as things stand, or the key has no room for
+	// another request ID that is not dated.
 	Error_REFUSED Error_Code = 8
 )
 
@@ -495,8 +496,11 @@ func (Error_Code) EnumDescriptor() ([]byte, []int) {
 }
 
 type RequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Counts the batches of a stream from 1. One that is out of turn ends the stream, so
+	// that a faulty proxy cannot repeat a write. It may be left 0 under TLS, which does the same.
+	Sequence      uint64 `protobuf:"varint,50,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +540,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *RequestBatch) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type ResponseBatch struct {
@@ -685,8 +696,9 @@ func (x *Request) GetRangeOp() *RangeOp {
 // applies it.
 //
 // A write applies once however often it is sent, in one of two ways. One with
-// a request_id is looked up by that name. Any other is known by (nonce, born),
-// and must be marked as a replay if an earlier attempt may have been applied.
+// a request_id is looked up by that name. Any other is known by (nonce, born).
+// If an earlier attempt may have been applied, either must keep that attempt's
+// born, and be marked as a replay.
 type Write struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -696,10 +708,14 @@ type Write struct {
 	// Random and not zero.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The cluster's clock before the first attempt. Every attempt commits later.
+	// A write with a request_id that is never sent again may leave it 0.
 	Born   int64 `protobuf:"fixed64,5,opt,name=born,proto3" json:"born,omitempty"`
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.
-	RequestId     []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The name is request_id and born together, and every caller that uses it gives
+	// the same born. A busy key may forget such a name early, and then answers BAD_BIRTH.
+	Dated         bool `protobuf:"varint,50,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +797,13 @@ func (x *Write) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *Write) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 type Mutation struct {
@@ -955,8 +978,8 @@ type Read struct {
 	Shape     Read_Shape             `protobuf:"varint,3,opt,name=shape,proto3,enum=seam.v1.Read_Shape" json:"shape,omitempty"`
 	Timestamp int64                  `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The timestamp came from a response to the same operation. It is served
-	// while the data lasts, even if it is ahead of the clock or older than
-	// history.keep.
+	// while the data lasts, even if it is older than history.keep, and if it is
+	// a few seconds ahead of the node's clock the read waits for that.
 	Confirmed bool `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Empty means the end of the keyspace.
 	End []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
@@ -2224,9 +2247,10 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\"<\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\"X\n" +
 	"\fRequestBatch\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\"\x82\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
+	"\bsequence\x182 \x01(\x04R\bsequence\"\x82\x01\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
@@ -2236,7 +2260,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
-	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\xce\x01\n" +
+	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\xe4\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -2245,7 +2269,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04born\x18\x05 \x01(\x10R\x04born\x12\x16\n" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\fR\trequestId\"\xca\x02\n" +
+	"request_id\x18\a \x01(\fR\trequestId\x12\x14\n" +
+	"\x05dated\x182 \x01(\bR\x05dated\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +

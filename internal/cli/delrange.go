@@ -45,7 +45,7 @@ that was never set cannot erase everything.`,
 			}
 			return nil
 		})
-		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.FromStart(), client.ToEnd(), client.RequestID(*id), count)
+		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.FromStart(), client.ToEnd(), id(), count)
 		if err != nil {
 			return err
 		}

@@ -13,16 +13,16 @@ import (
 	"github.com/seamkv/seam/internal/keys"
 )
 
-func addRequestIDFlag(cmd *cobra.Command) *string {
-	id := new(string)
-	const usage = "an `ID` under which the write applies once, however often the command is run"
-	cmd.Flags().Func("request-id", usage, func(text string) error {
-		if *id = text; text == "" { // a variable that was never set must not let the write apply twice
-			return errors.New("a request ID cannot be empty")
+// addRequestIDFlag returns what the flags say, once they are parsed.
+func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
+	id := cmd.Flags().String("request-id", "", "an `ID` under which the write applies once, however often the command is run")
+	date := cmd.Flags().Int64("request-date", 0, "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused")
+	return func() client.WriteOption {
+		if cmd.Flags().Changed("request-date") {
+			return client.DatedRequestID(*id, *date)
 		}
-		return nil
-	})
-	return id
+		return client.RequestID(*id)
+	}
 }
 
 func newPut() *cobra.Command {
@@ -50,11 +50,11 @@ func newPut() *cobra.Command {
 				return err
 			}
 		}
-		op := client.OpPut(key, value, client.RequestID(*id))
+		op := client.OpPut(key, value, id())
 		if *ifAbsent {
-			op = client.OpPutIfAbsent(key, value, client.RequestID(*id))
+			op = client.OpPutIfAbsent(key, value, id())
 		} else if cmd.Flags().Changed("if-value") {
-			op = client.OpCompareAndSwap(key, []byte(*ifValue), value, client.RequestID(*id))
+			op = client.OpCompareAndSwap(key, []byte(*ifValue), value, id())
 		}
 		r, err := c.Do(ctx, op)
 		switch {
@@ -75,7 +75,7 @@ func newDel() *cobra.Command {
 	cmd := &cobra.Command{Use: "del KEY", Short: "Delete a key, if it exists"}
 	id := addRequestIDFlag(cmd)
 	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
-		r, err := c.Delete(ctx, args[0], client.RequestID(*id))
+		r, err := c.Delete(ctx, args[0], id())
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func newAdd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := []client.WriteOption{client.RequestID(*id)}
+		options := []client.WriteOption{id()}
 		if cmd.Flags().Changed("min") {
 			least, err := parseNumber(*floor)
 			if err != nil {

@@ -21,11 +21,12 @@ func check(t testing.TB, err error) {
 
 // replica is the least that can apply writes and answer reads.
 type replica struct {
-	t      testing.TB
-	engine *mvcc.Engine
-	batch  *mvcc.Batch
-	bounds keys.Span
-	nonces uint64
+	t        testing.TB
+	engine   *mvcc.Engine
+	batch    *mvcc.Batch
+	bounds   keys.Span
+	nonces   uint64
+	proposal Proposal
 	State
 }
 
@@ -43,7 +44,7 @@ func (r *replica) apply(w *seampb.Write) *seampb.Response {
 		r.t.Fatal(err)
 	}
 	out := new(seampb.Response)
-	check(r.t, Write(r.batch, &r.State, r.bounds, 0, w, out))
+	check(r.t, Write(r.batch, &r.State, r.bounds, r.proposal, w, out))
 	return out
 }
 
@@ -84,7 +85,7 @@ func (r *replica) sweep(steps, maxKeys int) (mvcc.Tally, bool) {
 	check(r.t, err)
 	defer v.Close()
 	for range steps {
-		g, done, err := v.Sweep(mvcc.SweepOptions{Last: r.Last, Horizon: r.Horizon, RequestHorizon: r.RequestHorizon, MaxKeys: maxKeys})
+		g, done, err := v.Sweep(mvcc.SweepOptions{Last: r.Last, Horizon: r.Horizon, RequestHorizon: r.RequestHorizon, DatedHorizon: r.DatedHorizon, MaxKeys: maxKeys})
 		check(r.t, err)
 		check(r.t, r.engine.Collect(g))
 		if done {

@@ -22,7 +22,8 @@ import (
 //     RecordsUntil, which tells the first attempt to look.
 //
 // Span deletes, which have no one version, and writes with a request ID, which
-// outlast the history, always leave a record.
+// outlast the history, always leave a record. Either way, a write that was born
+// before the oldest records that are left is refused: it may have applied already.
 
 // A record is its format, a fingerprint of the write, and the response.
 const (
@@ -33,10 +34,7 @@ const (
 func (a *attempt) byNonce(out *seampb.Response) error {
 	w, s := a.w, a.s
 	if w.Born < s.Horizon {
-		if out != nil {
-			out.Error = &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the write is older than the range's memory of writes", GoodBirth: s.Last}
-		}
-		return nil
+		return a.refuseAsTooOld(out)
 	}
 	leavesRecord := w.Replay || a.deletesSpan()
 	if !leavesRecord && w.Born > s.RecordsUntil {
@@ -58,18 +56,40 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 		}
 		s.RecordsUntil = max(s.RecordsUntil, w.Born)
 	}
-	return a.evaluateAndRecord(id, 0, out)
+	return a.evaluateAndRecord(id, s.Last, 0, out)
 }
 
-func (a *attempt) byRequestID(out *seampb.Response) error {
-	name := sha256.Sum256(a.w.RequestId)
-	id := mvcc.RecordID{Named: true}
+func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
+	w, s := a.w, a.s
+	// A merge takes the later horizon, so even a slow clock must not make a record look old.
+	id, horizon, stamp := mvcc.RecordID{Kind: mvcc.NamedRecord}, s.RequestHorizon, max(s.Last, proposed.Latest)
+	name := sha256.Sum256(w.RequestId)
 	copy(id.ID[:], name[:])
-	fingerprint := fingerprintOf(a.w)
-	if found, err := a.answerFromRecord(id, a.s.RequestHorizon, fingerprint, out); found || err != nil {
-		return err
+	if w.Dated {
+		id.Kind, horizon, stamp = mvcc.DatedRecord, s.DatedHorizon, s.Last
+		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
 	}
-	return a.evaluateAndRecord(id, fingerprint, out)
+	fingerprint := fingerprintOf(w)
+	switch found, err := a.answerFromRecord(id, horizon, fingerprint, out); {
+	case found || err != nil:
+		return err
+	case w.Born < horizon && (w.Born != 0 || w.Replay):
+		return a.refuseAsTooOld(out)
+	case proposed.NamesFull && !w.Dated:
+		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
+	}
+	return a.evaluateAndRecord(id, stamp, fingerprint, out)
+}
+
+func (a *attempt) refuseAsTooOld(out *seampb.Response) error {
+	return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the write is older than the range's memory of writes", GoodBirth: a.s.Last})
+}
+
+func refuse(out *seampb.Response, why *seampb.Error) error {
+	if out != nil {
+		out.Error = why
+	}
+	return nil
 }
 
 // fingerprintOf hashes what a write asks for. It is stored, so it does not rest
@@ -131,7 +151,7 @@ func (a *attempt) answerFromVersion(out *seampb.Response) (bool, error) {
 	return true, nil
 }
 
-func (a *attempt) evaluateAndRecord(id mvcc.RecordID, fingerprint uint64, out *seampb.Response) error {
+func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint64, out *seampb.Response) error {
 	var response seampb.Response // without the tag, which belongs to one attempt
 	if err := a.evaluate(&response); err != nil {
 		return err
@@ -142,12 +162,16 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, fingerprint uint64, out *s
 	if _, err := response.MarshalToSizedBufferVT(record[recordHeaderSize:]); err != nil {
 		return err
 	}
-	ts := a.s.Last
+	s, before := a.s, a.b.Grown()
 	a.b.PutRecord(a.w.Key, id, ts, record)
-	if id.Named {
-		a.s.RequestsSince = mvcc.Earliest(a.s.RequestsSince, ts)
-	} else {
-		a.s.addGarbage(mvcc.GarbageSize(a.w.Key, record), ts)
+	switch size := a.b.Grown() - before; id.Kind {
+	case mvcc.AttemptRecord:
+		s.addGarbage(mvcc.GarbageSize(a.w.Key, record), ts)
+	case mvcc.NamedRecord:
+		s.NamedBytes, s.RequestsSince = s.NamedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
+	case mvcc.DatedRecord:
+		s.DatedBytes, s.RequestsSince = s.DatedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
+		s.DatedSince = mvcc.Earliest(s.DatedSince, ts)
 	}
 	if out == nil {
 		return nil

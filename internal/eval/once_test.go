@@ -100,7 +100,7 @@ func TestWriteOlderThanTheHorizonIsRefused(t *testing.T) {
 func TestRequestIDs(t *testing.T) {
 	r := newReplica(t)
 	named := func(key string, m *seampb.Mutation) *seampb.Response {
-		return r.apply(&seampb.Write{Key: []byte(key), Mutation: m, RequestId: []byte("id"), Born: 1 << 60})
+		return r.apply(&seampb.Write{Key: []byte(key), Mutation: m, RequestId: []byte("id")})
 	}
 	expect(t, named("k", add(5)), `timestamp: 1 total: 5`)
 	expect(t, named("other", add(5)), `timestamp: 2 total: 5`)
@@ -112,6 +112,43 @@ func TestRequestIDs(t *testing.T) {
 
 	r.RequestHorizon = 1 // forgotten at once, though not yet swept
 	expect(t, named("k", add(6)), `timestamp: 6 total: 12 item {modified: 3 created: 1 version: 2}`)
+}
+
+func TestNamedWriteThatOutlivesItsRecordIsRefused(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		r := newReplica(t)
+		w := r.newWrite("k", add(70))
+		w.RequestId, w.Dated = []byte("rent"), dated
+		first := r.apply(w)
+		r.RequestHorizon, r.DatedHorizon = first.Timestamp-1, first.Timestamp-1
+		same(t, r.apply(asReplay(w)), first)
+		r.RequestHorizon, r.DatedHorizon = first.Timestamp, first.Timestamp
+		expect(t, r.apply(asReplay(w)), `error {code: BAD_BIRTH good_birth: 4}`)
+		expect(t, r.apply(w), `error {code: BAD_BIRTH good_birth: 5}`)
+	}
+}
+
+func TestFullKeyAnswersOldNamesAndTakesDatedOnes(t *testing.T) {
+	r := newReplica(t)
+	named := func(id string, dated bool) *seampb.Response {
+		return r.apply(&seampb.Write{Key: []byte("k"), Mutation: add(1), RequestId: []byte(id), Dated: dated, Born: 1})
+	}
+	first := named("old", false)
+	r.proposal.NamesFull = true
+	same(t, named("old", false), first)
+	expect(t, named("new", false), `error {code: REFUSED}`)
+	if got := named("new", true); got.Total != 2 {
+		t.Errorf("got %v", got)
+	}
+	counted := r.State
+	if tally, _ := r.sweep(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != counted.DatedBytes || tally.DatedBytes == 0 {
+		t.Errorf("a sweep counted %+v, and the writes %+v", tally, counted)
+	}
+	r.DatedHorizon = r.Last
+	if tally, _ := r.sweep(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != 0 {
+		t.Errorf("after the dated one has expired, a sweep counted %+v", tally)
+	}
+	same(t, named("old", false), first)
 }
 
 func TestRetriedSpanDeleteFollowsTheSameChain(t *testing.T) {
@@ -138,7 +175,7 @@ func randomWrite(rnd *rand.Rand, r *replica) *seampb.Write {
 	}
 	w := r.newWrite(numbered(key), m)
 	if rnd.IntN(6) == 0 {
-		w.RequestId = []byte{byte(rnd.IntN(2))}
+		w.RequestId, w.Dated = []byte{byte(rnd.IntN(2))}, rnd.IntN(3) == 0
 	}
 	return w
 }
@@ -162,7 +199,7 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 				want := lazy.apply(w)
 				same(t, eager.apply(w), want)
 				if step < steps/2 {
-					check(t, Write(follower.batch, &follower.State, follower.bounds, 0, w, nil))
+					check(t, Write(follower.batch, &follower.State, follower.bounds, Proposal{}, w, nil))
 				} else {
 					same(t, follower.apply(w), want)
 				}
@@ -172,7 +209,7 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 				horizon, requests := max(lazy.Horizon, lazy.Last-rnd.Int64N(80)), max(lazy.RequestHorizon, lazy.Last-rnd.Int64N(200))
 				at, read := horizon+rnd.Int64N(lazy.Last-horizon+1), &seampb.Read{Shape: seampb.Read_SCAN}
 				for _, r := range []*replica{eager, lazy, follower} {
-					r.Horizon, r.RequestHorizon = horizon, requests
+					r.Horizon, r.RequestHorizon, r.DatedHorizon = horizon, requests, max(horizon, requests)
 				}
 				eager.sweep(rnd.IntN(40), 16)
 				same(t, eager.read(at, read), lazy.read(at, read))

@@ -19,6 +19,8 @@ type State struct {
 	Horizon int64
 	// RequestHorizon is the time at or before which request IDs are forgotten.
 	RequestHorizon int64
+	// DatedHorizon is the same for dated ones. It is later if they took too much room.
+	DatedHorizon int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
 
@@ -31,7 +33,8 @@ type State struct {
 	Handled int64
 
 	// The rest are local estimates of what mvcc.Tally counts.
-	LiveBytes, GarbageBytes, GarbageSince, RequestsSince int64
+	LiveBytes, GarbageBytes, GarbageSince             int64
+	RequestsSince, DatedSince, NamedBytes, DatedBytes int64
 	// SizeStale is set when only a sweep can tell how much is live.
 	SizeStale bool
 	// StoredBytes is never too small, since receivers of snapshots count on it. It
@@ -77,6 +80,11 @@ const (
 // OldestGarbage returns the earliest horizon at which a sweep has work, or 0.
 func (s *State) OldestGarbage() int64 { return mvcc.Earliest(s.GarbageSince, s.Tombstones.Oldest()) }
 
+// HasExpiredRequests reports whether a sweep would find records of forgotten request IDs.
+func (s *State) HasExpiredRequests() bool {
+	return s.RequestsSince != 0 && s.RequestsSince <= s.RequestHorizon || s.DatedSince != 0 && s.DatedSince <= s.DatedHorizon
+}
+
 // WorthSweeping reports whether it is time to raise the horizon to keep before now.
 func (s *State) WorthSweeping(horizon, keep int64) bool {
 	since := s.OldestGarbage()
@@ -107,8 +115,11 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 		if s.GarbageBytes > before.GarbageBytes {
 			t.GarbageSince = mvcc.Earliest(t.GarbageSince, before.Last)
 		}
-		if s.RequestsSince != 0 {
+		if s.NamedBytes+s.DatedBytes > before.NamedBytes+before.DatedBytes {
 			t.RequestsSince = mvcc.Earliest(t.RequestsSince, before.Last)
+		}
+		if s.DatedBytes > before.DatedBytes {
+			t.DatedSince = mvcc.Earliest(t.DatedSince, before.Last)
 		}
 		if s.DeletedBytes > before.DeletedBytes {
 			t.DeletedSince = mvcc.Earliest(t.DeletedSince, before.Last)
@@ -120,5 +131,6 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 	s.LiveBytes = max(0, t.LiveBytes+s.LiveBytes-before.LiveBytes)
 	s.GarbageBytes = max(0, t.GarbageBytes+s.GarbageBytes-before.GarbageBytes)
 	s.DeletedBytes = max(0, t.DeletedBytes+s.DeletedBytes-before.DeletedBytes)
-	s.GarbageSince, s.RequestsSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DeletedSince
+	s.NamedBytes, s.DatedBytes = t.NamedBytes+s.NamedBytes-before.NamedBytes, t.DatedBytes+s.DatedBytes-before.DatedBytes
+	s.GarbageSince, s.RequestsSince, s.DatedSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DatedSince, t.DeletedSince
 }

@@ -71,7 +71,11 @@ func validateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the write has fields that this version of Seam does not know")
 	case len(w.RequestId) > maxRequestIDSize:
 		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
-	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born <= 0 || w.Born > maxBorn):
+	case w.Born < 0 || w.Born > maxBorn:
+		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
+	case w.Dated && (len(w.RequestId) == 0 || w.Born == 0):
+		return invalid("a dated write needs a request ID and a date")
+	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
 		return invalid("a write needs a request ID, or a nonce and the time of its birth")
 	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:
 		return validateSpan(w.Key, m.End)

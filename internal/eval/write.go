@@ -12,18 +12,26 @@ import (
 // maxPointDeletes is the most keys that a span delete visits while its range waits.
 const maxPointDeletes = 32
 
+// Proposal is what the leader knew when it put a write in the log.
+type Proposal struct {
+	// At is its clock. Latest is later if another clock was, and may have been right.
+	At, Latest int64
+	// NamesFull means that there is no room for more request IDs that are not dated.
+	NamesFull bool
+}
+
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
-// proposed, to which it raises s.Last. It fills in out unless that is nil. An
+// it was proposed, to which it raises s.Last. It fills in out unless that is nil. An
 // error is a failure of the disk; a refusal is in out.
-func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed int64, w *seampb.Write, out *seampb.Response) error {
+func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) error {
 	grown := b.Grown()
 	defer func() { s.grow(b.Grown() - grown) }()
-	s.Last = max(proposed, s.Last+1)
+	s.Last = max(proposed.At, s.Last+1)
 	a := attempt{b: b, s: s, bounds: bounds, w: w}
-	if len(w.RequestId) > 0 {
-		return a.byRequestID(out)
-	}
 	s.Last = max(s.Last, w.Born+1)
+	if len(w.RequestId) > 0 {
+		return a.byRequestID(proposed, out)
+	}
 	a.nonce = w.Nonce
 	return a.byNonce(out)
 }

@@ -292,6 +292,8 @@ type Usage struct {
 	DataBytes int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	DiskBytes int64 `protobuf:"varint,41,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	FreeBytes int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The store's clock, if committed timestamps hold that ahead of the wall clocks.
+	ClockFloor int64 `protobuf:"fixed64,50,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
 	// Each replica is named a few times at most, so all stores' lists together are
 	// no longer than the directory.
 	Troubles []*seampb.Trouble `protobuf:"bytes,30,rep,name=troubles,proto3" json:"troubles,omitempty"`
@@ -404,6 +406,13 @@ func (x *Usage) GetDiskBytes() int64 {
 func (x *Usage) GetFreeBytes() int64 {
 	if x != nil {
 		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetClockFloor() int64 {
+	if x != nil {
+		return x.ClockFloor
 	}
 	return 0
 }
@@ -1068,7 +1077,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\x89\x03\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xaa\x03\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1084,7 +1093,9 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18) \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12,\n" +
+	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12\x1f\n" +
+	"\vclock_floor\x182 \x01(\x10R\n" +
+	"clockFloor\x12,\n" +
 	"\btroubles\x18\x1e \x03(\v2\x10.seam.v1.TroubleR\btroubles\x12\x18\n" +
 	"\astalled\x18\x1f \x01(\bR\astalled\"\x89\x01\n" +
 	"\x04Mark\x121\n" +

@@ -86,6 +86,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.DataBytes = m.DataBytes
 	r.DiskBytes = m.DiskBytes
 	r.FreeBytes = m.FreeBytes
+	r.ClockFloor = m.ClockFloor
 	r.Stalled = m.Stalled
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -487,6 +488,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.FreeBytes != that.FreeBytes {
+		return false
+	}
+	if this.ClockFloor != that.ClockFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1028,6 +1032,14 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockFloor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockFloor))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.FreeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeBytes))
@@ -1892,6 +1904,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.FreeBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreeBytes))
+	}
+	if m.ClockFloor != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2994,6 +3009,16 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
+			}
+			m.ClockFloor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5331,6 +5356,16 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
+			}
+			m.ClockFloor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,7 +104,7 @@ func TestHistoryIsExactUntilTheRingOverwritesIt(t *testing.T) {
 func TestRecountMissesNothingWrittenMeanwhile(t *testing.T) {
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 16 << 10}))
 	defer e.Close()
-	record := RecordID{Named: true}
+	record := RecordID{Kind: NamedRecord}
 	b := e.NewBatch()
 	fill(t, e, "deleted", 2000, 1)
 	check(t, b.Clear(everything))

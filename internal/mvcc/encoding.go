@@ -15,6 +15,7 @@ import (
 //	'd' key 0x00 kindVersion ^timestamp        a version
 //	'd' key 0x00 kindAttempt id ^timestamp     a record that expires with history
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
+//	'd' key 0x00 kindDated id ^timestamp       a record named and dated by the caller
 //	'm' key                                    the caller's own metadata
 //	'r' kind step                              a receipt, by which a hole shows
 //
@@ -29,7 +30,8 @@ const (
 	kindVersion = 0x01
 	kindAttempt = 0x02
 	kindRequest = 0x03
-	kindLast    = 0x04 // sorts after them; never stored
+	kindDated   = 0x04
+	kindLast    = 0x05 // sorts after them; never stored
 	escaped     = 0xff
 
 	timestampSize = 8
@@ -56,7 +58,7 @@ func prefixLen(stored []byte) int {
 	switch stored[at] {
 	case kindVersion:
 		return at + 1
-	case kindAttempt, kindRequest:
+	case kindAttempt, kindRequest, kindDated:
 		return min(at+1+recordIDSize, len(stored))
 	}
 	return len(stored)

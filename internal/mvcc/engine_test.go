@@ -125,7 +125,7 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 func TestRecordsExpireByTheirOwnHorizon(t *testing.T) {
 	e := openEngine(t, vfs.NewMem())
 	b, key := e.NewBatch(), []byte("k")
-	attempt, named := RecordID{ID: [16]byte{0, 1}}, RecordID{Named: true, ID: [16]byte{0, 1}}
+	attempt, named := RecordID{ID: [16]byte{0, 1}}, RecordID{Kind: NamedRecord, ID: [16]byte{0, 1}}
 	lookUp := func(id RecordID, after int64) string {
 		data, ok, err := b.Record(key, id, after)
 		check(t, err)

@@ -17,7 +17,7 @@ func FuzzStoredKeysSortLikeKeys(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b []byte, ts int64, id byte) {
 		ts = max(ts, 1)
 		bound := appendKey(nil, b, kindFirst)
-		for _, stored := range [][]byte{appendVersionKey(nil, a, ts), appendRecordKey(nil, a, RecordID{id&1 == 0, [16]byte{id}}, ts)} {
+		for _, stored := range [][]byte{appendVersionKey(nil, a, ts), appendRecordKey(nil, a, RecordID{RecordKind(id % 3), [16]byte{id}}, ts)} {
 			equal(t, bytes.Compare(stored, bound) < 0, bytes.Compare(a, b) < 0)
 			e := must(parseEntry(stored))
 			equal(t, string(appendUserKey(nil, e.owner)), string(a))

@@ -3,16 +3,22 @@ package mvcc
 // RecordID names one of a key's records. A record is a note that a write was
 // applied; it is stored with the key, and so goes wherever the key goes.
 type RecordID struct {
-	// Named records expire with a sweep's RequestHorizon, others with its Horizon.
-	Named bool
-	ID    [recordIDSize]byte
+	Kind RecordKind
+	ID   [recordIDSize]byte
 }
 
+// RecordKind says which of a sweep's horizons a record expires with.
+type RecordKind byte
+
+// The kinds of record.
+const (
+	AttemptRecord RecordKind = iota // with Horizon
+	NamedRecord                     // with RequestHorizon
+	DatedRecord                     // with DatedHorizon
+)
+
 func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
-	kind := byte(kindAttempt)
-	if id.Named {
-		kind = kindRequest
-	}
+	kind := [...]byte{kindAttempt, kindRequest, kindDated}[id.Kind]
 	return appendTimestamp(append(appendKey(dst, key, kind), id.ID[:]...), ts)
 }
 

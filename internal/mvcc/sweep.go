@@ -13,8 +13,8 @@ type SweepOptions struct {
 	// Horizon is the earliest time that can still be read. Unnamed records at or
 	// before it have expired.
 	Horizon int64
-	// RequestHorizon is the same for named records.
-	RequestHorizon int64
+	// RequestHorizon and DatedHorizon are the same for named and dated records.
+	RequestHorizon, DatedHorizon int64
 	// MaxKeys is the most stored entries that the step looks at; 0 is no limit.
 	MaxKeys int
 }
@@ -25,8 +25,11 @@ type Tally struct {
 	// GarbageBytes is what a later pass could remove, named records aside, and
 	// GarbageSince the earliest horizon at which it could remove any, or 0.
 	GarbageBytes, GarbageSince int64
-	// RequestsSince is the timestamp of the oldest named record, or 0.
-	RequestsSince int64
+	// RequestsSince is the timestamp of the oldest named or dated record, and DatedSince
+	// that of the oldest dated one, or 0.
+	RequestsSince, DatedSince int64
+	// NamedBytes and DatedBytes are the parts of StoredBytes that those records take.
+	NamedBytes, DatedBytes int64
 	// StoredBytes is all that an export would carry.
 	StoredBytes int64
 	// DeletedBytes is the last values of the keys that have none now, and
@@ -149,6 +152,11 @@ func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts SweepOpti
 		s.leave(stored, size, e.timestamp)
 	case e.kind == kindRequest && e.timestamp > opts.RequestHorizon:
 		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
+		s.tally.NamedBytes += entrySize(len(stored), size)
+	case e.kind == kindDated && e.timestamp > opts.DatedHorizon:
+		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
+		s.tally.DatedSince = Earliest(s.tally.DatedSince, e.timestamp)
+		s.tally.DatedBytes += entrySize(len(stored), size)
 	default:
 		g.add(stored, size)
 	}

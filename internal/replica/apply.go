@@ -146,6 +146,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		return nil
 	}
 	span, out, handled := r.desc().Span(), &r.outcome, r.data.Handled
+	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first
@@ -165,7 +166,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 			response, answered = &responses[len(answered)], append(answered, calls[i])
 		}
 		r.meter.count(w.Key)
-		if err := eval.Write(b, &r.data, span, entry.Proposed, w, response); err != nil {
+		if err := eval.Write(b, &r.data, span, proposed, w, response); err != nil {
 			if calls != nil {
 				r.giveUp(append(answered, calls[i+1:]...))
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/seamkv/seam/internal/eval"
@@ -31,6 +32,8 @@ type upkeep struct {
 	counting bool
 	// swept is the horizon of the last whole sweep.
 	swept int64
+	// markedAt is when this replica learned of the layout's request marks.
+	markedAt time.Duration
 	// recountAt is when a span delete may next cause a sweep.
 	recountAt     time.Duration
 	checkpointing bool
@@ -44,23 +47,28 @@ func (r *Replica) sizeStale() bool { return r.data.SizeStale || r.upkeep.countin
 
 // raiseHorizons reports whether it proposed to.
 func (r *Replica) raiseHorizons() bool {
-	d, ago := &r.data, r.env.Peers.Ago
-	keep, keepRequests := int64(max(r.env.Settings.HistoryKeep, minHistory)), int64(r.env.Settings.RequestKeep)
-	h := &wire.Horizons{History: r.env.Peers.Expired(time.Duration(keep)), Requests: ago(time.Duration(keepRequests))}
-	history := d.WorthSweeping(h.History, keep)
-	requests := d.RequestsSince != 0 && max(d.RequestsSince, d.RequestHorizon) < h.Requests-keepRequests/2
-	deleted := d.WorthReclaiming(h.History) && h.History >= d.Horizon+min(keep/2, int64(reclaimEvery))
-	if !deleted && (!history && !requests || h.History < d.Horizon+keep/2) {
-		return false
+	d, h := &r.data, r.requestHorizons()
+	keep := int64(max(r.env.Settings.HistoryKeep, minHistory))
+	history := r.env.Peers.Expired(time.Duration(keep))
+	deleted := d.WorthReclaiming(history) && history >= d.Horizon+min(keep/2, int64(reclaimEvery))
+	if deleted || d.WorthSweeping(history, keep) && history >= d.Horizon+keep/2 {
+		h = cmp.Or(h, &wire.Horizons{})
+		h.History = history
 	}
-	r.proposeChange(&wire.Change{Horizons: h})
-	return true
+	if h != nil {
+		r.proposeChange(&wire.Change{Horizons: h})
+	}
+	return h != nil
 }
 
 func (r *Replica) applyHorizons(h *wire.Horizons) {
 	d := &r.data
 	d.Horizon, d.RequestHorizon = max(d.Horizon, h.History), max(d.RequestHorizon, h.Requests)
-	d.Last = max(d.Last, d.Horizon, d.RequestHorizon)
+	d.DatedHorizon = max(d.DatedHorizon, d.RequestHorizon, h.Dated)
+	d.Last = max(d.Last, d.Horizon, d.DatedHorizon)
+	if len(h.RequestMarks) > 0 {
+		r.editLayout().RequestMarks, r.upkeep.markedAt = h.RequestMarks, r.host.Now()
+	}
 }
 
 // maybeSweep queues a sweep if there is something to count or to remove.
@@ -70,16 +78,16 @@ func (r *Replica) maybeSweep() {
 		return
 	}
 	since := d.OldestGarbage()
-	expired := since != 0 && since <= d.Horizon || d.RequestsSince != 0 && d.RequestsSince <= d.RequestHorizon
+	expired := since != 0 && since <= d.Horizon && u.swept < d.Horizon || d.HasExpiredRequests()
 	urgency := Idle
 	switch {
 	case d.Divided, d.SizeStale && r.due(u.recountAt):
 		urgency = Urgent
-	case !expired || u.swept >= d.Horizon:
+	case !expired:
 		return
 	case d.Vacant():
 		urgency = Urgent // it takes no time
-	case d.WorthReclaiming(d.Horizon):
+	case d.WorthReclaiming(d.Horizon), d.DatedBytes > r.requestLimit():
 		urgency = Reclaiming
 	}
 	u.sweepQueued = true
@@ -113,7 +121,9 @@ func (r *Replica) startSweep() Job {
 	r.upkeep.counting, d.SizeStale = d.SizeStale, false
 	return &sweepJob{
 		View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d,
-		options: mvcc.SweepOptions{Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, MaxKeys: sweepStepKeys},
+		options: mvcc.SweepOptions{
+			Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, DatedHorizon: d.DatedHorizon, MaxKeys: sweepStepKeys,
+		},
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) beginInstall(w metaWriter, layout *wire.Layout, at position, d
 	r.stopRaft()
 	r.become(Installing)
 	r.layout, r.applied, r.data = layout, at, data
-	r.upkeep.swept = 0
+	r.upkeep.swept, r.upkeep.markedAt = 0, r.host.Now()
 	r.restrict()
 	r.saveAll(w)
 	r.releaseCalls()

@@ -140,6 +140,8 @@ func (r *Replica) joinData(right *Replica) {
 	d.LiveBytes, d.GarbageBytes = d.LiveBytes+o.LiveBytes, d.GarbageBytes+o.GarbageBytes
 	d.GarbageSince = mvcc.Earliest(d.GarbageSince, o.GarbageSince)
 	d.RequestsSince = mvcc.Earliest(d.RequestsSince, o.RequestsSince)
+	d.DatedHorizon, d.DatedSince = max(d.DatedHorizon, o.DatedHorizon), mvcc.Earliest(d.DatedSince, o.DatedSince)
+	d.NamedBytes, d.DatedBytes = d.NamedBytes+o.NamedBytes, d.DatedBytes+o.DatedBytes
 	d.SizeStale = r.sizeStale() || right.sizeStale()
 	d.StoredBytes, d.Divided = d.StoredBytes+o.StoredBytes, d.Divided || o.Divided
 	d.DeletedBytes, d.DeletedSince = d.DeletedBytes+o.DeletedBytes, mvcc.Earliest(d.DeletedSince, o.DeletedSince)

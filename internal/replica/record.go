@@ -67,6 +67,7 @@ func (r *Replica) progress() *wire.Progress {
 		Index: r.applied.index, Term: r.applied.term,
 		Last: d.Last, Horizon: d.Horizon, RequestHorizon: d.RequestHorizon, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
+		DatedHorizon: d.DatedHorizon, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
 		RequestsSince: d.RequestsSince, SizeStale: r.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
@@ -76,6 +77,7 @@ func dataFrom(p *wire.Progress, tombstones mvcc.Tombstones) eval.State {
 	return eval.State{
 		Last: p.Last, Horizon: p.Horizon, RequestHorizon: p.RequestHorizon, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
+		DatedHorizon: p.DatedHorizon, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: tombstones,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}

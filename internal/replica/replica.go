@@ -75,6 +75,7 @@ func newReplica(env *Env, host Host, rangeID, id uint64) *Replica {
 	r := &Replica{env: env, host: host, rangeID: rangeID, id: id, log: env.Log.Range(rangeID)}
 	r.gate.promised.Store(noPromise)
 	r.meter.begin(host.Now())
+	r.upkeep.markedAt = host.Now()
 	return r
 }
 

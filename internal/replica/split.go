@@ -60,7 +60,7 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	if right != nil {
 		right.meter.splitAt, right.meter.busyAt = r.meter.splitAt, r.meter.busyAt
 		// The records hold for the right half too: no earlier incarnation can have seen this split (R19).
-		right.beginInstall(b, &wire.Layout{Range: desc, Parent: r.rangeID, Incarnations: layout.Incarnations}, origin, rightData)
+		right.beginInstall(b, &wire.Layout{Range: desc, Parent: r.rangeID, RequestMarks: layout.RequestMarks, Incarnations: layout.Incarnations}, origin, rightData)
 	} else if err := b.Clear(desc.Span()); err != nil { // no view covers these keys any more
 		return err
 	}
@@ -89,6 +89,8 @@ func (r *Replica) divideData(leftBytes int64, right *seampb.Descriptor) eval.Sta
 	left.SizeStale = r.sizeStale() || left.Divided
 	left.GarbageBytes /= 2
 	left.DeletedBytes /= 2
+	left.NamedBytes /= 2
+	left.DatedBytes /= 2
 	other := *left
 	left.LiveBytes = min(leftBytes, left.LiveBytes)
 	other.LiveBytes -= left.LiveBytes

@@ -49,7 +49,7 @@ func (r *Replica) proposeWaitingWrites() {
 	calls, now := r.writes, r.env.Peers.Now()
 	r.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
-		early := len(c.Request.Write.RequestId) == 0 && c.Request.Write.Born > max(now+peers.Margin, r.data.Last)
+		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Last)
 		if early {
 			r.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
 		}
@@ -58,10 +58,15 @@ func (r *Replica) proposeWaitingWrites() {
 	defer func() { r.giveUp(calls) }() // none, but for a LogFailure
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
+		named := false
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
 			w := calls[len(writes.Writes)].Request.Write
 			writes.Writes = append(writes.Writes, w)
 			size += w.SizeVT()
+			named = named || len(w.RequestId) > 0
+		}
+		if named {
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= r.requestLimit()
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := r.proposeWrites(writes)

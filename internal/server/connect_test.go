@@ -187,3 +187,22 @@ func TestBrowserIsToldOfTheOtherPort(t *testing.T) {
 		t.Errorf("%s: %q, %v", resp.Status, text, err)
 	}
 }
+
+func TestRepeatedBatchEndsTheStream(t *testing.T) {
+	bothWays(t, 0, func(t *testing.T, f *fixture) {
+		stream, batch := f.open(t.Context()), batchOf(1, true)
+		batch.Sequence = 1
+		stream.Send(batch)
+		stream.Send(batch)
+		(<-f.fake.writes)()
+		f.collect(stream, 1)
+		select {
+		case <-f.fake.writes:
+			t.Fatal("the write reached the store twice")
+		case <-time.After(100 * time.Millisecond):
+		}
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
+}

@@ -101,10 +101,14 @@ func (st *stream) discard() {
 
 func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
-	for {
+	for sequence := uint64(1); ; sequence++ {
 		batch, err := conn.Recv()
 		if err != nil {
 			return err
+		}
+		// A first attempt that came twice would apply twice (R3).
+		if batch.Sequence != sequence && batch.Sequence != 0 {
+			return status.Errorf(codes.Unavailable, "batch %d came in the place of batch %d", batch.Sequence, sequence)
 		}
 		if len(batch.Requests) == 0 {
 			st.mu.Lock()

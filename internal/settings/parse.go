@@ -33,6 +33,7 @@ func (s *Settings) Definitions() []Definition {
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
+		{"request.max-bytes", "room for one key's request IDs; past it dated ones are forgotten early, and others refused", size{&s.RequestMaxBytes, 1 << 10}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},

@@ -16,6 +16,7 @@ type Settings struct {
 	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
 	HistoryKeep     time.Duration // history.keep
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
+	RequestMaxBytes int64         // request.max-bytes
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeMemory      int64         // node.memory
 	SnapshotBudget  int64         // snapshot.max-staged-bytes
@@ -35,6 +36,7 @@ func Default() Settings {
 		LogMaxBytes:     2 << 30,
 		HistoryKeep:     2 * time.Minute,
 		RequestKeep:     24 * time.Hour,
+		RequestMaxBytes: 256 << 20,
 		NodeDeadAfter:   5 * time.Minute,
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,

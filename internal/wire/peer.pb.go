@@ -165,6 +165,12 @@ type Batch struct {
 	Sent int64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	Echo int64 `protobuf:"varint,7,opt,name=echo,proto3" json:"echo,omitempty"`
 	Wall int64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
+	// The sender's vote on the time has the word of two machines, and is so many
+	// milliseconds later than wall.
+	ClockSettled    bool  `protobuf:"varint,50,opt,name=clock_settled,json=clockSettled,proto3" json:"clock_settled,omitempty"`
+	ClockCorrection int64 `protobuf:"zigzag64,51,opt,name=clock_correction,json=clockCorrection,proto3" json:"clock_correction,omitempty"`
+	// No store's clock may be earlier than this, given what ranges have committed.
+	ClockFloor int64 `protobuf:"fixed64,52,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
 	// The sender's disk is not keeping up.
 	Sick bool `protobuf:"varint,9,opt,name=sick,proto3" json:"sick,omitempty"`
 	// The sender is catching up after an absence.
@@ -279,6 +285,27 @@ func (x *Batch) GetEcho() int64 {
 func (x *Batch) GetWall() int64 {
 	if x != nil {
 		return x.Wall
+	}
+	return 0
+}
+
+func (x *Batch) GetClockSettled() bool {
+	if x != nil {
+		return x.ClockSettled
+	}
+	return false
+}
+
+func (x *Batch) GetClockCorrection() int64 {
+	if x != nil {
+		return x.ClockCorrection
+	}
+	return 0
+}
+
+func (x *Batch) GetClockFloor() int64 {
+	if x != nil {
+		return x.ClockFloor
 	}
 	return 0
 }
@@ -1456,7 +1483,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xa7\x05\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\x98\x06\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1466,7 +1493,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x10from_incarnation\x18\x13 \x01(\x06R\x0ffromIncarnation\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x03R\x04echo\x12\x12\n" +
-	"\x04wall\x18\b \x01(\x10R\x04wall\x12\x12\n" +
+	"\x04wall\x18\b \x01(\x10R\x04wall\x12#\n" +
+	"\rclock_settled\x182 \x01(\bR\fclockSettled\x12)\n" +
+	"\x10clock_correction\x183 \x01(\x12R\x0fclockCorrection\x12\x1f\n" +
+	"\vclock_floor\x184 \x01(\x10R\n" +
+	"clockFloor\x12\x12\n" +
 	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +
 	"\alagging\x18\x11 \x01(\bR\alagging\x12\x14\n" +
 	"\x05delay\x18\x12 \x01(\x03R\x05delay\x12\x1a\n" +

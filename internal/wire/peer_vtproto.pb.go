@@ -36,6 +36,9 @@ func (m *Batch) CloneVT() *Batch {
 	r.Sent = m.Sent
 	r.Echo = m.Echo
 	r.Wall = m.Wall
+	r.ClockSettled = m.ClockSettled
+	r.ClockCorrection = m.ClockCorrection
+	r.ClockFloor = m.ClockFloor
 	r.Sick = m.Sick
 	r.Lagging = m.Lagging
 	r.Delay = m.Delay
@@ -465,6 +468,15 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.FromIncarnation != that.FromIncarnation {
+		return false
+	}
+	if this.ClockSettled != that.ClockSettled {
+		return false
+	}
+	if this.ClockCorrection != that.ClockCorrection {
+		return false
+	}
+	if this.ClockFloor != that.ClockFloor {
 		return false
 	}
 	if this.Via != that.Via {
@@ -994,6 +1006,33 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ClockFloor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockFloor))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
+	}
+	if m.ClockCorrection != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockCorrection)<<1)^uint64((m.ClockCorrection>>63))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ClockSettled {
+		i--
+		if m.ClockSettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.FromIncarnation != 0 {
 		i -= 8
@@ -2247,6 +2286,15 @@ func (m *Batch) SizeVT() (n int) {
 	if m.FromIncarnation != 0 {
 		n += 10
 	}
+	if m.ClockSettled {
+		n += 3
+	}
+	if m.ClockCorrection != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockCorrection))
+	}
+	if m.ClockFloor != 0 {
+		n += 10
+	}
 	if m.Via != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Via))
 	}
@@ -3105,6 +3153,57 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FromIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClockSettled = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockCorrection = int64(v)
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
+			}
+			m.ClockFloor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 70:
 			if wireType != 0 {
@@ -6208,6 +6307,57 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FromIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClockSettled = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockCorrection = int64(v)
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
+			}
+			m.ClockFloor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 70:
 			if wireType != 0 {

@@ -75,7 +75,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Identity is a store's first record.
@@ -216,7 +216,9 @@ func (x *Position) GetTerm() uint64 {
 // memory it is never modified, only replaced.
 type Layout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Range *seampb.Descriptor     `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Oldest first. They say how old the records of request IDs are.
+	RequestMarks []*AgeMark         `protobuf:"bytes,50,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
+	Range        *seampb.Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The range that this one was split from.
 	Parent uint64       `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	Splits []*OpenSplit `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"`
@@ -261,6 +263,13 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
 	return file_internal_wire_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Layout) GetRequestMarks() []*AgeMark {
+	if x != nil {
+		return x.RequestMarks
+	}
+	return nil
 }
 
 func (x *Layout) GetRange() *seampb.Descriptor {
@@ -364,6 +373,60 @@ func (x *Incarnations) GetMembers() []*Incarnations_Member {
 	return nil
 }
 
+// AgeMark says that the range had reached a timestamp at least so many nanoseconds
+// ago, as measured on monotonic clocks.
+type AgeMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          int64                  `protobuf:"fixed64,1,opt,name=last,proto3" json:"last,omitempty"`
+	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgeMark) Reset() {
+	*x = AgeMark{}
+	mi := &file_internal_wire_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgeMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgeMark) ProtoMessage() {}
+
+func (x *AgeMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgeMark.ProtoReflect.Descriptor instead.
+func (*AgeMark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AgeMark) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *AgeMark) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // Progress is the part that changes with every entry. The sizes are each
 // replica's own estimates; the rest is replicated.
 type Progress struct {
@@ -374,10 +437,14 @@ type Progress struct {
 	Horizon        int64                  `protobuf:"fixed64,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	RequestHorizon int64                  `protobuf:"fixed64,5,opt,name=request_horizon,json=requestHorizon,proto3" json:"request_horizon,omitempty"`
 	RecordsUntil   int64                  `protobuf:"fixed64,6,opt,name=records_until,json=recordsUntil,proto3" json:"records_until,omitempty"`
+	DatedHorizon   int64                  `protobuf:"fixed64,50,opt,name=dated_horizon,json=datedHorizon,proto3" json:"dated_horizon,omitempty"`
 	LiveBytes      int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes   int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince   int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
 	RequestsSince  int64                  `protobuf:"fixed64,10,opt,name=requests_since,json=requestsSince,proto3" json:"requests_since,omitempty"`
+	DatedSince     int64                  `protobuf:"fixed64,51,opt,name=dated_since,json=datedSince,proto3" json:"dated_since,omitempty"`
+	NamedBytes     int64                  `protobuf:"varint,52,opt,name=named_bytes,json=namedBytes,proto3" json:"named_bytes,omitempty"`
+	DatedBytes     int64                  `protobuf:"varint,53,opt,name=dated_bytes,json=datedBytes,proto3" json:"dated_bytes,omitempty"`
 	SizeStale      bool                   `protobuf:"varint,11,opt,name=size_stale,json=sizeStale,proto3" json:"size_stale,omitempty"`
 	StoredBytes    int64                  `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Divided        bool                   `protobuf:"varint,41,opt,name=divided,proto3" json:"divided,omitempty"`
@@ -390,7 +457,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +469,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +482,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -460,6 +527,13 @@ func (x *Progress) GetRecordsUntil() int64 {
 	return 0
 }
 
+func (x *Progress) GetDatedHorizon() int64 {
+	if x != nil {
+		return x.DatedHorizon
+	}
+	return 0
+}
+
 func (x *Progress) GetLiveBytes() int64 {
 	if x != nil {
 		return x.LiveBytes
@@ -484,6 +558,27 @@ func (x *Progress) GetGarbageSince() int64 {
 func (x *Progress) GetRequestsSince() int64 {
 	if x != nil {
 		return x.RequestsSince
+	}
+	return 0
+}
+
+func (x *Progress) GetDatedSince() int64 {
+	if x != nil {
+		return x.DatedSince
+	}
+	return 0
+}
+
+func (x *Progress) GetNamedBytes() int64 {
+	if x != nil {
+		return x.NamedBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetDatedBytes() int64 {
+	if x != nil {
+		return x.DatedBytes
 	}
 	return 0
 }
@@ -543,7 +638,7 @@ type Grave struct {
 
 func (x *Grave) Reset() {
 	*x = Grave{}
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +650,7 @@ func (x *Grave) String() string {
 func (*Grave) ProtoMessage() {}
 
 func (x *Grave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +663,7 @@ func (x *Grave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grave.ProtoReflect.Descriptor instead.
 func (*Grave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grave) GetReplica() uint64 {
@@ -598,7 +693,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +705,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +718,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -662,7 +757,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +769,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +782,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -728,7 +823,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +835,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +848,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -781,7 +876,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +888,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +901,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -825,16 +920,20 @@ func (x *Freeze) GetAt() *Position {
 
 // Writes is the common log entry. With no writes it only raises last.
 type Writes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proposed      int64                  `protobuf:"fixed64,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
-	Writes        []*seampb.Write        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Proposed int64                  `protobuf:"fixed64,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	Writes   []*seampb.Write        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The latest that the time may have been, if the leader could not be sure of proposed.
+	Latest int64 `protobuf:"fixed64,50,opt,name=latest,proto3" json:"latest,omitempty"`
+	// The range takes no new request IDs that are not dated.
+	NamesFull     bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +945,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +958,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -874,6 +973,20 @@ func (x *Writes) GetWrites() []*seampb.Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *Writes) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Writes) GetNamesFull() bool {
+	if x != nil {
+		return x.NamesFull
+	}
+	return false
 }
 
 // Change is any other log entry. It holds exactly one of its parts.
@@ -903,7 +1016,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1028,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1041,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1048,7 +1161,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1173,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1186,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1109,7 +1222,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1234,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1247,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1171,7 +1284,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1296,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1309,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1228,16 +1341,19 @@ func (x *MemberChange) GetHeading() []uint64 {
 }
 
 type Horizons struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       int64                  `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Requests      int64                  `protobuf:"fixed64,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	History  int64                  `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Requests int64                  `protobuf:"fixed64,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	Dated    int64                  `protobuf:"fixed64,50,opt,name=dated,proto3" json:"dated,omitempty"`
+	// They replace the layout's, unless there are none.
+	RequestMarks  []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Horizons) Reset() {
 	*x = Horizons{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1365,7 @@ func (x *Horizons) String() string {
 func (*Horizons) ProtoMessage() {}
 
 func (x *Horizons) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1378,7 @@ func (x *Horizons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizons.ProtoReflect.Descriptor instead.
 func (*Horizons) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Horizons) GetHistory() int64 {
@@ -1279,6 +1395,20 @@ func (x *Horizons) GetRequests() int64 {
 	return 0
 }
 
+func (x *Horizons) GetDated() int64 {
+	if x != nil {
+		return x.Dated
+	}
+	return 0
+}
+
+func (x *Horizons) GetRequestMarks() []*AgeMark {
+	if x != nil {
+		return x.RequestMarks
+	}
+	return nil
+}
+
 type IDRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1289,7 +1419,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1431,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1444,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1341,7 +1471,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1483,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,8 +1526,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd9\x02\n" +
-	"\x06Layout\x12)\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x95\x03\n" +
+	"\x06Layout\x12:\n" +
+	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12/\n" +
 	"\x06splits\x18\x03 \x03(\v2\x17.seam.wire.v1.OpenSplitR\x06splits\x12-\n" +
@@ -1410,20 +1541,30 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2!.seam.wire.v1.Incarnations.MemberR\amembers\x1aD\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x83\x04\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"/\n" +
+	"\aAgeMark\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x10R\x04last\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x8b\x05\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x10R\x04last\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x10R\ahorizon\x12'\n" +
 	"\x0frequest_horizon\x18\x05 \x01(\x10R\x0erequestHorizon\x12#\n" +
-	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12\x1d\n" +
+	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12#\n" +
+	"\rdated_horizon\x182 \x01(\x10R\fdatedHorizon\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
 	"\rgarbage_since\x18\t \x01(\x10R\fgarbageSince\x12%\n" +
 	"\x0erequests_since\x18\n" +
-	" \x01(\x10R\rrequestsSince\x12\x1d\n" +
+	" \x01(\x10R\rrequestsSince\x12\x1f\n" +
+	"\vdated_since\x183 \x01(\x10R\n" +
+	"datedSince\x12\x1f\n" +
+	"\vnamed_bytes\x184 \x01(\x03R\n" +
+	"namedBytes\x12\x1f\n" +
+	"\vdated_bytes\x185 \x01(\x03R\n" +
+	"datedBytes\x12\x1d\n" +
 	"\n" +
 	"size_stale\x18\v \x01(\bR\tsizeStale\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12\x18\n" +
@@ -1450,10 +1591,13 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"L\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x83\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\"\x9f\x05\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
+	"\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\"\x9f\x05\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1493,10 +1637,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
-	"\vLEAVE_JOINT\x10\x03\"@\n" +
+	"\vLEAVE_JOINT\x10\x03\"\x92\x01\n" +
 	"\bHorizons\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x10R\brequests\"5\n" +
+	"\brequests\x18\x02 \x01(\x10R\brequests\x12\x14\n" +
+	"\x05dated\x182 \x01(\x10R\x05dated\x12:\n" +
+	"\rrequest_marks\x183 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\"5\n" +
 	"\tIDRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04bootB&Z$github.com/seamkv/seam/internal/wireb\x06proto3"
@@ -1514,63 +1660,66 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_state_proto_goTypes = []any{
 	(MemberChange_Kind)(0),      // 0: seam.wire.v1.MemberChange.Kind
 	(*Identity)(nil),            // 1: seam.wire.v1.Identity
 	(*Position)(nil),            // 2: seam.wire.v1.Position
 	(*Layout)(nil),              // 3: seam.wire.v1.Layout
 	(*Incarnations)(nil),        // 4: seam.wire.v1.Incarnations
-	(*Progress)(nil),            // 5: seam.wire.v1.Progress
-	(*Grave)(nil),               // 6: seam.wire.v1.Grave
-	(*OpenSplit)(nil),           // 7: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 8: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 9: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 10: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 11: seam.wire.v1.Writes
-	(*Change)(nil),              // 12: seam.wire.v1.Change
-	(*Split)(nil),               // 13: seam.wire.v1.Split
-	(*Commit)(nil),              // 14: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 15: seam.wire.v1.MemberChange
-	(*Horizons)(nil),            // 16: seam.wire.v1.Horizons
-	(*IDRequest)(nil),           // 17: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 18: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 19: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 20: seam.v1.Write
+	(*AgeMark)(nil),             // 5: seam.wire.v1.AgeMark
+	(*Progress)(nil),            // 6: seam.wire.v1.Progress
+	(*Grave)(nil),               // 7: seam.wire.v1.Grave
+	(*OpenSplit)(nil),           // 8: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 9: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 10: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 11: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 12: seam.wire.v1.Writes
+	(*Change)(nil),              // 13: seam.wire.v1.Change
+	(*Split)(nil),               // 14: seam.wire.v1.Split
+	(*Commit)(nil),              // 15: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 16: seam.wire.v1.MemberChange
+	(*Horizons)(nil),            // 17: seam.wire.v1.Horizons
+	(*IDRequest)(nil),           // 18: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 19: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 20: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 21: seam.v1.Write
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	19, // 0: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
-	7,  // 1: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
-	9,  // 2: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
-	10, // 3: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
-	4,  // 4: seam.wire.v1.Layout.incarnations:type_name -> seam.wire.v1.Incarnations
-	18, // 5: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	19, // 6: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
-	19, // 7: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	2,  // 8: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	8,  // 9: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	8,  // 10: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	2,  // 11: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	20, // 12: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	13, // 13: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	19, // 14: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	8,  // 15: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	14, // 16: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	8,  // 17: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	8,  // 18: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	8,  // 19: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	15, // 20: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	16, // 21: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
-	17, // 22: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	4,  // 23: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	10, // 24: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	19, // 25: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	0,  // 26: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 0: seam.wire.v1.Layout.request_marks:type_name -> seam.wire.v1.AgeMark
+	20, // 1: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
+	8,  // 2: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
+	10, // 3: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
+	11, // 4: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
+	4,  // 5: seam.wire.v1.Layout.incarnations:type_name -> seam.wire.v1.Incarnations
+	19, // 6: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	20, // 7: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
+	20, // 8: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	2,  // 9: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	9,  // 10: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	9,  // 11: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	2,  // 12: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	21, // 13: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	14, // 14: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	20, // 15: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	9,  // 16: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	15, // 17: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	9,  // 18: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	9,  // 19: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	9,  // 20: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	16, // 21: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	17, // 22: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
+	18, // 23: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	4,  // 24: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	11, // 25: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	20, // 26: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	0,  // 27: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	5,  // 28: seam.wire.v1.Horizons.request_marks:type_name -> seam.wire.v1.AgeMark
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1584,7 +1733,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// unjudgedWrite tries the nodes in turn, behind the back of the oracle, for which one
+// name is one call.
+func unjudgedWrite(s *Script, w *seampb.Write) (response *seampb.Response) {
+	for i := range 100 {
+		n := s.Nodes[i%len(s.Nodes)]
+		if n.Store() == nil {
+			continue
+		}
+		response = nil
+		submit(n, &seampb.Request{Write: w.CloneVT()}, func(r *seampb.Response) { response = r })
+		s.RunUntil(time.Minute, func() bool { return response != nil })
+		if e := response.GetError(); e == nil || e.Code > seampb.Error_UNKNOWN_OUTCOME {
+			break
+		}
+	}
+	return response
+}
+
+// namedAdd is a new call, as from a program that was restarted.
+func namedAdd(s *Script, key, id string) *seampb.Response {
+	w := &seampb.Write{Key: []byte(key), RequestId: []byte(id), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 70}}
+	return unjudgedWrite(s, w)
+}
+
+func keepingRequests(keep time.Duration) *Script {
+	config := Config()
+	config.Settings.RequestKeep = keep
+	return open(config)
+}
+
+func TestNoClockExpiresARequestID(t *testing.T) {
+	slowPair := []string{"crash A,B,C kill", "skew A -8760h", "start A,B", "run 2s", "transfer a A", "transfer z A"}
+	for name, c := range map[string]struct{ before, after []string }{
+		"slow leader": {
+			[]string{"crash A,C kill", "skew A -8760h", "start A", "run 2s", "transfer z A"},
+			[]string{"crash A kill", "start C", "run 5s"},
+		},
+		"slow one of two new clocks": {slowPair, []string{"start C", "run 5s"}},
+		"all slow": {
+			[]string{"crash A,B,C kill", "skew A -1h", "skew B -1h", "skew C -1h", "start A,B,C", "run 2s"},
+			[]string{"crash A,B,C kill", "skew A 0s", "skew B 0s", "skew C 0s", "start A,B,C", "run 30s"},
+		},
+		"all fast": {nil, []string{"crash A,B,C kill", "skew A 8760h", "skew B 8760h", "skew C 8760h", "start A,B,C", "run 30s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := keepingRequests(time.Minute)
+			defer finish(t, s)
+			do(t, s, "split m", "run 3m")
+			do(t, s, c.before...)
+			first := namedAdd(s, "z~", "rent")
+			do(t, s, c.after...)
+			if again := namedAdd(s, "z~", "rent"); first.Total != 70 || again.Total != 70 {
+				t.Errorf("got %v, and then %v", first, again)
+			}
+		})
+	}
+}
+
+func TestRequestIDsExpireThoughNoNodeStaysUpForLong(t *testing.T) {
+	s := keepingRequests(time.Minute)
+	defer finish(t, s)
+	namedAdd(s, "z~", "rent")
+	for range 4 {
+		do(t, s, "run 25s", "crash A,B,C kill", "start A,B,C")
+	}
+	do(t, s, "run 25s")
+	if again := namedAdd(s, "z~", "rent"); again.Total != 140 {
+		t.Errorf("got %v", again)
+	}
+}
+
+func TestBusyKeysRecordsAreBounded(t *testing.T) {
+	const limit = 32 << 10
+	config := Config()
+	config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes, config.Settings.HistoryKeep = 8<<10, limit, time.Second
+	s := open(config)
+	defer finish(t, s)
+	kept := namedAdd(s, "z~", "rent")
+	dated := func(i int, date int64) *seampb.Response {
+		add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
+		return unjudgedWrite(s, &seampb.Write{Key: []byte("z~"), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
+	}
+	var dates []int64
+	for i := range 3000 {
+		dates = append(dates, s.Clock())
+		if got := dated(i, dates[i]); got.Total != int64(71+i) {
+			t.Fatalf("add %d got %v", i, got)
+		}
+		s.RunFor(50 * time.Millisecond)
+	}
+	do(t, s, "run 30s")
+	for _, info := range s.Nodes[0].Store().Replicas() {
+		if info.StoredBytes > 2*limit {
+			t.Errorf("a range stores %d bytes", info.StoredBytes)
+		}
+	}
+	if old, recent := dated(0, dates[0]), dated(2999, dates[2999]); old.Error.GetCode() != seampb.Error_BAD_BIRTH || recent.Total != 3070 {
+		t.Errorf("repeats got %v and %v", old, recent)
+	}
+
+	taken := 0
+	for ; namedAdd(s, "z~", fmt.Sprint(taken)).Error.GetCode() != seampb.Error_REFUSED; taken++ {
+		if taken > limit/20 {
+			t.Fatal("names without a date are never refused")
+		}
+	}
+	if again := namedAdd(s, "z~", "rent"); again.Timestamp != kept.Timestamp || taken < limit/200 {
+		t.Errorf("after %d more names, the first got %v", taken, again)
+	}
+}
