@@ -51,12 +51,9 @@ func (m *Membership) Refresh() {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, route := range routes {
-		for _, member := range route.Range.Members {
-			if m.roster.mention(member.Store) {
-				m.pending = urgent
-			}
-		}
+	if m.standing.Notice(routes) {
+		m.pending = urgent
+		signal(m.unsaved)
 	}
 	old := m.View()
 	expired := old != nil && !old.expires.IsZero() && now.After(old.expires)

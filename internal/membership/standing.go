@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/store"
 )
 
@@ -148,6 +149,16 @@ func (s *Standing) Publish(facts *Facts, wall int64) {
 	s.locate(facts)
 	facts.Version = max(s.roster.rival+1, wall)
 	s.hear(&Record{Store: s.self.Store, Facts: facts})
+}
+
+// Notice adds the stores that routes name to the roster, and reports whether any was new.
+func (s *Standing) Notice(routes []*seampb.Route) (news bool) {
+	for _, route := range routes {
+		for _, member := range route.Range.Members {
+			news = s.roster.mention(member.Store) || news
+		}
+	}
+	return news
 }
 
 // succeed takes the tenure that follows another.

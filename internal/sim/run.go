@@ -27,7 +27,10 @@ type Result struct {
 // Run makes a cluster from a seed, and puts it through a few storms.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
-	config.Mistakes = seed >= FirstMistakeSeed
+	if config.Mistakes = seed >= FirstMistakeSeed; config.Mistakes {
+		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
+		config.Nodes = max(config.Nodes, placement.Replication)
+	}
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/salvage"
@@ -131,6 +132,7 @@ func (p *process) seek() {
 		return
 	}
 	m.Publish(new(membership.Facts), p.Wall())
+	m.Notice(p.directory.Span(keys.Span{}, 0))
 	targets := slices.Clone(n.seeds)
 	for _, r := range m.Records() {
 		if r.Facts != nil && r.Store != m.self.Store {
