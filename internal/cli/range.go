@@ -32,16 +32,19 @@ type rangeJSON struct {
 	Generation uint64 `json:"generation"`
 	Leader     string `json:"leader"`
 	// Replicas vote, and Learners are still being filled.
-	Replicas    []string `json:"replicas"`
-	Learners    []string `json:"learners,omitempty"`
-	LiveBytes   int64    `json:"live_bytes"`
-	Load        float64  `json:"load"`
-	MergeStatus string   `json:"merge_status"`
+	Replicas  []string `json:"replicas"`
+	Learners  []string `json:"learners,omitempty"`
+	LiveBytes int64    `json:"live_bytes"`
+	// StoredBytes also counts history, span deletes and request records.
+	StoredBytes int64   `json:"stored_bytes"`
+	Load        float64 `json:"load"`
+	MergeStatus string  `json:"merge_status"`
 }
 
 func describeRange(s *admin.Survey, r *admin.Range, mergeStatus string) rangeJSON {
 	d := rangeJSON{ID: r.Id, Start: keys.Escape(r.Start), End: keys.Escape(r.End), Generation: r.Generation, Leader: s.Addr(r.Leader),
-		Replicas: []string{}, LiveBytes: r.Info.GetLiveBytes(), Load: math.Round(r.Info.GetLoad()), MergeStatus: mergeStatus}
+		Replicas: []string{}, LiveBytes: r.Info.GetLiveBytes(), StoredBytes: r.Info.GetStoredBytes(),
+		Load: math.Round(r.Info.GetLoad()), MergeStatus: mergeStatus}
 	for _, m := range r.Members {
 		if m.Learner {
 			d.Learners = append(d.Learners, s.Addr(m.Store))
@@ -57,8 +60,9 @@ func newRangeList() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:   "list",
 		Short: "List the ranges, where they are, and why each is not merging",
-		Long: `List the ranges in key order, as their replicas describe them. The last column
-says why a range is not absorbing its right neighbor.`,
+		Long: `List the ranges in key order, as their replicas describe them. SIZE is live data,
+and STORED adds history and request records. The last column says
+why a range is not absorbing its right neighbor.`,
 	}, requestTimeout, func(ctx context.Context, s *session, _ []string) error {
 		survey, err := s.admin.Survey(ctx)
 		if err != nil {
@@ -76,14 +80,14 @@ says why a range is not absorbing its right neighbor.`,
 }
 
 func writeRanges(w io.Writer, ranges []rangeJSON) error {
-	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "REQ/S", "LEADER", "FOLLOWERS", "MERGE")
+	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "STORED", "REQ/S", "LEADER", "FOLLOWERS", "MERGE")
 	for _, r := range ranges {
 		followers := slices.DeleteFunc(r.Replicas, func(addr string) bool { return addr == r.Leader })
 		for _, addr := range r.Learners {
 			followers = append(followers, addr+"(learner)")
 		}
-		t.row(r.ID, shorten(r.Start), shorten(r.End), r.Generation, humanize.IBytes(uint64(max(0, r.LiveBytes))), r.Load,
-			r.Leader, strings.Join(followers, ","), r.MergeStatus)
+		t.row(r.ID, shorten(r.Start), shorten(r.End), r.Generation, humanize.IBytes(uint64(max(0, r.LiveBytes))),
+			humanize.IBytes(uint64(max(0, r.StoredBytes))), r.Load, r.Leader, strings.Join(followers, ","), r.MergeStatus)
 	}
 	return t.Flush()
 }

@@ -96,6 +96,7 @@ type Cluster struct {
 	clients clients
 	watch   watch
 	operator
+	sizes sizes
 }
 
 func newCluster(config Config) *Cluster {
@@ -108,6 +109,7 @@ func newCluster(config Config) *Cluster {
 		history: oracle.New(config.Keys),
 		clients: newClients(),
 		watch:   newWatch(),
+		sizes:   newSizes(),
 	}
 	c.strangers = map[string]*member{}
 	c.trace = newTrace(config.Log)

@@ -113,7 +113,7 @@ func (c *Cluster) checkStore(n *Node) error {
 	if files, bytes := n.Staged(); bytes > budget+int64(files)*tableOverhead && files > filesOfOneSnapshot {
 		return fmt.Errorf("%d bytes are staged in %d files, with a budget of %d (R13)", bytes, files, budget)
 	}
-	return nil
+	return c.sizes.checkStaged(n.ID(), staged, budget)
 }
 
 const (

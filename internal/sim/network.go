@@ -137,6 +137,11 @@ func (p *process) Send(b *wire.Batch) {
 		c.carry(packet)
 		return
 	}
+	if p.store != nil {
+		if err := c.sizes.sent(b, p.store.Engine(), &c.config.Settings); err != nil {
+			c.Failf("%s: %w", p.node.Name, err)
+		}
+	}
 	if c.spy != nil {
 		c.spy(packet)
 	}
