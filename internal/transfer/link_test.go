@@ -119,7 +119,7 @@ func (l *link) offer(id uint64, kib int, p Priority, then func(again func())) {
 		l.senders[id%2].Offer(Offer{To: receiverStore, Priority: p, Bytes: b.Grown(), Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			pinned(&wire.SnapshotHeader{
 				To: 2, Progress: &wire.Progress{Index: 1, Term: 1, StoredBytes: b.Grown()},
-				Layout: &wire.Layout{Range: &seampb.Descriptor{Id: id, Start: span.Start, End: span.End, NextReplica: 3, Members: members}},
+				Layout: &wire.Layout{Incarnations: &wire.Incarnations{}, Range: &seampb.Descriptor{Id: id, Start: span.Start, End: span.End, NextReplica: 3, Members: members}},
 			}, must(l.from.Pin(span, mvcc.Tombstones{})))
 		}, Ended: func(installed bool) {
 			if !installed {

@@ -236,6 +236,7 @@ func (r *Receiver) Tick() {
 	for _, t := range slices.Clone(r.active) {
 		if !t.lent && r.host.Now() >= t.deadline {
 			if t.asked > 0 {
+				r.window.stalled()
 				r.overdue = append(r.overdue[max(0, len(r.overdue)+1-maxOverdue):], &incoming{from: t.from, id: t.id, askedAt: t.askedAt})
 			}
 			r.end(t, errStalled)

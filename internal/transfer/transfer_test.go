@@ -67,7 +67,7 @@ func TestSpanDeletesOfAnySizeTravelInChunks(t *testing.T) {
 			r.Step(1, m)
 		}
 		header := &wire.SnapshotHeader{
-			Layout:   &wire.Layout{Range: &seampb.Descriptor{Id: 1, NextReplica: 2, Members: []*seampb.Member{{Store: 1, Replica: 1}}}},
+			Layout:   &wire.Layout{Incarnations: &wire.Incarnations{}, Range: &seampb.Descriptor{Id: 1, NextReplica: 2, Members: []*seampb.Member{{Store: 1, Replica: 1}}}},
 			Progress: &wire.Progress{Index: 1, Term: 1}, Tombstones: tombstones.Encode(),
 		}
 		s.Offer(Offer{To: 1, Ended: func(bool) {}, Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {

@@ -33,3 +33,6 @@ func (w *window) arrived(bytes int64, took time.Duration) {
 	}
 	w.patience = min(max(stallTimeout, w.patience/64*63, 2*took), maxPatience)
 }
+
+// stalled takes it that the chunk is still on its way, with all that was asked for behind it.
+func (w *window) stalled() { w.bytes = minWindow }

@@ -169,3 +169,28 @@ func TestSpanDeletesOutlastRestartsAndReshaping(t *testing.T) {
 		}
 	}
 }
+
+// A range that is all garbage is cleared whole. Each of these comes near to that.
+func TestOnlyGarbageIsCleared(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"written again": {"delete-span a -", "run 1s", "put n 1"},
+		"merged":        {"split m", "delete-span a m", "run 1s", "merge m"},
+		"deleted later": {"delete-span a m", "run 20s", "delete-span m -"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := Config()
+			config.Settings.HistoryKeep = archiveKeep
+			s := start(t, config)
+			do(t, s, "fill a - 1")
+			do(t, s, commands...)
+			do(t, s, "mark then -1ns", "run 20s")
+			if name != "deleted later" {
+				do(t, s, "run 40s", "get n", "mark then")
+			}
+			if got := do(t, s, "get n then"); got != "n=1\n" {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
