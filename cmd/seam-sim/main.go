@@ -1,6 +1,7 @@
 // Seam-sim runs the simulator on many seeds, or prints the story of one.
 //
 //	seam-sim -seeds 1000                  # seeds 1 to 1000
+//	seam-sim -first 1000000000            # seeds in which one disk damages its files
 //	seam-sim -seed 17                     # faults and the stores' logs
 //	seam-sim -seed 17 -range 4 -since 9s  # and the messages of one range
 package main

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -106,7 +107,27 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 			return f, nil
 		}
 	}
-	return fs.FS.Open(name, opts...)
+	f, err := fs.FS.Open(name, opts...)
+	if err != nil || !isTable(name) {
+		return f, err
+	}
+	return storedTable{f, name, fs.e}, nil
+}
+
+// storedTable fails the Engine if the file is cut short while it is open. Pebble would
+// pass on a bare EOF, and repeat the compaction that met it for ever.
+type storedTable struct {
+	vfs.File
+	name string
+	e    *Engine
+}
+
+func (f storedTable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if n < len(p) && errors.Is(err, io.EOF) {
+		err = f.e.failIf(fmt.Errorf("%w: %s ends before byte %d", ErrDamaged, f.name, offset+int64(len(p))))
+	}
+	return n, err
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {

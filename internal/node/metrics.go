@@ -100,6 +100,8 @@ func (s scrape) store(st store.Stats) {
 	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.Comparisons)
 	s.counter("disagreements_total", "Comparisons that found a difference.", st.Disagreements)
 	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Outvoted)
+	s.gauge("replicas_wrong", "Outvoted replicas on this store that are not yet replaced.", float64(st.Wrong))
+	s.gauge("replicas_disputed", "Replicas of ranges whose copies differ, with nothing to show which is right.", float64(st.Disputed))
 	s.counter("reads_total", "Reads answered.", st.Reads)
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)

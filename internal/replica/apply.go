@@ -214,6 +214,8 @@ func (r *Replica) applyChange(c *wire.Change) {
 		r.applyHorizons(c.Horizons)
 	case c.Outvoted != 0:
 		r.applyOutvoted(c)
+	case c.Dispute != wire.Change_UNCHANGED:
+		r.applyDispute(c)
 	case c.GrantIds != nil:
 		r.applyGrant(c.GrantIds)
 	}

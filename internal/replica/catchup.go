@@ -38,7 +38,7 @@ type catchUp struct {
 // needsSnapshotSince returns 0 for a follower that the log can serve.
 func (r *Replica) needsSnapshotSince(f *follower) time.Duration {
 	switch {
-	case !r.splitSettled(), r.outvoted():
+	case !r.splitSettled(), !r.mayOverwrite(f):
 		return 0
 	case f.neededAt != 0:
 		return f.neededAt
@@ -82,7 +82,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	}
 	f.hold, f.holdUntil = r.applied.index, r.host.Now()+holdInFlight
 	return &wire.SnapshotHeader{
-		From: r.id, To: f.replica, Term: r.meta.Term,
+		From: r.id, To: f.replica, Term: r.meta.Term, Sources: r.lineage.from(r.env.Store),
 		Layout: r.layout, Progress: r.progress(), Tombstones: r.data.Tombstones.Encode(),
 	}, data
 }
@@ -98,6 +98,7 @@ func (r *Replica) SnapshotEnded(store uint64, installed bool) {
 	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
 	if installed {
 		f.holdUntil, f.advancedAt, f.failures = now+holdAfter, now, 0
+		r.upkeep.compareAt = now // until then the copy is no second opinion
 		r.heartbeat(f.replica)
 		r.tendIn(5 * time.Millisecond)
 	} else if f.failures++; f.failures >= hopelessAfter {

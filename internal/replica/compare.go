@@ -14,11 +14,7 @@ import (
 // Replicas hold the same data at every timestamp that they have all reached (R1).
 // Now and then the leader asks each for a digest of it. That also reads every live
 // block, so a table that has rotted is found before it is needed.
-//
-// A replica that the other two outvote is named in the log. From then on it serves
-// nothing and passes nothing on, whoever leads and whatever restarts, and the range
-// neither splits nor merges until placement has replaced it. It still votes, since
-// its log is not in doubt.
+// outvoted.go has what follows a difference.
 const (
 	// The ranges that one store leads are compared at this many bytes a second,
 	// and each counts as at least compareMinBytes.
@@ -32,25 +28,26 @@ const (
 type comparison struct {
 	question *wire.Digest
 	until    time.Duration
-	// sums are by store.
-	sums map[uint64]uint64
+	// answers are by store.
+	answers map[uint64]*wire.Digest
 }
 
-func (r *Replica) outvoted() bool { return r.layout.GetOutvoted() == r.id }
+// comparable reports whether a verdict could be given now.
+func (r *Replica) comparable() bool { return !r.reshaping() && r.layout.Outvoted == 0 }
 
 // compare takes a comparison one step on, and reports whether it proposed a verdict.
 func (r *Replica) compare() bool {
 	l := r.raft.leader
 	if c := l.comparison; c != nil && (c.question.Generation != r.desc().Generation || r.host.Now() >= c.until) {
-		l.comparison = nil
+		l.comparison, r.upkeep.compareAt = nil, r.host.Now()
 	}
 	if l.comparison == nil && !r.beginComparison() {
 		return false
 	}
 	c := l.comparison
-	if len(c.sums) < placement.Replication {
+	if len(c.answers) < placement.Replication {
 		for _, store := range Voters(r.desc()) {
-			if _, answered := c.sums[store]; !answered {
+			if c.answers[store] == nil {
 				r.tell(store, r.rangeID, &wire.Control{DigestQuestion: c.question})
 			}
 		}
@@ -67,7 +64,7 @@ func (r *Replica) beginComparison() bool {
 	if u.compareAt == 0 {
 		u.compareAt = now + time.Duration(r.host.Rand().Int64N(2*int64(r.env.Settings.RangeCheckEvery)))
 	}
-	if now < u.compareAt || !r.steady() || len(r.desc().Members) != placement.Replication {
+	if now < u.compareAt || !r.comparable() || r.desc().Joint() || len(r.desc().Members) != placement.Replication {
 		return false
 	}
 	for _, m := range r.desc().Members {
@@ -82,7 +79,7 @@ func (r *Replica) beginComparison() bool {
 	u.compareAt = 0
 	r.raft.leader.comparison = &comparison{
 		question: &wire.Digest{Generation: r.desc().Generation, At: r.data.Last},
-		until:    now + compareTimeout, sums: map[uint64]uint64{},
+		until:    now + compareTimeout, answers: map[uint64]*wire.Digest{},
 	}
 	return true
 }
@@ -90,40 +87,48 @@ func (r *Replica) beginComparison() bool {
 func (r *Replica) takeDigest(store uint64, answer *wire.Digest) {
 	c := r.raft.leader.comparison
 	if c != nil && answer.Generation == c.question.Generation && answer.At == c.question.At && r.desc().OnStore(store) != nil {
-		c.sums[store] = answer.Sum
+		c.answers[store] = answer
 	}
 }
 
-// judge reports whether it proposed to outvote a replica.
+// judge reports whether it proposed a change.
 func (r *Replica) judge(c *comparison) bool {
 	r.env.Counters.Comparisons.Add(1)
-	votes := map[uint64]int{}
-	for _, sum := range c.sums {
-		votes[sum]++
+	members, sums := r.desc().Members, map[uint64]uint64{}
+	for store, answer := range c.answers {
+		sums[store] = answer.Sum
 	}
-	if len(votes) == 1 {
-		return false
-	}
-	r.env.Counters.Disagreements.Add(1)
-	r.logger().Error("replicas hold different data", "timestamp", c.question.At, "digests", c.sums)
-	for _, m := range r.desc().Members {
-		if len(votes) == 2 && votes[c.sums[m.Store]] == 1 {
-			r.proposeChange(&wire.Change{Generation: c.question.Generation, Outvoted: m.Replica})
-			r.upkeep.compareAt = r.host.Now() // in case the entry comes to nothing
-			return true
+	change := &wire.Change{Generation: c.question.Generation, Dispute: wire.Change_OPEN}
+	for i, m := range members {
+		own, a, b := c.answers[m.Store], c.answers[members[(i+1)%len(members)].Store], c.answers[members[(i+2)%len(members)].Store]
+		switch {
+		case a.Sum != b.Sum:
+		case own.Sum == a.Sum:
+			if change.Dispute = wire.Change_CLOSE; len(own.Sources) > 1 {
+				r.tell(m.Store, r.rangeID, &wire.Control{DigestAgreed: own})
+			}
+		case independent(a, b):
+			change.Outvoted, change.Dispute = m.Replica, wire.Change_UNCHANGED
 		}
 	}
-	return false // no two agree, and a guess might destroy the one good copy
+	if change.Dispute != wire.Change_CLOSE {
+		r.env.Counters.Disagreements.Add(1)
+		r.logger().Error("replicas hold different data", "timestamp", c.question.At, "digests", sums, "outvoted", change.Outvoted)
+	}
+	if change.Outvoted == 0 && r.layout.Disputed == (change.Dispute == wire.Change_OPEN) {
+		return false
+	}
+	r.proposeChange(change)
+	r.upkeep.compareAt = r.host.Now() // in case the entry comes to nothing
+	return true
 }
 
-func (r *Replica) applyOutvoted(c *wire.Change) {
-	if c.Generation != r.desc().Generation || !r.steady() {
-		return
-	}
-	r.editLayout().Outvoted = c.Outvoted
-	if r.outvoted() {
-		r.env.Counters.Outvoted.Add(1)
-		r.logger().Error("this replica's data is wrong, and will be rebuilt from its peers")
+// takeAgreement need not be durable: a replica that forgets it only counts for less.
+func (r *Replica) takeAgreement(agreed *wire.Digest) {
+	if r.state.HasData() && r.lineage.confirm(agreed) {
+		b := r.env.Engine.NewBatch()
+		r.lineage.save(b, r.rangeID)
+		_ = b.Commit() // an error has failed the store
 	}
 }
 
@@ -144,10 +149,12 @@ func (r *Replica) answerDigest(store uint64, q *wire.Digest) {
 		if !ok {
 			return nil
 		}
+		answer := &wire.Digest{Generation: q.Generation, At: q.At, Sources: r.lineage.from(r.env.Store)}
+		r.lineage.answered = answer
 		return &digestJob{View: data, desc: r.desc(), at: q.At, report: func(sum uint64) {
 			r.host.Post(func() {
-				r.upkeep.digesting = false
-				r.tell(store, r.rangeID, &wire.Control{DigestAnswer: &wire.Digest{Generation: q.Generation, At: q.At, Sum: sum}})
+				r.upkeep.digesting, answer.Sum = false, sum
+				r.tell(store, r.rangeID, &wire.Control{DigestAnswer: answer})
 			})
 		}}
 	})

@@ -18,6 +18,10 @@ func (r *Replica) control(c *wire.Control) {
 		r.takeFrozenReport(c.Origin, c.Frozen)
 	case c.DigestQuestion != nil:
 		r.answerDigest(c.Origin, c.DigestQuestion)
+	case c.DigestAgreed != nil:
+		r.takeAgreement(c.DigestAgreed)
+	case c.KeepCopy != 0:
+		r.keepCopy(c.Origin, c.KeepCopy)
 	case r.serving():
 		r.controlLeader(c)
 	}
@@ -39,6 +43,8 @@ func (r *Replica) controlLeader(c *wire.Control) {
 		r.proposeThaw(c.Origin, c.Thaw)
 	case c.DigestAnswer != nil:
 		r.takeDigest(c.Origin, c.DigestAnswer)
+	case c.CopyKept != 0:
+		r.takeKept(c.CopyKept)
 	case c.IdsWanted != 0:
 		r.propose(encodeEntry(changeTag, &wire.Change{GrantIds: &wire.IDRequest{Store: c.Origin, Boot: c.IdsWanted}}))
 	}

@@ -70,7 +70,7 @@ func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 	}
 	w.SetMeta(recordKey(graveRecord, r.rangeID), encode(0, grave))
 	if r.layout != nil {
-		for _, kind := range []byte{layoutRecord, progressRecord} {
+		for _, kind := range []byte{layoutRecord, lineageRecord, progressRecord} {
 			w.DeleteMeta(recordKey(kind, r.rangeID))
 		}
 		r.tombstones.replace(w, r.rangeID, mvcc.Tombstones{})

@@ -40,6 +40,7 @@ type upkeep struct {
 	// compareAt is when the replicas are next compared, if this one leads then.
 	compareAt time.Duration
 	digesting bool
+	keeping   keeping
 	snapshots uint32
 }
 

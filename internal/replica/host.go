@@ -33,6 +33,7 @@ type Env struct {
 	Peers     *peers.Table
 	Directory *directory.Table
 	Cluster   func() *placement.Cluster
+	Keep      Keeper
 	Logger    *slog.Logger
 	Counters  Counters
 	// MergePace spreads a storm of merges out, for the sake of other traffic.

@@ -53,6 +53,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, tombstones mvcc.Tombston
 	r.stopRaft()
 	r.raiseTerm(h.Term)
 	r.upkeep.snapshots++
+	r.lineage = descendsFrom(h.Sources)
 	r.beginInstall(&records, h.Layout, position{h.Progress.Index, h.Progress.Term}, dataFrom(h.Progress, tombstones))
 	return records
 }

@@ -60,6 +60,9 @@ func loadInitialized(env *Env, host Host, layout *wire.Layout) (*Replica, error)
 	}
 	r.id, r.layout = r.meta.Replica, layout
 
+	if err := r.lineage.load(env, desc.Id); err != nil {
+		return nil, err
+	}
 	var progress wire.Progress
 	if err := env.readRecord(progressRecord, desc.Id, progress.UnmarshalVT); err != nil {
 		return nil, err

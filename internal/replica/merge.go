@@ -43,7 +43,7 @@ func (r *Replica) reshaping() bool {
 }
 
 // steady reports whether the range is free to merge.
-func (r *Replica) steady() bool { return !r.reshaping() && r.layout.Outvoted == 0 }
+func (r *Replica) steady() bool { return r.comparable() && !r.layout.Disputed }
 
 func (r *Replica) applyBegin(c *wire.Change) {
 	if c.Generation == r.desc().Generation && r.steady() && mergeable(r.desc(), c.Begin) {
@@ -103,8 +103,7 @@ func (r *Replica) awaitsRight(c *wire.Commit) bool {
 
 func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) error {
 	right := r.host.Local(c.Right.Id)
-	if right == nil || right.state != Frozen || !right.layout.Frozen.EqualVT(c.Freeze) ||
-		!right.desc().EqualVT(c.Right) || right.data.Last != c.Last {
+	if right == nil || right.state != Frozen || !right.layout.Frozen.EqualVT(c.Freeze) || !right.desc().EqualVT(c.Right) {
 		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrSenseless, r.rangeID, c.Right.Id)
 	}
 	before := r.lullParts()
@@ -114,6 +113,12 @@ func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) erro
 	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation+1)
 	r.joinData(right)
 	r.resumeLull(before, right.lullParts())
+	if right.data.Last != c.Last {
+		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.
+		// A healthy replica must outlive that, to vote on which.
+		r.logger().Error("the merged range had another last timestamp on its leader", "here", right.data.Last, "there", c.Last)
+		r.data.Last = max(r.data.Last, c.Last)
+	}
 
 	right.destroy(b, layout.Range)
 	r.saveAll(b)
@@ -151,5 +156,6 @@ func (r *Replica) joinData(right *Replica) {
 		d.VacantAt = max(d.VacantAt, o.VacantAt)
 	}
 	r.upkeep.swept = min(r.upkeep.swept, right.upkeep.swept)
+	r.lineage = descendsFrom(r.lineage.sources, right.lineage.sources)
 	r.meter.busyAt = max(r.meter.busyAt, right.meter.busyAt)
 }

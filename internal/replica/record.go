@@ -44,6 +44,7 @@ func (l *metaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 
 func (r *Replica) saveAll(w metaWriter) {
 	r.saveLayout(w)
+	r.lineage.save(w, r.rangeID)
 	r.saveProgress(w)
 	r.tombstones.replace(w, r.rangeID, r.data.Tombstones)
 }

@@ -33,6 +33,7 @@ type Replica struct {
 	data     eval.State
 	lull     lull
 	applied  position
+	lineage  lineage
 	// durable is the index up to which the applied state would survive a power cut.
 	durable uint64
 	// tombstones is how much of data.Tombstones the engine has.
@@ -101,6 +102,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	if v.Leader == r.env.Store {
 		r.condition.describe(info)
 	}
+	info.Disputed = v.Layout.GetDisputed()
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}
 	}

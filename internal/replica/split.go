@@ -38,7 +38,7 @@ const (
 
 func (r *Replica) maySplit(c *wire.Change) bool {
 	desc := r.desc()
-	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Outvoted == 0 && !desc.Joint() &&
+	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Outvoted == 0 && !r.layout.Disputed && !desc.Joint() &&
 		desc.Span().Contains(c.Split.Key) && !bytes.Equal(c.Split.Key, desc.Start)
 }
 
@@ -59,6 +59,7 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	r.saveAll(b)
 	if right != nil {
 		right.meter.splitAt, right.meter.busyAt = r.meter.splitAt, r.meter.busyAt
+		right.lineage = descendsFrom(r.lineage.sources)
 		// The records hold for the right half too: no earlier incarnation can have seen this split (R19).
 		right.beginInstall(b, &wire.Layout{Range: desc, Parent: r.rangeID, RequestMarks: layout.RequestMarks, Incarnations: layout.Incarnations}, origin, rightData)
 	} else if err := b.Clear(desc.Span()); err != nil { // no view covers these keys any more

@@ -34,6 +34,9 @@ type chores struct {
 	// failed are the stores of the learners that were last given up on.
 	failed []uint64
 
+	// keptBy is the outvoted replica, once it has kept a copy of its data.
+	keptBy uint64
+
 	comparison *comparison
 	splits     map[uint64]splitChore
 	search     splitSearch
@@ -108,14 +111,18 @@ func (r *Replica) doChores() (idle bool) {
 		return false
 	}
 	step := r.nextPlacement()
+	if r.holdsBack(step) {
+		step = placement.Step{}
+	}
 	switch {
 	case step.Action == placement.AddLearner && r.splitsBeforeSnapshot():
 		r.tendSplit()
+	case r.yieldsToOperator():
 	case (step.Repair || step.BeforeSplit) && r.takeStep(step):
 	case step.Repair && r.reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && r.splitCanWait():
 		r.tendIn(r.jitter(tendInterval / 4))
-	case learnerStore(r.desc()) == 0 && !r.desc().Joint() && r.layout.Outvoted == 0 && r.tendSplit():
+	case learnerStore(r.desc()) == 0 && !r.desc().Joint() && r.layout.Outvoted == 0 && !r.layout.Disputed && r.tendSplit():
 	case r.takeStep(step):
 	case r.raiseHorizons():
 	case r.compare():

@@ -2,13 +2,88 @@ package salvage
 
 import (
 	"cmp"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/store"
 )
 
 // The first store that is set aside gets this suffix, the next ".aside.2", and so on.
 const asideSuffix = ".aside"
+
+// Kept is a store that was set aside, or the copy of an outvoted replica.
+type Kept struct {
+	Path string
+	// Span is what it may hold. A damaged store's word on that is worthless, so there it is every key.
+	Span  keys.Span
+	Bytes int64
+	// Since is when it was last written.
+	Since time.Time
+}
+
+// Kept lists the stores that were set aside, oldest first, and then the copies.
+func (f Folder) Kept() (kept []Kept, err error) {
+	asides, err := f.asides()
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range asides {
+		kept = append(kept, Kept{Path: a.path})
+	}
+	dir := f.FS.PathJoin(f.Store, store.OutvotedFolder)
+	names, err := f.FS.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if path := f.FS.PathJoin(dir, name); strings.HasSuffix(name, store.OutvotedSuffix) {
+			kept = append(kept, Kept{Path: path, Span: f.spanOf(path)})
+		}
+	}
+	for i := range kept {
+		f.measure(&kept[i], kept[i].Path)
+	}
+	return kept, nil
+}
+
+// spanOf returns every key if the copy's header cannot be read.
+func (f Folder) spanOf(path string) keys.Span {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return keys.Span{}
+	}
+	defer file.Close()
+	var header store.OutvotedHeader
+	if json.NewDecoder(file).Decode(&header) != nil {
+		return keys.Span{}
+	}
+	return keys.Span{Start: header.Start, End: header.End}
+}
+
+// measure passes over what it cannot read, as this is a bad disk.
+func (f Folder) measure(k *Kept, path string) {
+	info, err := f.FS.Stat(path)
+	if err != nil {
+		return
+	}
+	if info.ModTime().After(k.Since) {
+		k.Since = info.ModTime()
+	}
+	if !info.IsDir() {
+		k.Bytes += info.Size()
+		return
+	}
+	names, _ := f.FS.List(path)
+	for _, name := range names {
+		f.measure(k, f.FS.PathJoin(path, name))
+	}
+}
 
 type aside struct {
 	path   string

@@ -26,6 +26,9 @@ type Config struct {
 	Still bool
 	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
 	Mistakes bool
+	// Damage gives the storms a disk that damages its files. What that does depends on
+	// how far Pebble's own goroutines have got, so such a run does not replay exactly.
+	Damage bool
 	// PatrolShare lets a few ranges be left alone for as long as thousands would be.
 	PatrolShare time.Duration
 	// CheckEvery is how often every replica is looked over.
@@ -66,6 +69,8 @@ type Log struct {
 type Cluster struct {
 	// corrupted is set once replicas have been given a reason to disagree.
 	corrupted bool
+	// badDisk is the node whose disk the storms damage, if any.
+	badDisk *Node
 
 	Pace  Pace
 	Nodes []*Node

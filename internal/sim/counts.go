@@ -45,6 +45,8 @@ func addTo(sum *map[string]int, more map[string]int) {
 
 func (c *Counts) fault(name string) { addTo(&c.Faults, map[string]int{name: 1}) }
 
+func (c *Counts) note(name string) { addTo(&c.Stores, map[string]int{name: 1}) }
+
 func (c *Counts) addStore(s store.Stats) {
 	addTo(&c.Stores, map[string]int{
 		"splits": int(s.Splits), "merges": int(s.Merges), aborts: int(s.MergeAborts), stuck: int(s.StuckFollowers),

@@ -37,6 +37,8 @@ type Node struct {
 	refused bool
 	// retired nodes are never started again.
 	retired bool
+	// damaged is set once its disk has been harmed. No other may set its store aside.
+	damaged bool
 
 	// slowDisk and slowLinks are added to each task, and each batch either way.
 	slowDisk, slowLinks Delay

@@ -66,13 +66,21 @@ func (n *Node) Start() {
 	p.disk.Untimed(engineDir, nil)
 	p.disk.Watch(func(data []byte) { c.watch.stored(n, data) })
 	c.Logf("%s: starting", n.Name)
+	if c.config.Damage {
+		p.disk.Faithful()
+	}
 	var err error
-	p.store, err = p.open(store.Config{
+	config := store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, PatrolShare: c.config.PatrolShare,
 		Witness: func(id uint64) (store.Witness, error) { return witnessOf{p, id}, nil },
-	})
+	}
+	if p.store, err = p.open(config); n.setAside(err) {
+		p.failure.Store(nil)
+		config.Seed = c.rnd.Uint64()
+		p.store, err = p.open(config)
+	}
 	if n.refused = errors.Is(err, errRefused); n.refused {
 		n.Disarm()
 		n.disk = n.disk.Crash(disk.Loss{})
@@ -141,6 +149,10 @@ func (n *Node) crashed() {
 // store the chance to say something that it should not.
 func (p *process) giveUp(err error) {
 	n := p.node
+	if n.damaged && !errors.Is(err, store.ErrSenseless) {
+		p.replace(err)
+		return
+	}
 	if n.trap == nil || !n.trap.fails || !strings.Contains(err.Error(), disk.ErrInjected.Error()) {
 		p.c.Failf("%s failed: %w", n.Name, err)
 		return

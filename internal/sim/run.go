@@ -31,6 +31,7 @@ func Run(seed uint64, log Log) Result {
 		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)
 	}
+	config.Damage = damages(seed)
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm
@@ -40,7 +41,11 @@ func Run(seed uint64, log Log) Result {
 	backups := make(map[*identity]*disk.Disk)
 	for storms := pick(c, 1, 1, 2); storms > 0 && c.err == nil; storms-- {
 		c.Pace = rough
-		c.runStorm(newStorm(c, backups), c.between(5*time.Second, 16*time.Second))
+		s := newStorm(c, backups)
+		if config.Damage {
+			s.addBadDisk()
+		}
+		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
 	counts := c.Close()
 	return Result{seed, c.err, c.Hash(), counts}
@@ -115,7 +120,7 @@ func RunAll(seeds iter.Seq[uint64], parallel int, twice bool, each func(Result) 
 		wg.Go(func() {
 			defer func() { <-slots }()
 			result := Run(seed, Log{})
-			if twice && result.Err == nil && Run(seed, Log{}).Hash != result.Hash {
+			if twice && !damages(seed) && result.Err == nil && Run(seed, Log{}).Hash != result.Hash {
 				result.Err = errors.New("to replay exactly")
 			}
 			mu.Lock()

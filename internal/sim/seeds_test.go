@@ -38,3 +38,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 	runSeeds(t, seeds, false)
 }
+
+func TestStormsWithABadDisk(t *testing.T) {
+	total := runSeeds(t, slices.Collect(Seeds(FirstDamageSeed, 8)), false)
+	if t.Log(total); total.Stores[storesSetAside] == 0 {
+		t.Error("no store was set aside")
+	}
+}

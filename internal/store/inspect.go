@@ -84,6 +84,8 @@ type Stats struct {
 	Relayed int
 	// DataBytes is what the replicas store, less the history that will expire.
 	DataBytes int64
+	// Wrong replicas are outvoted and not yet replaced, and Disputed ones may be wrong.
+	Wrong, Disputed int
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64
 	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
@@ -112,6 +114,11 @@ func (s *Store) Stats() Stats {
 		stats.DataBytes += v.DataBytes
 		if v.Unrecorded {
 			stats.Unrecorded++
+		}
+		if v.Layout.GetOutvoted() == r.ID() {
+			stats.Wrong++
+		} else if v.Layout.GetDisputed() {
+			stats.Disputed++
 		}
 		if len(r.WaitingFor()) > 0 {
 			stats.Waiting++

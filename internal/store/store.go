@@ -82,6 +82,7 @@ func Open(cfg Config) (*Store, error) {
 	s.confirmer.lastRound = random.Uint64() >> 32
 
 	cfg.FS = watchedFS{cfg.FS, s.fail}
+	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, OutvotedFolder)}.keep
 	err := s.openFiles(cfg, random)
 	if err == nil {
 		err = s.openReplicas(cfg, random)

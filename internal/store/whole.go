@@ -14,7 +14,7 @@ import (
 
 // The log and the engine can each find a hole in themselves, but neither can tell a lost
 // tail from one that a crash tore. So each keeps a note of how far the other had been
-// synced (R20). A note is taken only after that sync, so no crash can falsify it, and it is
+// synced (R21). A note is taken only after that sync, so no crash can falsify it, and it is
 // stored no later than anything that relies on the sync.
 
 // stamp is the log's note. The engine's is the log's Sequence.

@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/wire"
 )
 
 func copyOf(t *testing.T, from vfs.FS, paths ...string) vfs.FS {
@@ -88,5 +92,33 @@ func TestFolderInAnOlderFormatIsRefusedUntouched(t *testing.T) {
 	f, _ = disk.Open(path)
 	if after, _ := io.ReadAll(f); !errors.Is(err, ErrOtherFormat) || errors.Is(err, ErrCorrupt) || disk.String() != before || !bytes.Equal(after, frame) {
 		t.Errorf("got %v, and left\n%s", err, disk)
+	}
+}
+
+// A leader whose data is wrong may have another last timestamp in the range that it absorbs.
+func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
+	c := newStepped(t)
+	if !c.ask(split("m")) {
+		t.Fatal("the split failed")
+	}
+	altered := 0
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for _, e := range m.Entries {
+				if change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); change.GetCommit() != nil {
+					change.Commit.Last++
+					body, _ := change.MarshalVT()
+					e.Data, altered = append(e.Data[:1], body...), altered+1
+				}
+			}
+		}
+	}
+	c.run(time.Second)
+	c.ask(merge("a", "m"))
+	c.run(time.Second)
+	for _, s := range c.stores {
+		if altered == 0 || s.failure != nil || len(s.Replicas()) != 1 {
+			t.Errorf("after %d altered entries a store has %v, and %v", altered, s.Replicas(), s.failure)
+		}
 	}
 }

@@ -28,6 +28,8 @@ type Disk struct {
 	barriers func() uint64
 	passed   uint64
 	deferred []func()
+	// faithful is set by Faithful.
+	faithful bool
 
 	trap    *Trap
 	wreck   atomic.Pointer[Disk]
@@ -51,6 +53,15 @@ func (d *Disk) Untimed(dir string, barriers func() uint64) {
 	}
 }
 
+// Faithful has a crash treat the untimed folder like any other, at the price of exact
+// replay. It outlasts crashes.
+func (d *Disk) Faithful() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.faithful = true
+	d.runDeferred()
+}
+
 func (d *Disk) isUntimed(path string) bool {
 	rest, ok := strings.CutPrefix(path, d.untimed)
 	return ok && d.untimed != "" && (rest == "" || rest[0] == '/')
@@ -58,7 +69,7 @@ func (d *Disk) isUntimed(path string) bool {
 
 // persist carries out an fsync of path, or defers it to the next barrier.
 func (d *Disk) persist(path string, effect func()) {
-	if d.barriers == nil || !d.isUntimed(path) {
+	if d.barriers == nil || d.faithful || !d.isUntimed(path) {
 		effect()
 		return
 	}
@@ -109,7 +120,7 @@ func (d *Disk) Crash(loss Loss) *Disk {
 func (d *Disk) crash(loss Loss) *Disk {
 	d.passBarriers()
 	c := copier{disk: d, copies: make(map[*inode]*inode)}
-	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed}
+	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed, faithful: d.faithful}
 }
 
 // A Trap springs at one operation. The operations that count are those that
@@ -193,7 +204,7 @@ func (c *copier) copy(n *inode, path string, loss Loss) *inode {
 	if done := c.copies[n]; done != nil {
 		return done
 	}
-	if c.disk.isUntimed(path) {
+	if c.disk.isUntimed(path) && !c.disk.faithful {
 		loss = Loss{Power: true}
 	}
 	// Each file has its own stream, so that none depends on the others.
@@ -204,7 +215,7 @@ func (c *copier) copy(n *inode, path string, loss Loss) *inode {
 	rnd := rand.New(rand.NewPCG(loss.Seed, stream))
 	lucky := func() bool { return rnd.Float64() < loss.Luck }
 
-	out := &inode{}
+	out := &inode{bad: slices.Clone(n.bad)}
 	c.copies[n] = out
 	switch {
 	case n.isDir():

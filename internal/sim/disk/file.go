@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,9 @@ func (f *file) Read(p []byte) (int, error) {
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	if f.inode.unreadable(int(offset), len(p)) {
+		return 0, pathError("read", f.path, syscall.EIO)
+	}
 	data := f.inode.data
 	n := copy(p, data[min(int(offset), len(data)):])
 	if n < len(p) {

@@ -9,6 +9,8 @@ const sectorSize = 512
 type inode struct {
 	data, durable []byte
 	writes        []write
+	// bad holds the offsets of the blocks that cannot be read.
+	bad []int
 
 	entries, durableEntries map[string]*inode
 	changes                 []change

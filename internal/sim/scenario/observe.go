@@ -57,6 +57,9 @@ func (s *Script) lookCommand(verb string, a *args) bool {
 		n := a.node()
 		files, _ := n.Staged()
 		s.printf("%s has %d staged files", n.Name, files)
+	case "kept":
+		n := a.node()
+		s.printf("%s keeps %v", n.Name, n.Kept())
 	case "audit":
 		problems := must(a.runningNode().Store().Audit())
 		require(len(problems) == 0, "%s", strings.Join(problems, "; "))
@@ -109,6 +112,9 @@ func (s *Script) describe(n *sim.Node, info *seampb.ReplicaInfo) string {
 	}
 	if d.OnStore(n.ID()).GetLearner() {
 		words = append(words, "learner")
+	}
+	if info.Disputed {
+		words = append(words, "disputed")
 	}
 	var waiting []string
 	for _, id := range info.WaitingFor {

@@ -1,0 +1,92 @@
+package disk
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+)
+
+// Harm is a way in which a disk fails to keep what it was given.
+type Harm int
+
+// The first three hit one block, and the others a file's end or all of it.
+const (
+	Flip Harm = iota
+	Zero
+	Unreadable
+	Cut
+	Lose
+)
+
+func (h Harm) String() string {
+	return [...]string{"a flipped bit", "a zeroed block", "an unreadable block", "a lost end", "nothing left"}[h]
+}
+
+// Damage harms a file under dir, and says how; or returns "" if there is none. Every kind
+// of file is as likely as any other, however small or few, and so is every byte of it
+// before any trailing zeros, but for a leaning toward the last.
+func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	kinds := map[string][]string{}
+	d.eachFile(dir, func(name string) {
+		kind := path.Join(path.Dir(name), strings.Trim(strings.TrimSuffix(path.Base(name), path.Ext(name)), "0123456789abcdef")+path.Ext(name))
+		if len(d.find(name).data) > 0 || harm == Lose {
+			kinds[kind] = append(kinds[kind], name)
+		}
+	})
+	if len(kinds) == 0 {
+		return ""
+	}
+	names := kinds[slices.Sorted(maps.Keys(kinds))[rnd.IntN(len(kinds))]]
+	name := names[rnd.IntN(len(names))]
+	n := d.find(name)
+	if harm == Lose {
+		parent := d.find(path.Dir(name))
+		parent.change(change{remove: path.Base(name)})
+		delete(parent.durableEntries, path.Base(name))
+		return fmt.Sprintf("%s has %v", name, harm)
+	}
+	used := max(len(strings.TrimRight(string(n.data), "\x00")), 1)
+	at := used - 1 - rnd.IntN(min(used, []int{100, 2000, used, used}[rnd.IntN(4)]))
+	n.harm(harm, at)
+	return fmt.Sprintf("%s has %v at %d of %d", name, harm, at, used)
+}
+
+func (d *Disk) eachFile(name string, fn func(name string)) {
+	switch n := d.find(name); {
+	case n == nil:
+	case !n.isDir():
+		fn(name)
+	default:
+		for _, child := range slices.Sorted(maps.Keys(n.entries)) {
+			d.eachFile(path.Join(name, child), fn)
+		}
+	}
+}
+
+func (n *inode) harm(harm Harm, at int) {
+	block := at - at%sectorSize
+	if harm == Unreadable {
+		n.bad = append(n.bad, block)
+		return
+	}
+	for _, data := range []*[]byte{&n.data, &n.durable} {
+		switch b := *data; {
+		case at >= len(b):
+		case harm == Flip:
+			b[at] ^= 1 << (at % 8)
+		case harm == Zero:
+			clear(b[block:min(block+sectorSize, len(b))])
+		default:
+			*data = b[:at]
+		}
+	}
+}
+
+func (n *inode) unreadable(offset, length int) bool {
+	return slices.ContainsFunc(n.bad, func(block int) bool { return offset < block+sectorSize && block < offset+length })
+}
