@@ -65,6 +65,22 @@ groups:
           summary: "Replicas of a range that {{ $labels.instance }} leads held different data."
           action: Its log names the range. One that was outvoted is rebuilt by itself; suspect that machine's memory. Run seam check.
 
+      - alert: SeamReplicasInDoubt
+        expr: seam_replicas_disputed > 0 or seam_replicas_wrong > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that may hold wrong data, and are not being replaced."
+          action: See "Replicas that disagree" in the operations guide.
+
+      - alert: SeamKeptDataFillsDisk
+        expr: seam_kept_blocking == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room to refill, and may not yet delete the data that it set aside."
+          action: Add room or a node, or move the folder that seam status names to another disk.
+
       - alert: SeamReplicasWaiting
         expr: seam_replicas_waiting > 0
         for: 5m

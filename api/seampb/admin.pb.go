@@ -95,6 +95,8 @@ const (
 	Trouble_FROZEN Trouble_Kind = 6
 	// Most voters' disks are full.
 	Trouble_FULL Trouble_Kind = 7
+	// Their replicas differ, and nothing shows which is right.
+	Trouble_DISPUTED Trouble_Kind = 8
 )
 
 // Enum value maps for Trouble_Kind.
@@ -108,6 +110,7 @@ var (
 		5: "STALLED",
 		6: "FROZEN",
 		7: "FULL",
+		8: "DISPUTED",
 	}
 	Trouble_Kind_value = map[string]int32{
 		"LEADERLESS": 0,
@@ -118,6 +121,7 @@ var (
 		"STALLED":    5,
 		"FROZEN":     6,
 		"FULL":       7,
+		"DISPUTED":   8,
 	}
 )
 
@@ -633,7 +637,10 @@ type NodeStatus struct {
 	// A new store has its address, as after a wipe. It may yet return at another.
 	Displaced bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// It answers gossip, but its peers cannot work with it. It counts as silent or dead.
-	Unusable      bool `protobuf:"varint,30,opt,name=unusable,proto3" json:"unusable,omitempty"`
+	Unusable bool `protobuf:"varint,30,opt,name=unusable,proto3" json:"unusable,omitempty"`
+	// The first few stores that it has set aside and copies of outvoted replicas, and the size of all.
+	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +785,20 @@ func (x *NodeStatus) GetUnusable() bool {
 		return x.Unusable
 	}
 	return false
+}
+
+func (x *NodeStatus) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
 }
 
 type InspectRequest struct {
@@ -1350,11 +1371,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\xd0\x01\n" +
+	"\fBADLY_SPREAD\x10\x03\"\xde\x01\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
-	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\"l\n" +
+	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\"z\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -1367,7 +1388,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aSTALLED\x10\x05\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
-	"\x04FULL\x10\a\"\xe5\x03\n" +
+	"\x04FULL\x10\a\x12\f\n" +
+	"\bDISPUTED\x10\b\"\x98\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -1387,7 +1409,10 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
 	"waitingFor\x12\x1c\n" +
 	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\x12\x1a\n" +
-	"\bunusable\x18\x1e \x01(\bR\bunusable\"1\n" +
+	"\bunusable\x18\x1e \x01(\bR\bunusable\x12\x12\n" +
+	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18= \x01(\x03R\tkeptBytes\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +

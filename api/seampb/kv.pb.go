@@ -1895,7 +1895,9 @@ type ReplicaInfo struct {
 	// From the leader: most voters' disks are full, so it refuses to add data.
 	Full bool `protobuf:"varint,33,opt,name=full,proto3" json:"full,omitempty"`
 	// The replica's data was found to differ from the others'.
-	Outvoted      bool `protobuf:"varint,34,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted bool `protobuf:"varint,34,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	// The range's replicas hold different data, and nothing shows which is right.
+	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2038,6 +2040,13 @@ func (x *ReplicaInfo) GetFull() bool {
 func (x *ReplicaInfo) GetOutvoted() bool {
 	if x != nil {
 		return x.Outvoted
+	}
+	return false
+}
+
+func (x *ReplicaInfo) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
 	}
 	return false
 }
@@ -2420,7 +2429,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc5\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe1\x03\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2440,7 +2449,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bproposed\x18\x1f \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06halted\x182 \x01(\tR\x06halted\x12\x12\n" +
 	"\x04full\x18! \x01(\bR\x04full\x12\x1a\n" +
-	"\boutvoted\x18\" \x01(\bR\boutvoted\"M\n" +
+	"\boutvoted\x18\" \x01(\bR\boutvoted\x12\x1a\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -467,6 +467,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Halted = m.Halted
 	r.Full = m.Full
 	r.Outvoted = m.Outvoted
+	r.Disputed = m.Disputed
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1226,6 +1227,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.Halted != that.Halted {
+		return false
+	}
+	if this.Disputed != that.Disputed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2578,6 +2582,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Halted) > 0 {
 		i -= len(m.Halted)
 		copy(dAtA[i:], m.Halted)
@@ -3451,6 +3467,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	l = len(m.Halted)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Disputed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7032,6 +7051,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Halted = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11000,6 +11039,26 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Halted = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

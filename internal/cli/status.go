@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -63,11 +64,15 @@ type nodeJSON struct {
 	// Waiting replicas take no part until the nodes in WaitingFor answer.
 	Waiting    uint32   `json:"waiting,omitempty"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Kept names the first few stores that it has set aside, and copies of outvoted replicas.
+	Kept      []string `json:"kept,omitempty"`
+	KeptBytes int64    `json:"kept_bytes,omitempty"`
 }
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
-		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting}
+		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting,
+		Kept: n.Kept, KeptBytes: n.KeptBytes}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -127,6 +132,9 @@ func (c statusJSON) write(w io.Writer) error {
 	}
 	waiting := false
 	for _, n := range c.Nodes {
+		if len(n.Kept) > 0 {
+			fmt.Fprintf(t, "%s keeps %s of damaged or outvoted data in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
+		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has restarted and cannot prove that its disk is current. It keeps %s out of service until it hears from %s.\n",
 				n.Addr, plural(n.Waiting, "replica"), strings.Join(n.WaitingFor, ", "))

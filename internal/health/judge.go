@@ -148,6 +148,9 @@ func (j *judge) judgeRange(route *seampb.Route) {
 		}
 	}
 	short := len(voters)-len(faults) < min(placement.Replication, max(j.usable, len(voters)))
+	if leader.has(seampb.Trouble_DISPUTED, d.Id) {
+		short, faults = true, append(faults, "the replicas hold different data, and nothing shows which is right")
+	}
 	if short {
 		j.UnderReplicated++
 	}

@@ -64,6 +64,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 		case info.Proposed > info.Applied:
 			note(seampb.Trouble_STALLED, 0, info.Applied, patience)
 		}
+		if info.Disputed && info.Route.GetLeader() == store {
+			note(seampb.Trouble_DISPUTED, 0, 0, 0)
+		}
 		if info.Full {
 			note(seampb.Trouble_FULL, 0, 0, 0)
 		}

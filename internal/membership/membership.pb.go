@@ -298,7 +298,10 @@ type Usage struct {
 	// no longer than the directory.
 	Troubles []*seampb.Trouble `protobuf:"bytes,30,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The store's disk has stopped answering.
-	Stalled       bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The first few stores that it has set aside and copies of outvoted replicas, and the size of all.
+	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,20 @@ func (x *Usage) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *Usage) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Usage) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
 }
 
 // Mark is an operator's word about a store, or that of the node which set it aside.
@@ -1077,7 +1094,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xaa\x03\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xdd\x03\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1097,7 +1114,10 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\vclock_floor\x182 \x01(\x10R\n" +
 	"clockFloor\x12,\n" +
 	"\btroubles\x18\x1e \x03(\v2\x10.seam.v1.TroubleR\btroubles\x12\x18\n" +
-	"\astalled\x18\x1f \x01(\bR\astalled\"\x89\x01\n" +
+	"\astalled\x18\x1f \x01(\bR\astalled\x12\x12\n" +
+	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18= \x01(\x03R\tkeptBytes\"\x89\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\"4\n" +

@@ -94,6 +94,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.links.Store(l)
 	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
+	in.every(keptEvery, in.tendKept)
 	in.every(retireEvery, in.retire)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil
@@ -101,6 +102,9 @@ func (n *Node) startInstance() (_ *instance, err error) {
 
 // shutDown stops all that calls the store, and then the store.
 func (in *instance) shutDown() (err error) {
+	if in.store != nil {
+		in.store.Engine().Interrupt() // or some of them might wait for compactions that keep failing
+	}
 	in.inUse.Lock()
 	in.cancel()
 	in.inUse.Unlock()
@@ -165,6 +169,7 @@ func (in *instance) facts() *membership.Facts {
 		DelayMicros: uint32(in.store.Delay().Microseconds()), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
 		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(),
 	}
+	usage.Kept, usage.KeptBytes = in.n.kept().paths, in.n.kept().bytes
 	disk := in.n.diskUsage()
 	usage.DataBytes, usage.DiskBytes, usage.FreeBytes = stats.DataBytes, int64(disk.TotalBytes), int64(disk.AvailBytes)
 	if stats.Waiting > 0 {

@@ -70,6 +70,8 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
+	s.gauge("kept_bytes", "Stores that were set aside, and copies of outvoted replicas.", float64(c.n.kept().bytes))
+	s.flag("kept_blocking", "Whether the disk is nearly full, and what is kept may still be needed.", c.n.kept().blocking)
 	if usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 	}

@@ -53,6 +53,7 @@ type Node struct {
 	// started on a full disk, until there is room.
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
+	lastKept           atomic.Pointer[kept]
 
 	failed chan error
 	ctx    context.Context

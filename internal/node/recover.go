@@ -17,8 +17,8 @@ import (
 
 // A store that has failed never answers again. What comes next depends on why:
 //
-//   - If this disk is damaged, lastingly unreadable or out of date, the folder is set aside and the node
-//     joins as a new, empty store, which its peers fill.
+//   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
+//     aside and the node joins as a new, empty store, which its peers fill.
 //   - If what it holds is intact but makes no sense, its peers may hold the same
 //     and be failing alike. The node gives up, and touches nothing.
 //   - If the disk merely refused (it is full, or an fsync failed), the store is

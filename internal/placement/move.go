@@ -102,6 +102,8 @@ func (p *plan) spare() *store {
 func (p *plan) dispensable(s *store, rest []*store) [6]int {
 	unwanted := 0
 	switch {
+	case s.Status == Gone: // any other may yet return with its data
+		unwanted = 3
 	case p.doomed(s) && !p.reachable(s):
 		unwanted = 2
 	case p.doomed(s):

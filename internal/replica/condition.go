@@ -37,7 +37,7 @@ func (r *Replica) noteCondition() {
 	}
 	for _, f := range l.followers {
 		recorded := r.members().Full(f.replica, r.env.Peers.Incarnation(f.store))
-		if r.env.Peers.Health(f.store) != peers.Healthy || !r.caughtUp(f) || !recorded {
+		if r.env.Peers.Health(f.store) != peers.Healthy || !r.caughtUp(f) || !recorded || f.replica == r.layout.Outvoted {
 			c.behind = append(c.behind, f.store)
 		}
 	}

@@ -4,18 +4,26 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/inquiry"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/store"
 )
 
-// The first store that is set aside gets this suffix, the next ".aside.2", and so on.
-const asideSuffix = ".aside"
+const (
+	// The first store that is set aside gets this suffix, the next ".aside.2", and so on.
+	asideSuffix = ".aside"
+	// While there is room, the newest keptStores stay for keptFor, as every copy does.
+	keptStores = 3
+	keptFor    = 24 * time.Hour
+)
 
 // Kept is a store that was set aside, or the copy of an outvoted replica.
 type Kept struct {
@@ -50,6 +58,34 @@ func (f Folder) Kept() (kept []Kept, err error) {
 		f.measure(&kept[i], kept[i].Path)
 	}
 	return kept, nil
+}
+
+// Due reports whether the i-th of what Kept returned has been there long enough. Even what
+// nothing needs stays for an operator to look at, unless it is piling up or in the way.
+func Due(all []Kept, i int, now time.Time, shortOfRoom bool) bool {
+	laterStores := 0
+	for _, later := range all[i+1:] {
+		if !strings.HasSuffix(later.Path, store.OutvotedSuffix) {
+			laterStores++
+		}
+	}
+	return shortOfRoom || laterStores >= keptStores || now.Sub(all[i].Since) >= keptFor
+}
+
+// Delete removes what was kept, if the ranges have confirmed since then that all of its
+// span is on a full set of voters which agree and are live. Otherwise it says why not.
+func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64) bool) error {
+	if err := confirmed.Replicated(k.Span, 0); err != nil {
+		return err
+	}
+	ranges, _ := confirmed.Ranges(k.Span) // Replicated has found no gap
+	for _, r := range ranges {
+		d := r.Route.Range
+		if r.Disputed || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
+			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
+		}
+	}
+	return f.FS.RemoveAll(k.Path)
 }
 
 // spanOf returns every key if the copy's header cannot be read.

@@ -38,6 +38,7 @@ func describe(m membership.Member) *health.Node {
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
 		node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
+		node.Kept, node.KeptBytes = u.GetKept(), u.GetKeptBytes()
 		node.Troubles, node.Stalled = u.GetTroubles(), u.GetStalled()
 	}
 	return node

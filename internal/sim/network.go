@@ -129,7 +129,7 @@ func (c *Cluster) Repeat(p Packet) { c.transmit(p) }
 func (p *process) Send(b *wire.Batch) {
 	c := p.c
 	to := p.nodeOf(b.To)
-	if !p.alive() || to == nil {
+	if !p.alive() || to == nil || to == p.node && b.To != p.node.identity.id { // its predecessor does not listen
 		return
 	}
 	packet := Packet{p.node, to, b}

@@ -755,8 +755,13 @@ type Control struct {
 	// From the leader to each replica, and its answer.
 	DigestQuestion *Digest `protobuf:"bytes,20,opt,name=digest_question,json=digestQuestion,proto3" json:"digest_question,omitempty"`
 	DigestAnswer   *Digest `protobuf:"bytes,21,opt,name=digest_answer,json=digestAnswer,proto3" json:"digest_answer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the leader: every replica gave this digest.
+	DigestAgreed *Digest `protobuf:"bytes,60,opt,name=digest_agreed,json=digestAgreed,proto3" json:"digest_agreed,omitempty"`
+	// From the leader to the outvoted replica with this ID, and its answer once the copy is durable.
+	KeepCopy      uint64 `protobuf:"varint,61,opt,name=keep_copy,json=keepCopy,proto3" json:"keep_copy,omitempty"`
+	CopyKept      uint64 `protobuf:"varint,62,opt,name=copy_kept,json=copyKept,proto3" json:"copy_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -894,12 +899,35 @@ func (x *Control) GetDigestAnswer() *Digest {
 	return nil
 }
 
+func (x *Control) GetDigestAgreed() *Digest {
+	if x != nil {
+		return x.DigestAgreed
+	}
+	return nil
+}
+
+func (x *Control) GetKeepCopy() uint64 {
+	if x != nil {
+		return x.KeepCopy
+	}
+	return 0
+}
+
+func (x *Control) GetCopyKept() uint64 {
+	if x != nil {
+		return x.CopyKept
+	}
+	return 0
+}
+
 // Digest is a hash of one generation of a range, as it was at a timestamp.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	At            int64                  `protobuf:"fixed64,2,opt,name=at,proto3" json:"at,omitempty"`
-	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	At         int64                  `protobuf:"fixed64,2,opt,name=at,proto3" json:"at,omitempty"`
+	Sum        uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// In an answer: the replica's store, and those of its Lineage.
+	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +981,13 @@ func (x *Digest) GetSum() uint64 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *Digest) GetSources() []uint64 {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 // MergeTerms is one side's facts about a merge under discussion.
@@ -1336,12 +1371,14 @@ func (x *Transfer) GetBytes() int64 {
 type SnapshotHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replica IDs, and the sender's term.
-	From          uint64    `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64    `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Layout        *Layout   `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
-	Progress      *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
-	Tombstones    []byte    `protobuf:"bytes,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	From       uint64    `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To         uint64    `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term       uint64    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Layout     *Layout   `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	Progress   *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	Tombstones []byte    `protobuf:"bytes,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The sender's store, and those of its Lineage.
+	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1451,13 @@ func (x *SnapshotHeader) GetProgress() *Progress {
 func (x *SnapshotHeader) GetTombstones() []byte {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *SnapshotHeader) GetSources() []uint64 {
+	if x != nil {
+		return x.Sources
 	}
 	return nil
 }
@@ -1553,7 +1597,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\x88\x06\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\xfd\x06\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -1571,13 +1615,17 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"ids_wanted\x18\r \x01(\x06R\tidsWanted\x12=\n" +
 	"\x0fdigest_question\x18\x14 \x01(\v2\x14.seam.wire.v1.DigestR\x0edigestQuestion\x129\n" +
-	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\"J\n" +
+	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
+	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +
+	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
+	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"d\n" +
 	"\x06Digest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xe6\x01\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
+	"\asources\x18< \x03(\x04R\asources\"\xe6\x01\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -1616,7 +1664,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
 	"\aREFUSED\x10\x05\x12\b\n" +
-	"\x04WAIT\x10\x06\"\xca\x01\n" +
+	"\x04WAIT\x10\x06\"\xe4\x01\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1625,7 +1673,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\v2\x16.seam.wire.v1.ProgressR\bprogress\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x06 \x01(\fR\n" +
-	"tombstones\"I\n" +
+	"tombstones\x12\x18\n" +
+	"\asources\x18< \x03(\x04R\asources\"I\n" +
 	"\aIDGrant\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
@@ -1689,17 +1738,18 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
 	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
 	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	15, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	17, // 22: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 23: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	13, // 24: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	18, // 25: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
-	19, // 26: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 21: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	15, // 22: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	17, // 23: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 24: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	13, // 25: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	18, // 26: seam.wire.v1.SnapshotHeader.layout:type_name -> seam.wire.v1.Layout
+	19, // 27: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -24,6 +24,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Change_Dispute int32
+
+const (
+	Change_UNCHANGED Change_Dispute = 0
+	Change_OPEN      Change_Dispute = 1
+	Change_CLOSE     Change_Dispute = 2
+)
+
+// Enum value maps for Change_Dispute.
+var (
+	Change_Dispute_name = map[int32]string{
+		0: "UNCHANGED",
+		1: "OPEN",
+		2: "CLOSE",
+	}
+	Change_Dispute_value = map[string]int32{
+		"UNCHANGED": 0,
+		"OPEN":      1,
+		"CLOSE":     2,
+	}
+)
+
+func (x Change_Dispute) Enum() *Change_Dispute {
+	p := new(Change_Dispute)
+	*p = x
+	return p
+}
+
+func (x Change_Dispute) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Dispute) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_state_proto_enumTypes[0].Descriptor()
+}
+
+func (Change_Dispute) Type() protoreflect.EnumType {
+	return &file_internal_wire_state_proto_enumTypes[0]
+}
+
+func (x Change_Dispute) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Dispute.Descriptor instead.
+func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type MemberChange_Kind int32
 
 const (
@@ -62,11 +111,11 @@ func (x MemberChange_Kind) String() string {
 }
 
 func (MemberChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_state_proto_enumTypes[0].Descriptor()
+	return file_internal_wire_state_proto_enumTypes[1].Descriptor()
 }
 
 func (MemberChange_Kind) Type() protoreflect.EnumType {
-	return &file_internal_wire_state_proto_enumTypes[0]
+	return &file_internal_wire_state_proto_enumTypes[1]
 }
 
 func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
@@ -75,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Identity is a store's first record.
@@ -229,8 +278,10 @@ type Layout struct {
 	// Only in the first range, which no merge can remove.
 	NextRangeId uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
 	// A replica whose data differs from the others', until it is removed.
-	Outvoted      uint64        `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
-	Incarnations  *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Outvoted     uint64        `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Incarnations *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The replicas' data differs, and nothing shows which is right.
+	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +377,13 @@ func (x *Layout) GetIncarnations() *Incarnations {
 		return x.Incarnations
 	}
 	return nil
+}
+
+func (x *Layout) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // Incarnations name the incarnation of some members' stores (R19).
@@ -625,6 +683,52 @@ func (x *Progress) GetVacantAt() int64 {
 	return 0
 }
 
+// Lineage lists the stores that a replica's data has been copied from, since a
+// consistency check last found all the replicas alike.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sources       []uint64               `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_wire_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lineage) GetSources() []uint64 {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 // Grave outlives a replica (R6).
 type Grave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +742,7 @@ type Grave struct {
 
 func (x *Grave) Reset() {
 	*x = Grave{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +754,7 @@ func (x *Grave) String() string {
 func (*Grave) ProtoMessage() {}
 
 func (x *Grave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +767,7 @@ func (x *Grave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grave.ProtoReflect.Descriptor instead.
 func (*Grave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grave) GetReplica() uint64 {
@@ -693,7 +797,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +809,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +822,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -757,7 +861,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +873,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +886,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -823,7 +927,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +939,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +952,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -876,7 +980,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +992,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1005,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -933,7 +1037,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1049,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1062,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1008,15 +1112,16 @@ type Change struct {
 	Horizons    *Horizons          `protobuf:"bytes,12,opt,name=horizons,proto3" json:"horizons,omitempty"`
 	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
 	// A replica whose data differs from the others'.
-	Outvoted      uint64        `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
-	Record        *Incarnations `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
+	Outvoted      uint64         `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Record        *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
+	Dispute       Change_Dispute `protobuf:"varint,60,opt,name=dispute,proto3,enum=seam.wire.v1.Change_Dispute" json:"dispute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1133,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1146,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1149,6 +1254,13 @@ func (x *Change) GetRecord() *Incarnations {
 	return nil
 }
 
+func (x *Change) GetDispute() Change_Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return Change_UNCHANGED
+}
+
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1161,7 +1273,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1285,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1298,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1222,7 +1334,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1346,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1359,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1284,7 +1396,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1408,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1421,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1353,7 +1465,7 @@ type Horizons struct {
 
 func (x *Horizons) Reset() {
 	*x = Horizons{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1477,7 @@ func (x *Horizons) String() string {
 func (*Horizons) ProtoMessage() {}
 
 func (x *Horizons) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1490,7 @@ func (x *Horizons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizons.ProtoReflect.Descriptor instead.
 func (*Horizons) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Horizons) GetHistory() int64 {
@@ -1419,7 +1531,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1543,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1556,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1471,7 +1583,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1595,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1638,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x95\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb1\x03\n" +
 	"\x06Layout\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
@@ -1536,7 +1648,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
 	"\boutvoted\x18\a \x01(\x04R\boutvoted\x12>\n" +
-	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\"\x91\x01\n" +
+	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\"\x91\x01\n" +
 	"\fIncarnations\x12;\n" +
 	"\amembers\x18\x01 \x03(\v2!.seam.wire.v1.Incarnations.MemberR\amembers\x1aD\n" +
 	"\x06Member\x12\x18\n" +
@@ -1571,7 +1684,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
 	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
-	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"L\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"#\n" +
+	"\aLineage\x12\x18\n" +
+	"\asources\x18\x01 \x03(\x04R\asources\"L\n" +
 	"\x05Grave\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12)\n" +
 	"\x05proof\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05proof\"x\n" +
@@ -1597,7 +1712,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\"\x9f\x05\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\"\x86\x06\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1618,7 +1733,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bhorizons\x18\f \x01(\v2\x16.seam.wire.v1.HorizonsR\bhorizons\x124\n" +
 	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
 	"\boutvoted\x18\x0e \x01(\x04R\boutvoted\x122\n" +
-	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\"N\n" +
+	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\x126\n" +
+	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\"-\n" +
+	"\aDispute\x12\r\n" +
+	"\tUNCHANGED\x10\x00\x12\b\n" +
+	"\x04OPEN\x10\x01\x12\t\n" +
+	"\x05CLOSE\x10\x02\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
@@ -1659,67 +1779,70 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_state_proto_goTypes = []any{
-	(MemberChange_Kind)(0),      // 0: seam.wire.v1.MemberChange.Kind
-	(*Identity)(nil),            // 1: seam.wire.v1.Identity
-	(*Position)(nil),            // 2: seam.wire.v1.Position
-	(*Layout)(nil),              // 3: seam.wire.v1.Layout
-	(*Incarnations)(nil),        // 4: seam.wire.v1.Incarnations
-	(*AgeMark)(nil),             // 5: seam.wire.v1.AgeMark
-	(*Progress)(nil),            // 6: seam.wire.v1.Progress
-	(*Grave)(nil),               // 7: seam.wire.v1.Grave
-	(*OpenSplit)(nil),           // 8: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 9: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 10: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 11: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 12: seam.wire.v1.Writes
-	(*Change)(nil),              // 13: seam.wire.v1.Change
-	(*Split)(nil),               // 14: seam.wire.v1.Split
-	(*Commit)(nil),              // 15: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 16: seam.wire.v1.MemberChange
-	(*Horizons)(nil),            // 17: seam.wire.v1.Horizons
-	(*IDRequest)(nil),           // 18: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 19: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 20: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 21: seam.v1.Write
+	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
+	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
+	(*Identity)(nil),            // 2: seam.wire.v1.Identity
+	(*Position)(nil),            // 3: seam.wire.v1.Position
+	(*Layout)(nil),              // 4: seam.wire.v1.Layout
+	(*Incarnations)(nil),        // 5: seam.wire.v1.Incarnations
+	(*AgeMark)(nil),             // 6: seam.wire.v1.AgeMark
+	(*Progress)(nil),            // 7: seam.wire.v1.Progress
+	(*Lineage)(nil),             // 8: seam.wire.v1.Lineage
+	(*Grave)(nil),               // 9: seam.wire.v1.Grave
+	(*OpenSplit)(nil),           // 10: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 11: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 12: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 13: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 14: seam.wire.v1.Writes
+	(*Change)(nil),              // 15: seam.wire.v1.Change
+	(*Split)(nil),               // 16: seam.wire.v1.Split
+	(*Commit)(nil),              // 17: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 18: seam.wire.v1.MemberChange
+	(*Horizons)(nil),            // 19: seam.wire.v1.Horizons
+	(*IDRequest)(nil),           // 20: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 21: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 22: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 23: seam.v1.Write
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	5,  // 0: seam.wire.v1.Layout.request_marks:type_name -> seam.wire.v1.AgeMark
-	20, // 1: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
-	8,  // 2: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
-	10, // 3: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
-	11, // 4: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
-	4,  // 5: seam.wire.v1.Layout.incarnations:type_name -> seam.wire.v1.Incarnations
-	19, // 6: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	20, // 7: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
-	20, // 8: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	2,  // 9: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	9,  // 10: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	9,  // 11: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	2,  // 12: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	21, // 13: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	14, // 14: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	20, // 15: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	9,  // 16: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	15, // 17: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	9,  // 18: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	9,  // 19: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	9,  // 20: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	16, // 21: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	17, // 22: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
-	18, // 23: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	4,  // 24: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	11, // 25: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	20, // 26: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	0,  // 27: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	5,  // 28: seam.wire.v1.Horizons.request_marks:type_name -> seam.wire.v1.AgeMark
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 0: seam.wire.v1.Layout.request_marks:type_name -> seam.wire.v1.AgeMark
+	22, // 1: seam.wire.v1.Layout.range:type_name -> seam.v1.Descriptor
+	10, // 2: seam.wire.v1.Layout.splits:type_name -> seam.wire.v1.OpenSplit
+	12, // 3: seam.wire.v1.Layout.merge:type_name -> seam.wire.v1.OpenMerge
+	13, // 4: seam.wire.v1.Layout.frozen:type_name -> seam.wire.v1.Freeze
+	5,  // 5: seam.wire.v1.Layout.incarnations:type_name -> seam.wire.v1.Incarnations
+	21, // 6: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	22, // 7: seam.wire.v1.Grave.proof:type_name -> seam.v1.Descriptor
+	22, // 8: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	3,  // 9: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	11, // 10: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	11, // 11: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	3,  // 12: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	23, // 13: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	16, // 14: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	22, // 15: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	11, // 16: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	17, // 17: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	11, // 18: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	11, // 19: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	11, // 20: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	18, // 21: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	19, // 22: seam.wire.v1.Change.horizons:type_name -> seam.wire.v1.Horizons
+	20, // 23: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	5,  // 24: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 25: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	13, // 26: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	22, // 27: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 28: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	6,  // 29: seam.wire.v1.Horizons.request_marks:type_name -> seam.wire.v1.AgeMark
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1732,8 +1855,8 @@ func file_internal_wire_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

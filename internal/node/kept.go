@@ -1,0 +1,80 @@
+package node
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/inquiry"
+	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/salvage"
+)
+
+const (
+	keptEvery = 3 * time.Second
+	// maxKeptNamed bounds the paths that a node gossips.
+	maxKeptNamed = 4
+)
+
+// kept is what a node holds on to as a way back: see package salvage.
+type kept struct {
+	paths []string
+	bytes int64
+	// blocking is set while the disk is nearly full, and some of it cannot be deleted yet.
+	blocking bool
+}
+
+func (n *Node) kept() kept {
+	if k := n.lastKept.Load(); k != nil {
+		return *k
+	}
+	return kept{}
+}
+
+// tendKept deletes what is due, as far as the ranges confirm that they can do without it.
+func (in *instance) tendKept() {
+	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
+	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != replica.Ample
+	short := full || usage.AvailBytes < usage.TotalBytes/4
+	all, err := n.folder().Kept()
+	if err != nil {
+		return // the store will meet the same
+	}
+	var now kept
+	var tiling *inquiry.Tiling
+	for i, k := range all {
+		if salvage.Due(all, i, time.Now(), short) {
+			if tiling == nil {
+				tiling = in.confirmRanges()
+			}
+			if err = n.folder().Delete(k, tiling, in.isLive); err == nil {
+				n.cfg.Logger.Info("deleted what was kept, as its ranges are fully replicated", "path", k.Path)
+				continue
+			}
+			if now.blocking = full; full && !n.kept().blocking {
+				n.cfg.Logger.Error("the disk is nearly full, and what was kept may be the last copy of some key: add room or a node, or move it away",
+					"kept", k.Path, "bytes", k.Bytes, "why", err)
+			}
+		}
+		if now.bytes += k.Bytes; len(now.paths) < maxKeptNamed {
+			now.paths = append(now.paths, k.Path)
+		}
+	}
+	n.lastKept.Store(&now)
+}
+
+// confirmRanges leaves gaps where it gets no answer.
+func (in *instance) confirmRanges() *inquiry.Tiling {
+	ranges := admin.New([]string{in.n.addr}, in.n.clientTLS())
+	defer ranges.Close()
+	if tiling, err := ranges.Confirm(in.ctx, keys.Span{}); err == nil {
+		return tiling
+	}
+	return inquiry.NewTiling()
+}
+
+func (in *instance) isLive(store uint64) bool {
+	s, known := in.cluster().Store(store)
+	return known && s.Status == placement.Live
+}

@@ -1,0 +1,92 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+type sizedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.free.Load()}, nil
+}
+
+func TestStoreSetAsideIsNamedAndKeptUntilItsRoomIsNeeded(t *testing.T) {
+	t.Parallel()
+	disk := &sizedDisk{FS: vfs.Default}
+	disk.free.Store(50 << 30)
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.FS = disk
+		}
+	}})
+	check, aside := write(t, c), filepath.Join(c.Dir(0), "store.aside")
+	kept := func() bool { _, err := os.Stat(aside); return err == nil }
+	c.Stop(0)
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	disk.free.Store(100 << 20)
+	c.Restart(0)
+	eventually(t, "the alert", func() bool {
+		_, metrics := fetch(t, c.Node(0), nil, "/metrics")
+		return strings.Contains(metrics, "\nseam_kept_blocking 1\n")
+	})
+
+	disk.free.Store(50 << 30)
+	c.WaitHealthy()
+	c.WaitStatus("the folder to be named", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return slices.Contains(n.Kept, aside) })
+	})
+	if !kept() {
+		t.Fatal("it was deleted too soon")
+	}
+	disk.free.Store(20 << 30)
+	eventually(t, "the folder to be deleted", func() bool { return !kept() })
+	check()
+}
+
+func TestStoreThatCannotBeReadIsRebuilt(t *testing.T) {
+	t.Parallel()
+	var lost os.FileInfo
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt {
+			if info, err := os.Stat(op.Path); err == nil && os.SameFile(info, lost) {
+				return syscall.EIO
+			}
+		}
+		return nil
+	}))
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
+		if i == 0 && lost != nil {
+			cfg.FS = disk
+		}
+	}})
+	check, old := write(t, c), c.Node(0).StoreID()
+	c.Stop(0)
+	segments, _ := filepath.Glob(filepath.Join(c.Dir(0), "store", "log", "*.log"))
+	lost, _ = os.Stat(segments[0])
+	c.Restart(0)
+	if c.Node(0).StoreID() == old {
+		t.Fatal("the store was not replaced")
+	}
+	c.WaitStatus("the old store to be forgotten", func(s *seampb.StatusResponse) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == old })
+	})
+	c.WaitHealthy()
+	c.Kill(1)
+	check()
+}
