@@ -63,8 +63,9 @@ func (m *model) judgeLiveness(s *state) violation {
 	if s.started.has(m.clone) && present.has(m.store[m.clone]) {
 		groups = append(groups, present&^only(m.store[m.clone])|only(m.clone))
 	}
-	// A store that has been removed may be switched off, unless a survey must ask it.
-	if d := m.latest(s, left); m.ranges == 1 && s.gone == 0 && d.members != present && d.in.size() > 1 && d.out.size() != 1 {
+	// A store that has been removed may be switched off, unless a survey must ask it: for a
+	// store that is gone, or for a half that some replica still takes to have a sole voter.
+	if d := m.latest(s, left); m.ranges == 1 && s.gone == 0 && d.members != present && len(m.voters) > 1 {
 		groups = append(groups, d.members)
 	}
 	for _, up := range groups {

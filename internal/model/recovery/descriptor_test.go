@@ -98,12 +98,13 @@ func (m *model) latest(s *state, rng uint8) descriptor {
 	return m.decided(s, rng, s.committed[rng].last)
 }
 
-// known returns the newest descriptor of a range that a node has, in a replica or a tombstone.
+// known returns the newest descriptor of a range that a node knows to be committed, by a
+// replica or a tombstone.
 func (m *model) known(s *state, n, rng uint8) (d descriptor, ok bool) {
 	r := &s.node[n].replica[rng]
 	next := r.remembered
 	if r.filled {
-		next = max(next, r.applied+1)
+		next = max(next, r.commit+1)
 	}
 	if next == 0 {
 		return d, false

@@ -8,7 +8,8 @@ const cloneIncarnation = 8
 // restart loses a node's memory, and with forget all of the commit index that may be lost.
 func (m *model) restart(s *state, n uint8, forget bool) {
 	for rng := range m.ranges {
-		if r := &s.node[n].replica[rng]; forget {
+		r := &s.node[n].replica[rng]
+		if r.surveyed = 0; forget {
 			r.commit, r.applied = r.durable, min(r.applied, r.durable)
 		}
 		m.follow(s, n, rng)
@@ -32,7 +33,9 @@ func (m *model) reboot(s *state, n uint8, forget bool) {
 // copyOfDisk is what a copy of a node's folder holds.
 func (n *node) copyOfDisk() [2]replica {
 	disk := n.replica
-	disk[left].tally, disk[right].tally = tally{}, tally{}
+	for rng := range disk {
+		disk[rng].tally, disk[rng].surveyed = tally{}, 0
+	}
 	return disk
 }
 

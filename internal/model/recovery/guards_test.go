@@ -35,10 +35,11 @@ const (
 	learnFromDescriptors // a descriptor commits the entry that made it
 	stepDown             // a leader that cannot commit steps down
 
-	excuseGone   // a voter that is gone is not waited for
-	surveyFirst  // but only after a survey
-	surveyAfresh // that began after the incarnations it covers
-	surveyByKey  // and asks about any range that covers the start key
+	excuseGone          // a voter that is gone is not waited for
+	surveyFirst         // but only after a survey
+	surveyAfresh        // that began after the incarnations it covers
+	surveySeesCommitted // counts a change that is committed but not yet applied
+	surveyByKey         // and asks about any range that covers the start key
 
 	readOwnTerm // a leader reads once it has applied an entry of its term
 	readApplied // and all that it knows to be committed
@@ -108,7 +109,9 @@ var removals = []removal{
 		opening: opening(agree("joint(ABD)", 1, "B"), agree("leave", 2, "B"), agree("a write", 3, "D"))}},
 	{"learn from votes", learnFromVotes, scenario{voters: abc, fine: true, live: true, oneAway: true, budget: budget{writes: 1, reboots: 1, records: 1}}},
 	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: "A", live: true, budget: budget{gone: 1}}},
-	{"step down", stepDown, scenario{voters: abc, twoRanges: true, victims: "C", live: true, budget: budget{merges: 1, campaigns: 1, restores: 1, reboots: 1},
+	{"step down for a record", stepDown, scenario{voters: abc, live: true, oneAway: true, budget: budget{reboots: 1, campaigns: 2, records: 1},
+		opening: opening("A reboots; A campaigns in term 2; A asks B for its vote; A asks C for its vote; A wins")}},
+	{"step down for a merge", stepDown, scenario{voters: abc, twoRanges: true, victims: "C", live: true, budget: budget{merges: 1, campaigns: 1, restores: 1, reboots: 1},
 		opening: opening(merged, "B campaigns in term 2; B asks C for its vote; B wins")}},
 
 	{"excuse gone", excuseGone, scenario{voters: abc, losable: "A", live: true, budget: budget{gone: 1}}},
@@ -116,6 +119,8 @@ var removals = []removal{
 		opening: opening(agree("joint(ACD)", 1, "BD"), agree("leave", 2, "BD"))}},
 	{"survey afresh", surveyAfresh, scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1},
 		opening: opening("C campaigns in term 2; C surveys the stores", agree("joint(ACD)", 1, "BD"))}},
+	{"survey sees committed", surveySeesCommitted, scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1},
+		opening: opening(agree("joint(ACD)", 1, "BD"), agree("leave", 2, "BD"))}},
 	{"survey by key", surveyByKey, scenario{voters: abc, spare: "D", twoRanges: true, plan: plan(add('D'), joint("ACD"), leave),
 		opening: opening(merged, agree("add(D)", 3, "B"), "A sends D a snapshot at 3", agree("record(D1)", 4, "BD")),
 		victims: "A", losable: "B", budget: budget{merges: 1, records: 1, restores: 1, gone: 1, campaigns: 1}}},

@@ -24,7 +24,7 @@ func (m *model) install(s *state, msg *message, n uint8) bool {
 			s.node[n].replica[other].destroy()
 		}
 	}
-	r.log, r.filled, r.commit, r.applied = msg.log, true, msg.last, msg.last
+	r.log, r.filled, r.commit, r.applied, r.surveyed = msg.log, true, msg.last, msg.last, 0
 	m.syncState(r)
 	return true
 }
@@ -54,7 +54,7 @@ func (m *model) collect(s *state, n, rng, k uint8) bool {
 
 func (r *replica) destroy() {
 	if r.filled {
-		r.remembered = max(r.remembered, r.applied+1)
+		r.remembered = max(r.remembered, r.commit+1)
 	}
 	*r = replica{tombstone: max(r.tombstone, r.id), remembered: r.remembered}
 }

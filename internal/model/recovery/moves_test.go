@@ -93,7 +93,8 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 		mv.variant = holdReply
 		l.add(when && hold && o != opHeartbeat, mv)
 	}
-	if s.spent.campaigns < m.campaigns && r.role != leader && r.last < searchable && m.mayCampaign(s, n, rng) {
+	mayCampaign := s.spent.campaigns < m.campaigns && r.role != leader && r.last < searchable && m.mayCampaign(s, n, rng)
+	if mayCampaign {
 		for term := r.term + 1; term <= s.topTerm[rng]+1; term++ {
 			l.add(true, move{op: opCampaign, n: n, rng: rng, at: term})
 		}
@@ -128,7 +129,7 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 	}
 	l.add(r.applied < r.commit, move{op: opApply, n: n, rng: rng})
 	narrow := !wide(d.in, ^s.gone) || d.out != 0 && !wide(d.out, ^s.gone)
-	l.add(r.role != follower && r.surveyed != s.started && (narrow || !m.has(surveyAfresh)), move{op: opSurvey, n: n, rng: rng})
+	l.add((r.role != follower || mayCampaign) && r.surveyed != s.started && (narrow || !m.has(surveyAfresh)), move{op: opSurvey, n: n, rng: rng})
 	for k := range running.all {
 		v := &s.node[k].replica[rng]
 		l.add(v.commit > r.commit, move{op: opLearn, n: n, rng: rng, k: k, at: v.commit})

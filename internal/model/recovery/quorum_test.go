@@ -76,13 +76,13 @@ func (m *model) quorum(s *state, n, rng, index uint8) bool {
 
 // survey asks every store that is not gone for a newer descriptor that covers the
 // range's start key. If there is none, the incarnations that are running now need not
-// wait for a voter that is gone. Knowledge only grows, so a survey that takes time
-// passes no more often than one that is done in the step that begins it.
+// wait for a voter that is gone, until the members change. Knowledge only grows, so a
+// survey that takes time passes no more often than one that is done as it begins.
 func (m *model) survey(s *state, n, rng uint8, up set) bool {
 	r, mine := &s.node[n].replica[rng], m.applied(s, n, rng)
 	var agree set
 	for k := range up.all {
-		if !m.knowsNewer(s, k, rng, mine.generation) {
+		if k == n || !m.knowsNewer(s, k, rng, mine.generation) {
 			agree |= only(m.store[k])
 		}
 	}
@@ -96,6 +96,9 @@ func (m *model) survey(s *state, n, rng uint8, up set) bool {
 func (m *model) knowsNewer(s *state, n, rng, generation uint8) bool {
 	for of := range m.ranges {
 		d, ok := m.known(s, n, of)
+		if s.node[n].replica[of].filled && !m.has(surveySeesCommitted) {
+			d = m.applied(s, n, of)
+		}
 		if ok && covers(of, &d, rng) && d.generation > generation && (of == rng || m.has(surveyByKey)) {
 			return true
 		}

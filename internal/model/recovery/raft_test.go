@@ -167,7 +167,7 @@ func (m *model) win(s *state, n, rng uint8) bool {
 		s.broken = twoLeaders
 	}
 	s.led[rng] |= 1 << r.term
-	r.tally = tally{role: leader, surveyed: r.surveyed}
+	r.tally = tally{role: leader}
 	m.propose(s, n, rng, newEntry(write, 0))
 	return true
 }
@@ -234,10 +234,14 @@ func (m *model) commitTo(s *state, n, rng, index uint8) {
 // applyCommitted applies at once all but a leader's change of members, which is a step of its own.
 func (m *model) applyCommitted(s *state, n, rng uint8) {
 	r := &s.node[n].replica[rng]
-	lags := r.role == leader || !m.has(applyBeforeCampaign)
+	lags := r.role == leader || !m.has(applyBeforeCampaign|surveySeesCommitted)
 	for r.applied < r.commit && !(lags && r.entries[r.applied].changesMembers()) {
 		r.applied++
-		switch e := r.at(r.applied); e.kind() {
+		e := r.at(r.applied)
+		if e.changesMembers() {
+			r.surveyed = 0
+		}
+		switch e.kind() {
 		case split:
 			m.applySplit(s, n)
 		case commitMerge:
@@ -251,6 +255,7 @@ func (m *model) applyCommitted(s *state, n, rng uint8) {
 func (m *model) applyChange(s *state, n, rng uint8) {
 	r := &s.node[n].replica[rng]
 	r.applied++
+	r.surveyed, r.heard[surveyedWord] = 0, [maxNodes]uint8{}
 	d := m.applied(s, n, rng)
 	for store := range (m.everyone &^ d.members).all {
 		for w := range weights {

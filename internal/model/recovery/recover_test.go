@@ -44,17 +44,21 @@ func (m *model) leaderOf(s *state, rng uint8, up set) (n uint8, ok bool) {
 }
 
 // spreadNews collects what is obsolete, and has replicas learn what is committed: from
-// descriptors, and from the pre-votes of those that think themselves voters.
+// the newest descriptor, and from the pre-votes of those that think themselves voters.
 func (m *model) spreadNews(s *state, rng uint8, up set) {
+	var newest uint8
+	for k := range up.all {
+		if d, ok := m.known(s, k, rng); ok && m.has(learnFromDescriptors) {
+			newest = max(newest, d.madeAt)
+		}
+	}
 	for n := range up.all {
 		for k := range up.all {
 			if m.plan != nil {
 				m.collect(s, n, rng, k)
 			}
-			if d, ok := m.known(s, k, rng); ok && m.has(learnFromDescriptors) {
-				m.learn(s, n, rng, d.madeAt)
-			}
 		}
+		m.learn(s, n, rng, newest)
 	}
 	for n := range up.all {
 		if !m.mayCampaign(s, n, rng) || !m.has(learnFromVotes) {

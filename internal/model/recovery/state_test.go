@@ -44,6 +44,8 @@ type replica struct {
 	durable uint8
 	// remembered is 1 more than the index of the descriptor that a tombstone keeps, or 0.
 	remembered uint8
+	// surveyed is the nodes whose present incarnations a survey has covered. A restart loses it.
+	surveyed set
 	tally
 }
 
@@ -82,8 +84,6 @@ type tally struct {
 	role role
 	// heard is the highest index that each store has acknowledged. A vote counts as 1.
 	heard [weights][maxNodes]uint8
-	// surveyed is the nodes whose present incarnations a survey has covered.
-	surveyed set
 	// answered is for the alternative in which a voter's answer stands in for its acknowledgement.
 	answered set
 	// matched is the last index acknowledged by the last incarnation heard, for heartbeats.
