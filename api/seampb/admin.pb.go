@@ -1338,6 +1338,185 @@ func (*RemoveResponse) Descriptor() ([]byte, []int) {
 	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
+// RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// The node must know that these stores are gone.
+	Lost     []uint64   `protobuf:"varint,2,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Rebuilds []*Rebuild `protobuf:"bytes,3,rep,name=rebuilds,proto3" json:"rebuilds,omitempty"`
+	// If the first range is rebuilt, the range IDs that it grants leap this far beyond
+	// both its old counter and the highest ID in sight.
+	RangeIdLeap    uint64 `protobuf:"varint,4,opt,name=range_id_leap,json=rangeIdLeap,proto3" json:"range_id_leap,omitempty"`
+	HighestRangeId uint64 `protobuf:"varint,5,opt,name=highest_range_id,json=highestRangeId,proto3" json:"highest_range_id,omitempty"`
+	// The cluster's clock, which the node fills in.
+	Now           int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoverRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *RecoverRequest) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetRebuilds() []*Rebuild {
+	if x != nil {
+		return x.Rebuilds
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetRangeIdLeap() uint64 {
+	if x != nil {
+		return x.RangeIdLeap
+	}
+	return 0
+}
+
+func (x *RecoverRequest) GetHighestRangeId() uint64 {
+	if x != nil {
+		return x.HighestRangeId
+	}
+	return 0
+}
+
+func (x *RecoverRequest) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+type Rebuild struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new range, with the store as its only member.
+	Range *Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The store's replica whose data it takes over. If unset, it starts empty.
+	From          *Descriptor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebuild) Reset() {
+	*x = Rebuild{}
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebuild) ProtoMessage() {}
+
+func (x *Rebuild) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
+func (*Rebuild) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Rebuild) GetRange() *Descriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Rebuild) GetFrom() *Descriptor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type RecoverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverResponse) Reset() {
+	*x = RecoverResponse{}
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverResponse) ProtoMessage() {}
+
+func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
+func (*RecoverResponse) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+}
+
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
@@ -1456,13 +1635,25 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retireJ\x04\b\x01\x10\x02\"\x10\n" +
-	"\x0eRemoveResponse2\xa8\x02\n" +
+	"\x0eRemoveResponse\"\xc8\x01\n" +
+	"\x0eRecoverRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
+	"\x04lost\x18\x02 \x03(\x04R\x04lost\x12,\n" +
+	"\brebuilds\x18\x03 \x03(\v2\x10.seam.v1.RebuildR\brebuilds\x12\"\n" +
+	"\rrange_id_leap\x18\x04 \x01(\x04R\vrangeIdLeap\x12(\n" +
+	"\x10highest_range_id\x18\x05 \x01(\x04R\x0ehighestRangeId\x12\x10\n" +
+	"\x03now\x18\x06 \x01(\x10R\x03now\"]\n" +
+	"\aRebuild\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
+	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\"\x11\n" +
+	"\x0fRecoverResponse2\xe6\x02\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
 	"\aInspect\x12\x17.seam.v1.InspectRequest\x1a\x18.seam.v1.InspectResponse\x126\n" +
 	"\x05Drain\x12\x15.seam.v1.DrainRequest\x1a\x16.seam.v1.DrainResponse\x129\n" +
-	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponse\x12<\n" +
+	"\aRecover\x12\x17.seam.v1.RecoverRequest\x1a\x18.seam.v1.RecoverResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_admin_proto_rawDescOnce sync.Once
@@ -1477,7 +1668,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
@@ -1497,7 +1688,11 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),   // 15: seam.v1.DrainResponse
 	(*RemoveRequest)(nil),   // 16: seam.v1.RemoveRequest
 	(*RemoveResponse)(nil),  // 17: seam.v1.RemoveResponse
-	(*ReplicaInfo)(nil),     // 18: seam.v1.ReplicaInfo
+	(*RecoverRequest)(nil),  // 18: seam.v1.RecoverRequest
+	(*Rebuild)(nil),         // 19: seam.v1.Rebuild
+	(*RecoverResponse)(nil), // 20: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),     // 21: seam.v1.ReplicaInfo
+	(*Descriptor)(nil),      // 22: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	9,  // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -1506,25 +1701,30 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
 	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	18, // 6: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	21, // 6: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
 	12, // 7: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
 	13, // 8: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
 	13, // 9: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	3,  // 10: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	5,  // 11: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	10, // 12: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	14, // 13: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	16, // 14: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	4,  // 15: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	6,  // 16: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	11, // 17: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	15, // 18: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	17, // 19: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 10: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	22, // 11: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	22, // 12: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	3,  // 13: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	5,  // 14: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	10, // 15: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	14, // 16: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	16, // 17: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	18, // 18: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	4,  // 19: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	6,  // 20: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	11, // 21: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	15, // 22: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	17, // 23: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	20, // 24: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -1539,7 +1739,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

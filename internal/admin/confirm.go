@@ -93,7 +93,7 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 
 // canvass puts a request to every store that is not gone, whatever gossip says of it.
 func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req *seampb.InspectRequest) (*inquiry.Canvass, error) {
-	canvass := &inquiry.Canvass{Nodes: status.Nodes, Answers: map[uint64]*seampb.InspectResponse{}}
+	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: status.Nodes, Answers: map[uint64]*seampb.InspectResponse{}}
 	if !req.Brief {
 		hints, err := c.routes(ctx)
 		if err != nil {

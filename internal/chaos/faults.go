@@ -40,6 +40,7 @@ var faults = []fault{
 	{"pause-majority", false, func(s strike) error { return s.pause(s.majority()) }},
 	{"wipe", false, strike.wipe},
 	{"restore", false, strike.restore},
+	{"impatient", false, strike.impatient},
 	{"overload", false, strike.overload},
 	{"partition", true, func(s strike) error {
 		side := s.nodes[:1+s.IntN(len(s.nodes)/2)]
@@ -148,6 +149,24 @@ func (s strike) restore() error {
 	s.kill(n)
 	s.note("restore %v from its copy", n)
 	return errors.Join(n.Restore(backup), s.maybeReboot(n), s.start(n))
+}
+
+// impatient restarts the whole cluster, and tries to declare gone the majority that is
+// slow to return. They stay away long enough for status to have to say so.
+func (s strike) impatient() error {
+	if err := s.awaitWhole(); err != nil {
+		return err
+	}
+	late, early := s.nodes[:s.majority()], s.nodes[s.majority():]
+	s.kill(s.nodes...)
+	if err := s.start(early...); err != nil {
+		return err
+	}
+	s.wait()
+	for _, n := range late {
+		s.note("declare %v gone: %v", n, s.seam(s.ctx, nil, "node", "remove", "--force", n.Addr))
+	}
+	return errors.Join(sleep(s.ctx, statusLag+time.Second-s.hold), s.start(late...))
 }
 
 // tangle cuts a new random third of the links, each in one direction, several

@@ -19,12 +19,13 @@ import (
 
 // The metrics that show whether a run reached the hard cases.
 const (
-	splits        = "seam_splits_total"
-	merges        = "seam_merges_total"
-	snapshots     = "seam_snapshots_applied_total"
-	subsumptions  = "seam_replicas_subsumed_total"
-	followerReads = "seam_follower_reads_total"
-	stagedBytes   = "seam_snapshot_staged_bytes"
+	splits            = "seam_splits_total"
+	merges            = "seam_merges_total"
+	snapshots         = "seam_snapshots_applied_total"
+	subsumptions      = "seam_replicas_subsumed_total"
+	followerReads     = "seam_follower_reads_total"
+	stagedBytes       = "seam_snapshot_staged_bytes"
+	unavailableRanges = "seam_cluster_ranges_unavailable"
 	// harmedPackets is counted by the proxies, not by the nodes.
 	harmedPackets = "packets_harmed"
 )

@@ -43,7 +43,8 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 	return Script{nodes: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
-		return r.deal(deck, duration)
+		untruth := r.checkStatus()
+		return errors.Join(r.deal(deck, duration), untruth())
 	}}, nil
 }
 
@@ -69,7 +70,8 @@ func Watch(endpoints, metrics []string, duration time.Duration) Script {
 		r.startWorkload()
 		r.startReshaping()
 		r.note("recording for %v under %s", duration, r.prefix)
-		return sleep(r.ctx, duration)
+		untruth := r.checkStatus()
+		return errors.Join(sleep(r.ctx, duration), untruth())
 	}}
 }
 

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/certs"
@@ -55,6 +56,10 @@ type Node struct {
 	reopened, rebuilds atomic.Uint64
 	lastKept           atomic.Pointer[kept]
 
+	// orders go to supervise, which sets rebuilding while it opens the store for one.
+	orders     chan rebuildOrder
+	rebuilding *seampb.RecoverRequest
+
 	failed chan error
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -68,7 +73,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, directory: directory.New(), failed: make(chan error, 1)}
+	n := &Node{cfg: cfg, directory: directory.New(), orders: make(chan rebuildOrder), failed: make(chan error, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	for _, step := range []func() error{n.takeFolder, n.listen, n.openUnlessFull, n.serveClients, n.serveHTTP} {
@@ -112,7 +117,7 @@ func (n *Node) listen() (err error) {
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
 		MaxConnections: min(max(n.cfg.Settings.NodeMemory/(256<<10), 1024), socket.MaxDescriptors()/2),
-		Insecure:       n.cfg.Insecure, Relay: n.relay,
+		Insecure:       n.cfg.Insecure, Relay: n.relay, Rebuild: n.rebuild,
 	})
 	return nil
 }

@@ -112,6 +112,10 @@ func (n *Node) supervise() {
 		select {
 		case cause = <-in.store.Failed():
 		case cause = <-in.members().Fenced():
+		case order := <-n.orders:
+			if cause = n.carryOut(in, order); cause == nil {
+				continue
+			}
 		case <-n.ctx.Done():
 			return
 		}

@@ -53,6 +53,8 @@ type Config struct {
 	MaxConnections int64
 	// Insecure makes everyone an admin.
 	Insecure bool
+	// Rebuild restarts the store, which carries out the request as it opens.
+	Rebuild func(context.Context, *seampb.RecoverRequest) error
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }

@@ -40,6 +40,8 @@ var faults = []fault{
 	{"drain", 1, (*storm).drain},
 	{"join", 1, (*storm).join},
 	{"leave", 1, (*storm).leave},
+	{"removal", 1, (*storm).remove},
+	{"impatient operator", 2, (*storm).impatience},
 	{"rollback", 3, (*storm).rollback},
 	{"rewind", 3, (*storm).rewind},
 	{"wipe", 1, (*storm).wipe},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/sim/disk"
@@ -48,6 +49,8 @@ type Node struct {
 	// onCrash is told when a trap or a disk error has ended the process.
 	onCrash func()
 	trap    *trap
+	// rebuild is what its store is to carry out as it opens.
+	rebuild *seampb.RecoverRequest
 }
 
 // witness is the shared memory of R19.

@@ -74,6 +74,7 @@ func (n *Node) Start() {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, PatrolShare: c.config.PatrolShare,
+		Rebuild: n.rebuild,
 		Witness: func(id uint64) (store.Witness, error) { return witnessOf{p, id}, nil },
 	}
 	if p.store, err = p.open(config); n.setAside(err) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
 	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/replica"
@@ -38,6 +39,8 @@ type Config struct {
 	Dir      string
 	Settings settings.Settings
 	Workers  int
+	// Rebuild, if set, is carried out before any replica starts, unless it is out of date.
+	Rebuild *seampb.RecoverRequest
 	// Seed must be fresh randomness at each start.
 	Seed      uint64
 	Runtime   Runtime

@@ -163,7 +163,11 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))
 	}
 	s.control = newControl(s, random.Uint64()>>32)
-	replicas, err := replica.LoadAll(&s.env, func(rangeID uint64) replica.Host { return s.workerOf(rangeID) })
+	hostOf := func(rangeID uint64) replica.Host { return s.workerOf(rangeID) }
+	replicas, err := replica.LoadAll(&s.env, hostOf)
+	if err == nil && cfg.Rebuild.GetStore() == s.env.Store {
+		replicas, err = replica.Rebuild(&s.env, replicas, hostOf, cfg.Rebuild)
+	}
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,12 @@
 //	leave NODE             stay NODE              drain NODE       skew NODE DURATION
 //	corrupt NODE KEY       space NODE ample|full|exhausted
 //
+// An operator's commands, which print what they do or why they refuse. VIA is a running node.
+//
+//	force NODE VIA         declares a node gone, if that is safe
+//	remove NODE            shuts a leaving node down, if no range names it
+//	recover A,B VIA        rebuilds what is lost with those nodes; recover-once is one round
+//
 // Time passes only in a request and in these, which fail after a minute:
 //
 //	run DURATION
@@ -167,7 +173,7 @@ func (s *Script) runLine(line string) (err error) {
 	}()
 	a := &args{s, strings.Fields(line)}
 	verb := a.word()
-	if !s.holdCommand(verb, a) && !s.nodeCommand(verb, a) && !s.timeCommand(verb, a) && !s.lookCommand(verb, a) {
+	if !s.holdCommand(verb, a) && !s.nodeCommand(verb, a) && !s.operatorCommand(verb, a) && !s.timeCommand(verb, a) && !s.lookCommand(verb, a) {
 		s.requestCommand(verb, a)
 	}
 	require(!a.more(), "too many arguments")

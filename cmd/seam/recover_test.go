@@ -1,0 +1,84 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/local"
+)
+
+func TestRecoverFromOneSurvivor(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("range", "split", "f", "m")
+	for _, key := range []string{"a", "g", "z"} {
+		s.ok("put", key, "kept")
+	}
+	s.check() // so every replica has the writes
+	a, b := c.Node(0), c.Node(1)
+	s.fails(1, "is running", "range", "recover", a.Addr, "--yes")
+	a.Kill()
+	b.Kill()
+
+	eventually(t, "status gave the reason", func() bool {
+		out, _, _ := s.run("status")
+		return strings.Contains(out, "UNAVAILABLE: 3 ranges") && s.status().node(a.Addr).Leaders == 0
+	})
+	eventually(t, "the survivor was not ready", func() bool {
+		metrics, err := c.Node(2).Metrics(t.Context())
+		return err == nil && metrics["seam_ready"] == 0 && metrics["seam_cluster_ranges_unavailable"] == 3
+	})
+	s.fails(1, "would have no majority", "node", "remove", "--force", a.Addr)
+	s.fails(1, "name it as lost too", "range", "recover", a.Addr, "--yes")
+	s.mentions("WRITES MAY BE LOST AFTER", "range", "recover", a.Addr, b.Addr, "--dry-run")
+	s.fails(1, "nothing was changed", "range", "recover", a.Addr, b.Addr)
+	s.stdin = "recover\n"
+	s.mentions("Every range serves", "range", "recover", a.Addr, b.Addr)
+	s.mentions("none is rebuilt", "range", "recover", a.Addr, b.Addr, "--yes")
+	s.prints("kept\n", "get", "g")
+	s.ok("put", "g", "new")
+	s.ok("range", "split", "c") // which needs the first range's counter
+
+	// The old disks turn up together. They are a majority of the old ranges, and count for nothing.
+	old := s.status().node(c.Node(2).Addr).ID
+	must(t, a.Start(t.Context()))
+	must(t, b.Start(t.Context()))
+	eventually(t, "the ranges had three replicas again", func() bool {
+		return !slices.ContainsFunc(s.ranges(), func(r listedRange) bool { return len(r.Replicas) != 3 }) && s.status().node(c.Node(2).Addr).ID == old
+	})
+	s.prints("new\n", "get", "g")
+	if r := s.check(); r.Keys != 3 || s.layout() != "-c c-f f-m m-" {
+		t.Errorf("%+v in %s", r, s.layout())
+	}
+}
+
+// After a power cut, the nodes that hold the only range are the last to return.
+func TestRangeThatNoLiveNodeKnows(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("put", "k", "kept")
+	spare, err := c.Add(t.Context())
+	must(t, err)
+	s = newShell(t, "SEAM_INSECURE=1", "SEAM_ENDPOINTS="+spare.Addr)
+	eventually(t, "the new node knew the others", func() bool {
+		out, _, _ := s.run("status")
+		return strings.Contains(out, "4 of 4 nodes live")
+	})
+	holders := s.ranges()[0].Replicas
+	other := c.Node(slices.IndexFunc(c.Endpoints(), func(addr string) bool { return !slices.Contains(holders, addr) }))
+	s.ok("node", "remove", "--cancel", other.Addr) // which has it save its list of peers now
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	must(t, other.Start(t.Context()))
+	s = newShell(t, "SEAM_INSECURE=1", "SEAM_ENDPOINTS="+other.Addr)
+
+	s.mentions("UNAVAILABLE: no node that is up is known to hold", "status")
+	s.fails(1, "no node that answers knows where", "node", "remove", "--force", holders[0])
+	s.fails(1, "no range has confirmed", "node", "remove", holders[0])
+	s.fails(1, "--allow-empty", append([]string{"range", "recover", "--yes"}, holders...)...)
+	s.mentions("ALL ITS DATA IS LOST", append([]string{"range", "recover", "--yes", "--allow-empty"}, holders...)...)
+	s.prints("", "scan", "", "")
+	s.ok("put", "k", "new")
+}
