@@ -81,6 +81,13 @@ groups:
           summary: "{{ $labels.instance }} has no room to refill, and may not yet delete the data that it set aside."
           action: Add room or a node, or move the folder that seam status names to another disk.
 
+      - alert: SeamReplicasHalted
+        expr: seam_replicas_halted > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped at a log entry that they cannot apply."
+          action: The node's log says why. Upgrade it to the version that the others run, or remove it.
+
       - alert: SeamReplicasWaiting
         expr: seam_replicas_waiting > 0
         for: 5m

@@ -33,7 +33,7 @@ func invalid(format string, args ...any) *seampb.Error {
 func Validate(r *seampb.Request) *seampb.Error {
 	switch w, read, op := r.GetWrite(), r.GetRead(), r.GetRangeOp(); {
 	case w != nil && read == nil && op == nil:
-		return validateWrite(w)
+		return ValidateWrite(w)
 	case w == nil && read != nil && op == nil:
 		return validateRead(read)
 	case w == nil && read == nil && op != nil:
@@ -62,7 +62,8 @@ func validateSpan(start, end []byte) *seampb.Error {
 	return nil
 }
 
-func validateWrite(w *seampb.Write) *seampb.Error {
+// ValidateWrite is Validate for a write alone.
+func ValidateWrite(w *seampb.Write) *seampb.Error {
 	m := w.Mutation
 	switch {
 	case m == nil:

@@ -115,6 +115,7 @@ func (s scrape) store(st store.Stats) {
 	s.gauge("log_bytes", "The size of the Raft logs.", float64(st.LogBytes))
 	s.gauge("replicas", "Replicas on this store.", float64(st.Replicas))
 	s.gauge("leaders", "Ranges that this store leads.", float64(st.Leaders))
+	s.gauge("replicas_halted", "Replicas that have stopped at a log entry that they cannot apply.", float64(st.Halted))
 	s.gauge("replicas_waiting", "Restarted replicas that take no part until their peers answer.", float64(st.Waiting))
 }
 

@@ -24,7 +24,8 @@ func (r *Replica) admit(m *wire.Message) *stuckCommit {
 	for i, e := range m.Entries {
 		at := wire.Position{Index: m.Index + 1 + uint64(i), Term: e.Term}
 		change, err := DecodeChange(raftpb.EntryType(e.Type), e.Data)
-		if err != nil {
+		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
+			r.halt(at.Index, err)
 			m.Entries = m.Entries[:i]
 			return nil
 		}

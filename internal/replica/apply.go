@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -51,7 +49,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	}
 	layout, tombstones, handled, n := r.layout, r.data.Tombstones.Len(), r.data.Handled, 0
 	for _, e := range r.raft.queue {
-		if r.removed() {
+		if r.removed() || r.halted != "" {
 			break
 		}
 		if r.data.Handled-handled > maxHandled {
@@ -62,7 +60,12 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.host.Reshape(r)
 			break
 		}
-		if err := r.applyEntry(b, e); err != nil {
+		writes, err := r.writesOf(e)
+		if err != nil {
+			r.halt(e.GetIndex(), err)
+			break
+		}
+		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
 		}
 		n++
@@ -120,21 +123,27 @@ var (
 	applyThread   = new(raft.LocalApplyThread)
 )
 
-func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry) error {
+// writesOf returns the writes in the next entry to apply, or nil. It changes nothing,
+// so an entry that it refuses is not half applied.
+func (r *Replica) writesOf(e *raftpb.Entry) (*wire.Writes, error) {
+	switch {
+	case len(r.proposed) > 0 && r.proposed[0].position == (position{e.GetIndex(), e.GetTerm()}):
+		return r.proposed[0].writes, nil
+	case len(e.Data) == 0, len(r.changes) > 0 && r.changes[0].index == e.GetIndex():
+		return nil, nil
+	}
+	return r.decodeWrites(e.Data)
+}
+
+func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry, writes *wire.Writes) error {
 	change, p := r.enter(e)
 	switch {
 	case change != nil:
 		r.applyChange(change)
 	case r.layout.Frozen != nil:
 		r.outcome.retries = append(r.outcome.retries, p.calls...)
-	case p.writes != nil:
-		return r.applyWrites(b, p.writes, p.calls)
-	case len(e.Data) > 0:
-		writes, err := r.host.Scratch().decoder.Decode(e.Data[1:])
-		if err != nil {
-			return fmt.Errorf("%w: range %d, entry %d: %w", ErrSenseless, r.rangeID, e.GetIndex(), err)
-		}
-		return r.applyWrites(b, writes, nil)
+	case writes != nil:
+		return r.applyWrites(b, writes, p.calls)
 	}
 	return nil
 }

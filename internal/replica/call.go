@@ -71,6 +71,8 @@ func (r *Replica) Handle(c Call) {
 	switch {
 	case r.state >= Destroyed, r.state.HasData() && !r.desc().Span().Contains(request.Key()):
 		r.host.Resubmit(c)
+	case r.halted != "":
+		r.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.halted)
 	case v.Unrecorded && (followerRead || len(r.WaitingFor()) > 0):
 		r.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
 	case followerRead:

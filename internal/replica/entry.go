@@ -8,14 +8,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/internal/eval"
 	"github.com/seamkv/seam/internal/wire"
 )
 
 // ErrCorrupt means that a store's records or logs contradict each other.
 var ErrCorrupt = errors.New("replica state is corrupt")
 
-// ErrSenseless means that something replicated cannot be decoded or applied.
-var ErrSenseless = errors.New("senseless entry or record")
+// ErrSenseless means that one of a replica's records cannot be decoded.
+var ErrSenseless = errors.New("senseless record")
 
 // The first byte of an entry names its format. An entry with no bytes is Raft's own.
 const (
@@ -45,21 +46,44 @@ func encodeEntry(tag byte, m encodable) []byte {
 // DecodeChange returns the change in an entry, or nil if it holds none. A change
 // of members is wrapped in Raft's own kind of entry, which Raft needs to see.
 func DecodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
-	if kind == raftpb.EntryConfChangeV2 {
+	wrapped := kind == raftpb.EntryConfChangeV2
+	switch {
+	case wrapped:
 		var wrapper raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &wrapper); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrSenseless, err)
+			return nil, err
 		}
 		data = wrapper.Context
-	}
-	if len(data) == 0 || data[0] == writesTag {
+	case kind != raftpb.EntryNormal:
+		return nil, fmt.Errorf("unknown type of entry %d", kind)
+	case len(data) == 0 || data[0] == writesTag:
 		return nil, nil
 	}
+	if len(data) == 0 || data[0] != changeTag {
+		return nil, errors.New("unknown format of entry")
+	}
 	change := &wire.Change{}
-	if data[0] != changeTag || change.UnmarshalVT(data[1:]) != nil || !change.WellFormed() {
-		return nil, fmt.Errorf("%w: undecodable log entry", ErrSenseless)
+	if err := change.UnmarshalVT(data[1:]); err != nil {
+		return nil, err
+	}
+	if !change.WellFormed() || wrapped != (change.Members != nil) {
+		return nil, errors.New("a change that this version of Seam does not know")
 	}
 	return change, nil
+}
+
+// decodeWrites returns the writes of an entry that holds no change, until it is next called.
+func (r *Replica) decodeWrites(data []byte) (*wire.Writes, error) {
+	writes, err := r.host.Scratch().decoder.Decode(data[1:])
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range writes.Writes {
+		if invalid := eval.ValidateWrite(w); invalid != nil {
+			return nil, errors.New(invalid.Message)
+		}
+	}
+	return writes, nil
 }
 
 // loggedChange is a change that is in the log and not yet applied.
@@ -69,7 +93,7 @@ type loggedChange struct {
 }
 
 // noteAppended keeps r.changes in step with the log, whose tail entries replace.
-func (r *Replica) noteAppended(entries []*raftpb.Entry) error {
+func (r *Replica) noteAppended(entries []*raftpb.Entry) {
 	first := entries[0].GetIndex()
 	isRecord := func(c loggedChange) bool { return c.index >= first && c.Record != nil }
 	replaced := slices.ContainsFunc(r.changes, isRecord)
@@ -82,13 +106,11 @@ func (r *Replica) noteAppended(entries []*raftpb.Entry) error {
 	for _, e := range entries {
 		change, err := DecodeChange(e.GetType(), e.Data)
 		if err != nil {
-			return err
-		}
-		if change != nil {
+			r.halt(e.GetIndex(), err)
+		} else if change != nil {
 			r.changes = append(r.changes, loggedChange{e.GetIndex(), change})
 		}
 	}
-	return nil
 }
 
 // holds reports whether the log has the entry, or has applied past it.

@@ -51,6 +51,8 @@ type View struct {
 	// Unrecorded is set on a voter that has yet to apply the record of its store's
 	// incarnation (R19).
 	Unrecorded bool
+	// Halted says why the replica has stopped, if it has.
+	Halted string
 
 	// fresh is last, but no later than the clock was when last got there. A last that
 	// was pushed ahead says nothing of how long ago the replica had news.
@@ -134,7 +136,7 @@ func (r *Replica) newView() *View {
 	} else if now := r.env.Peers.Committed(v.Last); old != nil || v.Last <= now {
 		v.fresh = min(v.Last, now)
 	}
-	v.Members = r.members()
+	v.Members, v.Halted = r.members(), r.halted
 	recorded := r.recorded()
 	v.Unrecorded = !recorded && r.votes()
 	if g := r.raft; g != nil {

@@ -16,9 +16,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	record := &wire.Incarnations{}
 	record.Set(r.id, second)
 	logAtTwo := func(data []byte) {
-		if err := r.noteAppended([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2)), Data: data}}); err != nil {
-			t.Fatal(err)
-		}
+		r.noteAppended([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2)), Data: data}})
 	}
 	expect := func(when string, firstCounts, secondCounts bool) {
 		if c := r.members(); c.Full(r.id, first) != firstCounts || c.Full(r.id, second) != secondCounts {

@@ -21,6 +21,8 @@ func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 	switch {
 	case h.To != r.id:
 		return errors.New("it is for another replica")
+	case r.halted != "":
+		return errors.New("the replica has halted")
 	case r.raft == nil:
 		return fmt.Errorf("the replica is %s, and not running", r.state)
 	case h.Term < r.meta.Term || h.Term == r.meta.Term && r.leads():

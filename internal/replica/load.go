@@ -110,7 +110,8 @@ func (r *Replica) noteUnapplied(last uint64) error {
 	if err != nil {
 		return err
 	}
-	return r.noteAppended(entries)
+	r.noteAppended(entries)
+	return nil
 }
 
 // loadUninitialized returns nil for the log of a replica that was destroyed.

@@ -101,11 +101,20 @@ func (r *Replica) awaitsRight(c *wire.Commit) bool {
 	return true
 }
 
-func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) error {
+// checkCommit says why a Commit that would take effect cannot be applied here, or nil.
+func (r *Replica) checkCommit(c *wire.Commit) error {
+	if c == nil || r.layout.Frozen != nil || !r.undecided(c.Freeze.Attempt) {
+		return nil
+	}
 	right := r.host.Local(c.Right.Id)
 	if right == nil || right.state != Frozen || !right.layout.Frozen.EqualVT(c.Freeze) || !right.desc().EqualVT(c.Right) {
-		return fmt.Errorf("%w: range %d merges with range %d, which is not frozen here", ErrSenseless, r.rangeID, c.Right.Id)
+		return fmt.Errorf("it merges with range %d, which is not frozen here", c.Right.Id)
 	}
+	return nil
+}
+
+func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) error {
+	right := r.host.Local(c.Right.Id)
 	before := r.lullParts()
 	layout := r.nextGeneration()
 	layout.Merge = nil

@@ -49,6 +49,10 @@ func (r *Replica) startRaft(campaignDelay time.Duration) {
 	if r.raft != nil || r.state == Installing || r.state >= Destroyed {
 		return
 	}
+	if r.halted != "" {
+		r.stayHalted()
+		return
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: storage{r.log, r}, Applied: r.applied.index, Logger: raftLogger{},
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
@@ -145,9 +149,7 @@ func (r *Replica) appendToLog(entries []*raftpb.Entry) {
 	batch := r.host.LogBatch()
 	if len(entries) > 0 {
 		batch.Append(r.log, entries)
-		if err := r.noteAppended(entries); err != nil {
-			r.host.Fail(err)
-		}
+		r.noteAppended(entries)
 		if r.config == nil {
 			r.publish()
 		}

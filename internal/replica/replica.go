@@ -45,6 +45,8 @@ type Replica struct {
 	changes []loggedChange
 	// raft is nil while the replica is installing or destroyed.
 	raft *group
+	// halted says why the replica will apply nothing more, if it will not.
+	halted string
 	// early holds the first messages that come while raft is nil.
 	early []earlyMessage
 
@@ -98,7 +100,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Last: v.Last, Horizon: v.horizon,
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: r.WaitingFor(), Snapshots: v.snapshots,
 	}
-	info.Outvoted = v.Layout.GetOutvoted() == r.id
+	info.Outvoted, info.Halted = v.Layout.GetOutvoted() == r.id, v.Halted
 	if v.Leader == r.env.Store {
 		r.condition.describe(info)
 	}

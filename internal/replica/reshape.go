@@ -22,10 +22,14 @@ type Owners interface {
 // exclusively, with an empty batch, which it commits.
 func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 	g := r.raft
-	if g == nil || len(g.queue) == 0 || !r.reshapes(g.queue[0]) {
+	if g == nil || r.halted != "" || len(g.queue) == 0 || !r.reshapes(g.queue[0]) {
 		return nil
 	}
 	if c := r.changes[0].Commit; c != nil && r.awaitsRight(c) {
+		return nil
+	}
+	if err := r.checkCommit(r.changes[0].Commit); err != nil {
+		r.halt(r.changes[0].index, err)
 		return nil
 	}
 	change, _ := r.enter(g.queue[0])

@@ -62,6 +62,8 @@ func (r *Replica) tick() {
 		r.tickSurvey()
 	}
 	switch {
+	case r.halted != "":
+		r.tickHalted()
 	case r.raft == nil:
 	case r.raft.leader != nil:
 		r.tickFollowers()

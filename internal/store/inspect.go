@@ -80,6 +80,8 @@ type Stats struct {
 	// Unrecorded replicas are voters that have yet to apply the record of this
 	// incarnation. Waiting ones cannot go on without some store that is silent (R19).
 	Unrecorded, Waiting int
+	// Halted replicas have met an entry that they cannot apply.
+	Halted int
 	// Relayed counts the peers that answer only through a third store.
 	Relayed int
 	// DataBytes is what the replicas store, less the history that will expire.
@@ -119,6 +121,9 @@ func (s *Store) Stats() Stats {
 			stats.Wrong++
 		} else if v.Layout.GetDisputed() {
 			stats.Disputed++
+		}
+		if v.Halted != "" {
+			stats.Halted++
 		}
 		if len(r.WaitingFor()) > 0 {
 			stats.Waiting++

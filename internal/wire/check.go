@@ -1,7 +1,13 @@
 package wire
 
 import (
+	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -28,14 +34,39 @@ func (m *Message) WellFormed() bool {
 func (h *SnapshotHeader) WellFormed() bool {
 	layout, at := h.GetLayout(), h.GetProgress()
 	return wellFormedRange(layout.GetRange()) && layout.Incarnations != nil && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
+		understood(layout) && understood(at) &&
 		(layout.Frozen == nil || layout.Frozen.wellFormed()) && (layout.Merge == nil || layout.Merge.Attempt != nil) &&
 		!slices.ContainsFunc(layout.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
 }
 
-// WellFormed reports whether the change has all that applying it needs.
+// WellFormed reports whether the change has one part, all that applying it needs, and
+// nothing that this version does not know.
 func (c *Change) WellFormed() bool {
-	return (c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
+	parts := 0
+	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		if field.Name() != "generation" {
+			parts++
+		}
+		return true
+	})
+	return parts == 1 && understood(c) &&
+		(c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
 }
+
+// understood reports whether this version knows every field and every enum's value in a message.
+func understood(m proto.Message) bool {
+	return protorange.Range(m.ProtoReflect(), func(path protopath.Values) error {
+		last := path.Index(-1)
+		field := last.Step.FieldDescriptor()
+		if last.Step.Kind() == protopath.UnknownAccessStep ||
+			field != nil && field.Enum() != nil && !field.IsList() && field.Enum().Values().ByNumber(last.Value.Enum()) == nil {
+			return errUnknown
+		}
+		return nil
+	}) == nil
+}
+
+var errUnknown = errors.New("unknown")
 
 func (f *Freeze) wellFormed() bool { return f.GetAttempt() != nil && f.At != nil }
 

@@ -42,6 +42,9 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 		}
 		data = data[n:]
 	}
+	if len(d.entry.unknownFields) > 0 {
+		return nil, errors.New("the entry has fields that this version of Seam does not know")
+	}
 	for i := range d.slab {
 		s := &d.slab[i]
 		s.write.Mutation = &s.mutation // the slab may have moved
