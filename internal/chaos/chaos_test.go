@@ -56,6 +56,10 @@ func TestStormOfFiveNodes(t *testing.T) {
 	playStorm(t, 2, 800, 5, 0, "flap", "reboot-all", "mute", "deafen", "loss", "wipe")
 }
 
+func TestProgressWhileFaultsLast(t *testing.T) {
+	playStorm(t, 3, 500, 4, 0, "lasting-cut", "lasting-delay", "lasting-firewall", "kill", "pause")
+}
+
 // TestLostWritesAreCaught does what no promise covers: it puts every node back
 // to an old copy, and reboots them all.
 func TestLostWritesAreCaught(t *testing.T) {

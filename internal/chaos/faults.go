@@ -49,8 +49,7 @@ var faults = []fault{
 	{"shatter", true, func(s strike) error { return s.impair(link{cut: true}, everywhere, "cut every link") }},
 	{"bridge", true, func(s strike) error {
 		a, b := s.nodes[0], s.nodes[1]
-		pair := func(from, to int) bool { return from == a.Index && to == b.Index || from == b.Index && to == a.Index }
-		return s.impair(link{cut: true}, pair, "cut only the link of %v and %v", a, b)
+		return s.impair(link{cut: true}, linkOf(a, b), "cut only the link of %v and %v", a, b)
 	}},
 	{"mute", true, func(s strike) error {
 		return s.impair(link{cut: true}, func(from, _ int) bool { return from == s.nodes[0].Index }, "cut what %v sends", s.nodes[0])
@@ -66,6 +65,9 @@ var faults = []fault{
 	{"loss", true, func(s strike) error {
 		return s.impair(link{delay: 10 * time.Millisecond, loss: 0.03}, everywhere, "lose 3%% of all packets")
 	}},
+	{"lasting-cut", true, strike.lastingCut},
+	{"lasting-delay", true, strike.lastingDelay},
+	{"lasting-firewall", true, strike.lastingFirewall},
 }
 
 // FaultNames lists the faults that a storm can have.

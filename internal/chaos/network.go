@@ -23,9 +23,11 @@ const retransmission = 200 * time.Millisecond
 
 // link is the condition of the traffic in one direction between two nodes.
 type link struct {
-	cut   bool
-	delay time.Duration // the most; each packet takes from half to all of it
-	loss  float64
+	cut bool
+	// passesUDP exempts datagrams from the cut.
+	passesUDP bool
+	delay     time.Duration // the most; each packet takes from half to all of it
+	loss      float64
 	// garble is bytes that are changed by XOR with mask, wherever a stream carries them.
 	garble, mask string
 }
@@ -155,7 +157,7 @@ func (n *network) relayDatagrams(to *proxy) {
 			continue
 		}
 		from := proxies[i]
-		if l, _ := n.link(func() (int, int) { return from.index, to.index }); !l.cut && rand.Float64() >= l.loss {
+		if l, _ := n.link(func() (int, int) { return from.index, to.index }); (!l.cut || l.passesUDP) && rand.Float64() >= l.loss {
 			packet := slices.Clone(buf[:size])
 			time.AfterFunc(l.latency(), func() { from.udp.WriteToUDPAddrPort(packet, to.target) })
 		}

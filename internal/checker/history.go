@@ -80,6 +80,8 @@ type Op struct {
 	Local bool `json:"local,omitempty"`
 	// Final marks the scans that read everything back after the faults have ended.
 	Final bool `json:"final,omitempty"`
+	// Required marks an operation that must succeed: the fault that lasts throughout it leaves a majority.
+	Required bool `json:"required,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
 	Err     string  `json:"err,omitempty"`

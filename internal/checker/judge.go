@@ -41,6 +41,7 @@ const (
 	NoExit     Check = "no-exit"
 	Staged     Check = "staged"
 	Recovery   Check = "recovery"
+	Progress   Check = "progress"
 	Sufficient Check = "sufficient"
 	Script     Check = "script"
 )

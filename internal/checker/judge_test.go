@@ -128,6 +128,9 @@ var corruptions = []struct {
 	{"the cluster recovers late", Recovery, func(s story) { s.Aftermath.Recovery = time.Minute }},
 	{"the history is cut short", Recovery, func(s story) { s.Aftermath = nil }},
 	{"a forgetful majority served", Script, func(s story) { s.Aftermath.Unmet = "it served" }},
+	{"a request failed while a majority was there", Progress, func(s story) {
+		s.Ops = append(s.Ops, &Op{Kind: Get, Key: "a", Outcome: Failed, Required: true})
+	}},
 	{"too little succeeded", Sufficient, func(s story) { s.Demands.Successes["etcd put"] = 1 }},
 	{"nothing merged", Sufficient, func(s story) { s.Aftermath.Counters = nil }},
 }

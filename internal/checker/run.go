@@ -51,6 +51,11 @@ func (v *Verdict) checkRun(h *History) {
 			v.fail(Sufficient, fmt.Sprintf("%q succeeded %d times, and the run needs %d", class, got, want))
 		}
 	}
+	for _, op := range h.Ops {
+		if op.Required && op.Outcome != OK {
+			v.fail(Progress, "a request failed under a fault that left every range a majority", op)
+		}
+	}
 	after := h.Aftermath
 	if after == nil {
 		v.fail(Recovery, "the history ends before the cluster was examined")

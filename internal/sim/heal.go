@@ -48,7 +48,7 @@ func (n *Node) heal() {
 		n.holds[0].Release()
 	}
 	for _, l := range n.links {
-		l.cuts, l.bars = 0, 0
+		l.cuts, l.bars, l.slow = 0, 0, Delay{}
 	}
 	n.firewalls = 0
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start

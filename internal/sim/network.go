@@ -14,6 +14,8 @@ type link struct {
 	cuts int
 	// bars counts those of them that stop relayed batches too.
 	bars int
+	// slow is added to each batch.
+	slow Delay
 	// clear is when all that was sent will have arrived, on each of its two lanes.
 	clear, bulkClear time.Duration
 }
@@ -235,6 +237,9 @@ func (c *Cluster) carry(p Packet) {
 	sender := p.From.process
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
 		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks)
+		if l.slow != (Delay{}) {
+			at += c.draw(l.slow)
+		}
 		if c.chance(c.Pace.Reorder) {
 			at += c.between(time.Millisecond, 2*time.Second)
 		} else {

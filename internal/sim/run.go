@@ -24,7 +24,7 @@ type Result struct {
 	Counts Counts
 }
 
-// Run makes a cluster from a seed, and puts it through a few storms.
+// Run makes a cluster from a seed, and puts it through a few storms, and perhaps an ordeal.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
 	if config.Mistakes = seed >= FirstMistakeSeed; config.Mistakes {
@@ -46,6 +46,9 @@ func Run(seed uint64, log Log) Result {
 			s.addBadDisk()
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
+	}
+	if c.err == nil && c.chance(0.5) {
+		c.endure()
 	}
 	counts := c.Close()
 	return Result{seed, c.err, c.Hash(), counts}

@@ -12,6 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
+const longestFault = 6 * time.Second
+
 // A storm is a stretch of random faults, which ends in healing.
 //
 // Most faults hit one victim, so that the others keep merging while it falls
@@ -118,7 +120,7 @@ func eventful(b *wire.Batch) bool {
 
 func (s *storm) strike(n *Node) {
 	c := s.c
-	f, lasts := pick(c, s.faults...), c.between(50*time.Millisecond, 6*time.Second)
+	f, lasts := pick(c, s.faults...), c.between(50*time.Millisecond, longestFault)
 	if end := f.begin(s, n); end != nil {
 		c.Logf("%s: %s for %v", n.Name, f.name, lasts.Round(time.Millisecond))
 		c.counts.fault(f.name)
