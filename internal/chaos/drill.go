@@ -43,6 +43,7 @@ var Drills = []Scenario{
 	{"disk-hung", "a node whose file system is frozen loses its leaders (needs root)", drill(hungDiskDrill)},
 	{"disk-one-full", "one small disk fills up, and the others carry on (needs root)", drill(oneFullDiskDrill)},
 	{"disk-all-full", "full disks refuse writes, take deletes, and recover (needs root)", drill(allFullDisksDrill)},
+	{"disk-needed", "with one node dead, another's disk fills; reads, deletes and repair go on (needs root)", drill(neededDiskDrill)},
 	{"disk-full-start", "a node that starts on a full disk answers, stays idle, and joins once there is room (needs root)", drill(fullStartDrill)},
 	{"fsync", "nothing is acknowledged on the strength of a failed fsync (needs strace)", drill(fsyncDrill)},
 	{"corrupt", "a damaged log, table, snapshot and replica are each found and replaced", drill(corruptDrill)},

@@ -151,6 +151,37 @@ func allFullDisksDrill() Script {
 	}}
 }
 
+// neededDiskDrill fills, under load, the disk of a node without which there is no majority.
+func neededDiskDrill() Script {
+	const n = 50
+	return Script{nodes: 3, direct: true, settings: []string{neverMerge, "node.dead-after=5s"}, play: func(r *run) error {
+		full, dead := r.cluster.Node(0), r.cluster.Node(1)
+		if err := errors.Join(r.mountDisk(full, 512), r.carve(n, 100)); err != nil {
+			return err
+		}
+		t, err := r.startLedger(r.ledgerOf(20))
+		if err != nil {
+			return err
+		}
+		r.kill(dead)
+		err = errors.Join(r.writeAll(n), r.ballast(full, 24<<20), sleep(r.ctx, 3*time.Second))
+		began := r.now()
+		inParallel(n, n, func(i int) error {
+			for _, kind := range []checker.Kind{checker.Delete, checker.Get} {
+				r.do(r.ctx, r.goClients[0], progressLimit, checker.Op{Client: 800 + i, Kind: kind, Key: r.bulkKey(i), Required: true})
+			}
+			return nil
+		})
+		r.measure("%d ranges took a delete and a current read in %v", n, rounded(r.now()-began))
+		began = r.now()
+		_, added := r.cluster.Add(r.ctx)
+		err = errors.Join(err, added, r.writeAll(n))
+		r.measure("they took a put %v after a fourth node began to join", rounded(r.now()-began))
+		t.stop()
+		return errors.Join(err, expect(r.metric(full, reopens) == 0, "the full store failed"), r.dropBallast(full), r.start(dead), t.wait())
+	}}
+}
+
 // fullStartDrill starts a node whose disk has no room to flush what it recovers.
 func fullStartDrill() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {

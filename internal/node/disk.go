@@ -66,8 +66,8 @@ type spaceVerdict struct {
 	at time.Time
 }
 
-// spaceLeft judges a disk: it is full below the reserve, and exhausted below half
-// of that. Each state ends only with a quarter more than that to spare.
+// spaceLeft judges a disk: it is full below the reserve, exhausted below half of
+// that, and spent below an eighth. Each state ends only with a quarter more than that to spare.
 //
 // A little room counts only if it lasts, one state at a time, and is not ample for a
 // store that lags: a compaction that gives up frees some for a moment, and replicas
@@ -78,6 +78,8 @@ func spaceLeft(usage vfs.DiskUsage, was spaceVerdict, lagging bool, now time.Tim
 		return usage.AvailBytes < limit || was.Space >= state && usage.AvailBytes < limit+limit/4
 	}
 	switch {
+	case below(replica.LastReserve(usage.TotalBytes), replica.Spent):
+		space = replica.Spent
 	case below(reserve/2, replica.Exhausted):
 		space = replica.Exhausted
 	case below(reserve, replica.Full):
@@ -115,6 +117,8 @@ func (in *instance) checkSpace() uint64 {
 	}
 	in.store.SetSpace(in.space.Space)
 	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); in.space.Space {
+	case replica.Spent:
+		log.Error("the disk has used up its reserve: ranges that cannot do without it may stop")
 	case replica.Exhausted:
 		log.Error("the disk is full: its replicas take no more data, and fall behind")
 	case replica.Full:

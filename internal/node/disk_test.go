@@ -23,7 +23,7 @@ func TestSpaceLeftDoesNotFlap(t *testing.T) {
 			{later, 110, false, ample}, {later, 99, false, full}, {later, 110, false, full}, {later, 55, false, full},
 			{later, 49, false, exhausted}, {later, 55, false, exhausted}, {later, 70, false, full}, {later, 130, false, ample},
 		},
-		"room is lost at once": {{0, 99, false, full}, {0, 49, false, exhausted}},
+		"room is lost at once": {{0, 99, false, full}, {0, 49, false, exhausted}, {0, 11, false, replica.Spent}},
 		"room that does not last does not count": {
 			{0, 49, false, exhausted}, {soon, 70, false, exhausted}, {0, 49, false, exhausted}, {soon, 70, false, exhausted}, {soon, 70, false, full},
 		},

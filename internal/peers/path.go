@@ -31,6 +31,8 @@ type path struct {
 	heardDirectly int64
 	// unechoed counts the ticks since a new echo, while it is sent heartbeats.
 	unechoed int
+	// greetedVia is whether the last relayed batch that was dropped was answered the same way.
+	greetedVia bool
 }
 
 // via returns the store that batches for the peer go through, or 0 for none.
@@ -84,16 +86,43 @@ func (t *Table) probes(p *peer, all []*peer, now time.Duration) (batches []*wire
 	} else if turn < seekAfter {
 		return batches
 	}
-	var relays []uint64
-	for _, other := range all {
-		if other.health != Silent && other.unechoed < seekAfter && other.via() == 0 {
-			relays = append(relays, other.id)
-		}
-	}
-	if len(relays) > 0 {
+	if relays := relaysTo(p, all, now); len(relays) > 0 {
 		probe(relays[(t.self+uint64(turn))%uint64(len(relays))])
 	}
 	return batches
+}
+
+// relaysTo returns the peers that answer directly. If there are none, any that is watched
+// will do: it may well hear this store, and need a relay itself to say so.
+func relaysTo(p *peer, all []*peer, now time.Duration) []uint64 {
+	var direct, watched []uint64
+	for _, other := range all {
+		switch {
+		case other == p:
+		case other.health != Silent && other.unechoed < seekAfter && other.via() == 0:
+			direct = append(direct, other.id)
+		case now < other.watchUntil:
+			watched = append(watched, other.id)
+		}
+	}
+	if len(direct) > 0 {
+		return direct
+	}
+	return watched
+}
+
+// greet answers a batch that was dropped. If that came through a relay, the answers go
+// back that way and directly by turns, as either may be cut.
+func (t *Table) greet(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
+	caller := &peer{id: b.From, boot: b.FromBoot, heard: b.Sent}
+	caller.notePath(&wire.Batch{Via: b.Via, Sent: b.Sent})
+	reply := t.stamp(&wire.Batch{Greeting: true}, caller, now)
+	if b.Via != 0 {
+		if p.greetedVia = !p.greetedVia; p.greetedVia {
+			reply.Via = b.Via
+		}
+	}
+	return reply
 }
 
 // Via returns the third store through which a store answers, or 0 if it does so

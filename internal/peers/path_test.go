@@ -71,6 +71,18 @@ func TestNewBootIsMetAcrossACutLink(t *testing.T) {
 	expectVia(t, b, 1, 3)
 }
 
+func TestRingOfOneWayCuts(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	w.cut([2]uint64{1, 2}, [2]uint64{2, 3}, [2]uint64{3, 1})
+	for boot := range uint64(3) {
+		w.boot(boot+1, 7, 0)
+		w.run(3 * time.Second)
+		expectVia(t, w.stores[0], 2, 3)
+		expectVia(t, w.stores[1], 3, 1)
+		expectVia(t, w.stores[2], 1, 2)
+	}
+}
+
 // A firewall that rejects looks like a dead process, each time that it is tried.
 func TestRefusalsDoNotSilenceARelayedPeer(t *testing.T) {
 	w := newWorld(0, 0, 0)

@@ -35,6 +35,8 @@ const (
 	Silent Health = iota
 	// Sick peers answer, but their disk is stalled.
 	Sick
+	// Exhausted peers vote and acknowledge, but have no room for more data.
+	Exhausted
 	// Healthy peers answer, and can lead.
 	Healthy
 )
@@ -56,7 +58,7 @@ type Table struct {
 
 	mu       sync.Mutex
 	peers    map[uint64]*peer
-	sick     bool
+	own      Health
 	lastTick time.Duration
 	delay    peak
 	// A store that was itself paused blames nobody until this time.
@@ -90,7 +92,7 @@ type peer struct {
 
 // NewTable returns the table of one boot of one store.
 func NewTable(self, incarnation, boot uint64, source Source) *Table {
-	t := &Table{self: self, incarnation: incarnation, boot: boot, peers: map[uint64]*peer{}, lastTick: source.Mono()}
+	t := &Table{self: self, incarnation: incarnation, boot: boot, own: Healthy, peers: map[uint64]*peer{}, lastTick: source.Mono()}
 	t.clock.start(source)
 	return t
 }
@@ -104,10 +106,7 @@ func (t *Table) Health(store uint64) Health {
 		p.watchUntil = t.lastTick + idleAfter
 		return p.health
 	}
-	if t.sick {
-		return Sick
-	}
-	return Healthy
+	return t.own
 }
 
 // Incarnation returns that of a store's current boot, or 0 if it is Silent. Like
@@ -181,7 +180,8 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
-	b.Sick, b.Lagging, b.Watching = t.sick, int64(now) < t.lagUntil.Load(), now < p.watchUntil
+	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
+	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(now)
 	if b.ClockSettled = t.clock.settled; b.ClockSettled {
 		b.ClockCorrection = (int64(now) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
@@ -211,11 +211,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		if b.Greeting {
 			return false, nil, nil
 		}
-		caller := &peer{id: b.From, boot: b.FromBoot, heard: b.Sent}
-		caller.notePath(&wire.Batch{Via: b.Via, Sent: b.Sent})
-		reply = t.stamp(&wire.Batch{Greeting: true}, caller, now)
-		reply.Via = b.Via
-		return false, reply, nil
+		return false, t.greet(b, p, now), nil
 	}
 	restarted := newBoot && p.boot != 0
 	if newBoot {
@@ -242,6 +238,8 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)
+			} else if b.Exhausted {
+				p.health = Exhausted
 			}
 		}
 	}
@@ -256,9 +254,9 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	return true, nil, nil
 }
 
-// Tick records whether this store is sick. It returns the heartbeats that are
+// Tick records this store's own health. It returns the heartbeats that are
 // due and the peers that have fallen silent.
-func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
+func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 	now := t.clock.source.Mono()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -266,7 +264,7 @@ func (t *Table) Tick(sick bool) (heartbeats []*wire.Batch, changes []Change) {
 		t.graceUntil = now + timeout/2
 		t.NoteLag()
 	}
-	t.lastTick, t.sick = now, sick
+	t.lastTick, t.own = now, own
 	t.delay.fade()
 	anySick := false
 	all := t.sorted()

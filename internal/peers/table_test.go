@@ -69,7 +69,7 @@ func (w *world) run(d time.Duration) {
 			for _, other := range w.stores {
 				s.Health(other.self)
 			}
-			heartbeats, changes := s.Tick(s.sick)
+			heartbeats, changes := s.Tick(map[bool]Health{false: Healthy, true: Sick}[s.sick])
 			s.changes = append(s.changes, changes...)
 			for _, b := range heartbeats {
 				w.send(b)

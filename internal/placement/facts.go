@@ -61,6 +61,8 @@ type Member struct {
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
+	// Exhausted replicas have no room for more data, and fall behind.
+	Exhausted bool
 	// Lagging is about its whole store, which is catching up or overwhelmed.
 	Lagging bool
 	// StalledFor is how long a learner has made no progress.

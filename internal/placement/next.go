@@ -116,7 +116,7 @@ func (p *plan) reachable(s *store) bool {
 // that it is Dead, but not a decision that it is Gone.
 func (p *plan) doomed(s *store) bool {
 	m, _ := p.member(s)
-	return s.Status == Gone || s.Leaving || m.Outvoted || (s.Status == Dead || s.Full) && !p.reachable(s)
+	return s.Status == Gone || s.Leaving || m.Outvoted || m.Exhausted || (s.Status == Dead || s.Full) && !p.reachable(s)
 }
 
 func (p *plan) healthy() int { return len(p.voters) - count(p.voters, p.doomed) }

@@ -82,7 +82,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	}
 	f.hold, f.holdUntil = r.applied.index, r.host.Now()+holdInFlight
 	return &wire.SnapshotHeader{
-		From: r.id, To: f.replica, Term: r.meta.Term, Sources: r.lineage.from(r.env.Store),
+		From: r.id, To: f.replica, Term: r.meta.Term, Pressing: f.pressed, Sources: r.lineage.from(r.env.Store),
 		Layout: r.layout, Progress: r.progress(), Tombstones: r.data.Tombstones.Encode(),
 	}, data
 }

@@ -60,12 +60,13 @@ func (r *Replica) trustsLeader() bool {
 	return store != 0 && !unanswered && r.env.Peers.Health(store) != peers.Silent && !r.shuns(store)
 }
 
-// shuns reports whether a store is too sick to lead, and this one could do better.
+// shuns reports whether a store is too sick to lead, and the others can do without it.
 func (r *Replica) shuns(store uint64) bool {
-	return r.env.Peers.AnySick() && r.env.Peers.Health(store) == peers.Sick && r.healthy()
+	return r.env.Peers.AnySick() && r.env.Peers.Health(store) == peers.Sick && r.healthy() && r.enoughAtLeast(peers.Exhausted)
 }
 
-func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) == peers.Healthy }
+// healthy reports whether this store's disk answers.
+func (r *Replica) healthy() bool { return r.env.Peers.Health(r.env.Store) > peers.Sick }
 
 func (r *Replica) watchLeader() {
 	g, quiet := r.raft, commitOverdue

@@ -27,7 +27,7 @@ func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 		return fmt.Errorf("the replica is %s, and not running", r.state)
 	case h.Term < r.meta.Term || h.Term == r.meta.Term && r.leads():
 		return errors.New("its sender no longer leads")
-	case r.env.Space() == Exhausted:
+	case !r.env.takesData(h.Pressing):
 		return errors.New("the disk is full")
 	case r.holds(at):
 		r.learnCommitted(at)

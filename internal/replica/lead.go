@@ -31,8 +31,8 @@ type leader struct {
 	// The newest entry of writes is at newestIndex, and would raise last to newestProposed.
 	newestIndex    uint64
 	newestProposed int64
-	// quorum is whether enough of the voters' stores answer.
-	quorum bool
+	// quorum is whether enough of the voters' stores answer, and full whether too few of those have room.
+	quorum, full bool
 	// withholding is set while Raft has not been shown some acknowledgement, and
 	// reviewing until the next Advance has looked for incarnations to record.
 	withholding, reviewing bool
@@ -59,6 +59,8 @@ type follower struct {
 	told, toldKept uint64
 	// flowing is set while its appends are being accepted.
 	flowing bool
+	// pressed is set while its disk is unwell, and nothing commits without it.
+	pressed bool
 	// asked is set from a heartbeat's answer until Raft's reaction is sent.
 	asked bool
 	// It is stalled if it matches no more than at the last check, and less than
@@ -93,7 +95,11 @@ func (r *Replica) trackMembers() {
 	r.watchFollowers()
 }
 
-func (r *Replica) countQuorum() { r.raft.leader.quorum = r.quorumReachable() }
+func (r *Replica) countQuorum() {
+	l := r.raft.leader
+	l.quorum = r.quorumReachable()
+	l.full = l.quorum && r.lacksRoom()
+}
 
 func (l *leader) follower(replica uint64) *follower {
 	for _, f := range l.followers {
@@ -176,11 +182,15 @@ func (r *Replica) tickFollowers() {
 // leavesBehind reports whether to stop trying to bring a follower up to date. One
 // whose disk is stalled or exhausted is pressed only if there is no majority without it.
 func (r *Replica) leavesBehind(f *follower) bool {
-	if health := r.env.Peers.Health(f.store); health != peers.Sick {
-		return health == peers.Silent
-	}
-	healthy := r.membersAtLeast(peers.Healthy)
-	return r.members().Majority(healthy & r.members().Where(func(m quorum.Member) bool {
+	health := r.env.Peers.Health(f.store)
+	unwell := health == peers.Sick || health == peers.Exhausted
+	f.pressed = unwell && !r.desc().Replica(f.replica).Learner && !r.enoughAtLeast(peers.Healthy)
+	return health != peers.Healthy && !f.pressed
+}
+
+// enoughAtLeast reports whether the members in that health, or better, can commit by themselves.
+func (r *Replica) enoughAtLeast(health peers.Health) bool {
+	return r.members().Majority(r.membersAtLeast(health) & r.members().Where(func(m quorum.Member) bool {
 		return m.Incarnation == r.env.Peers.Incarnation(m.Store)
 	}))
 }
@@ -241,7 +251,7 @@ func (r *Replica) worthSending(m *raftpb.Message) bool {
 
 func (r *Replica) annotateAppend(m *wire.Message) {
 	f := r.raft.leader.follower(m.To)
-	m.Kept = r.raft.kept
+	m.Kept, m.Pressing = r.raft.kept, f.pressed
 	if !f.flowing {
 		r.introduce(m)
 		return

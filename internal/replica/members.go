@@ -46,7 +46,8 @@ func (r *Replica) nextPlacement() placement.Step {
 	for _, m := range desc.Members {
 		member := placement.Member{Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving, Reachable: true, CaughtUp: true, Outvoted: m.Replica == r.layout.Outvoted}
 		if f := l.follower(m.Replica); f != nil {
-			member.Reachable = r.env.Peers.Health(m.Store) == peers.Healthy
+			health := r.env.Peers.Health(m.Store)
+			member.Reachable, member.Exhausted = health > peers.Sick, health == peers.Exhausted
 			member.CaughtUp = member.Reachable && r.caughtUp(f)
 			member.Lagging = r.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {

@@ -29,8 +29,6 @@ type chores struct {
 	handingOver uint64
 	handOverBy  time.Duration
 
-	// full is whether a majority's disks were, at the last look.
-	full bool
 	// failed are the stores of the learners that were last given up on.
 	failed []uint64
 
@@ -91,7 +89,6 @@ func (r *Replica) doChores() (idle bool) {
 	r.countQuorum()
 	r.reviewIncarnations()
 	r.recount()
-	l.full = r.majorityFull()
 	r.noteCondition()
 	r.collectIfObsolete()
 	r.checkHandOver()

@@ -16,6 +16,8 @@ type ordeal struct {
 	a, b, c *Node
 	// away is the node, if any, that no other can use.
 	away *Node
+	// limps is set if that node may be of some use after all, so need not be replaced.
+	limps bool
 	// full are the nodes whose disks have no room.
 	full []*Node
 }
@@ -34,6 +36,10 @@ var ordeals = []struct {
 	{"slow link", func(c *Cluster, o *ordeal) {
 		delay := Delay{Usual: c.between(50*time.Millisecond, 3*time.Second)}
 		o.a.linkTo(o.b).slow, o.b.linkTo(o.a).slow = delay, delay
+	}},
+	{"slow node", func(c *Cluster, o *ordeal) {
+		o.away, o.limps = o.a, true
+		o.a.slowLinks = Delay{Usual: c.between(50*time.Millisecond, 2*time.Second)}
 	}},
 	{"firewall", func(c *Cluster, o *ordeal) { o.away = o.a; c.Firewall(o.a) }},
 	{"hung disk", func(_ *Cluster, o *ordeal) {
@@ -112,7 +118,7 @@ func (c *Cluster) demandProgress(o *ordeal, nodes []*Node) {
 	}
 	c.Verify()
 	c.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte(pick(c, c.config.Keys[1:]...))}})
-	if o.away != nil && len(nodes)-1-len(o.full) >= placement.Replication {
+	if o.away != nil && !o.limps && len(nodes)-1-len(o.full) >= placement.Replication {
 		c.demandReplacement(o.away)
 	}
 }

@@ -173,7 +173,7 @@ func (s *storm) stallWorker(n *Node) func() {
 }
 
 func (s *storm) fullDisk(n *Node) func() {
-	n.SetSpace(pick(s.c, replica.Full, replica.Exhausted))
+	n.SetSpace(pick(s.c, replica.Full, replica.Exhausted, replica.Spent))
 	return func() { n.SetSpace(replica.Ample) }
 }
 

@@ -136,7 +136,9 @@ func (p *process) Send(b *wire.Batch) {
 	}
 	packet := Packet{p.node, to, b}
 	if b.Via == p.node.identity.id { // the rules have seen it already
-		c.carry(packet)
+		if to != p.node { // or it is for an earlier store of this node, and nobody answers to that
+			c.carry(packet)
+		}
 		return
 	}
 	if p.store != nil {

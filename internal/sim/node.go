@@ -31,6 +31,7 @@ type Node struct {
 	links     map[*Node]*link
 	everCut   bool
 	firewalls int
+	space     replica.Space
 	// addr and seeds are its --advertise and --join, and refused is set while it
 	// will not start on its folder. They matter only with Config.Mistakes.
 	addr    string
@@ -141,8 +142,11 @@ func (n *Node) Disarm() {
 	n.trap = nil
 }
 
-// SetSpace tells the running store how much room its disk has.
-func (n *Node) SetSpace(space replica.Space) { n.act(func(p *process) { p.store.SetSpace(space) }) }
+// SetSpace says how much room the disk has, which a restart does not change.
+func (n *Node) SetSpace(space replica.Space) {
+	n.space = space
+	n.act(func(p *process) { p.store.SetSpace(space) })
+}
 
 // Corrupt changes the newest value of a key behind the store's back, as a bad
 // memory chip might have before any checksum was taken.

@@ -91,6 +91,7 @@ func (n *Node) Start() {
 		return
 	}
 	n.process = p
+	p.store.SetSpace(n.space)
 	p.disk.Untimed(engineDir, p.store.Engine().Syncs)
 	p.run(func() {
 		if p.alive() {

@@ -70,15 +70,12 @@ func (a *Area) SetFree(free, reserve int64) {
 	a.free, a.diskReserve = free-(a.reserved-a.received), reserve
 }
 
-// DiskHasRoom reports whether the disk would not be full with a snapshot on it. One that is
-// needed may use a third of the reserve. A tiny one always fits: it may well replace more.
-func (a *Area) DiskHasRoom(bytes int64, needed bool) bool {
+// DiskHasRoom reports whether a snapshot fits, if it may use that share of the disk's
+// reserve. A tiny one always fits: it may well replace more.
+func (a *Area) DiskHasRoom(bytes int64, share float64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	keep := a.diskReserve
-	if needed {
-		keep -= keep / 3
-	}
+	keep := a.diskReserve - int64(share*float64(a.diskReserve))
 	return bytes <= tinyBytes || bytes <= a.free-keep
 }
 

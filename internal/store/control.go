@@ -87,7 +87,7 @@ func (c *control) tick() {
 	s.env.Peers.NoteDelay(c.pressure.tick())
 	s.delay.tick(s.Pressure())
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
-	heartbeats, changes := s.env.Peers.Tick(c.sick())
+	heartbeats, changes := s.env.Peers.Tick(c.health())
 	for _, b := range heartbeats {
 		s.network.Send(b)
 	}
@@ -136,7 +136,7 @@ func (c *control) unlessRunning(running *atomic.Bool, work func()) {
 	}
 }
 
-func (c *control) sick() bool {
+func (c *control) health() peers.Health {
 	s := c.store
 	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
 	stalled := func(since *atomic.Int64, limit time.Duration) bool {
@@ -150,7 +150,13 @@ func (c *control) sick() bool {
 	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(&w.busySince, limit) })
 	c.hung.Store(hung)
 	c.stalled.Store(sick || hung)
-	return sick || hung || s.env.Space() == replica.Exhausted
+	switch {
+	case sick || hung:
+		return peers.Sick
+	case s.env.Space() >= replica.Exhausted:
+		return peers.Exhausted
+	}
+	return peers.Healthy
 }
 
 // Stalled reports whether the disk has stopped answering.

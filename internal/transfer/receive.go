@@ -130,7 +130,7 @@ func (r *Receiver) consider(t *incoming) {
 
 // reserve gets a snapshot its room on the disk and in the budget.
 func (r *Receiver) reserve(t *incoming) (err error) {
-	if !r.area.DiskHasRoom(t.bytes, t.priority == ForVoter) {
+	if !r.area.DiskHasRoom(t.bytes, t.shareOfReserve()) {
 		return errNoRoom
 	}
 	if slices.ContainsFunc(r.active[:slices.Index(r.active, t)], (*incoming).inLine) {
@@ -138,6 +138,17 @@ func (r *Receiver) reserve(t *incoming) (err error) {
 	}
 	t.staged, err = r.area.Begin(t.header.Layout.Range.Span(), t.bytes)
 	return err
+}
+
+// shareOfReserve is how much of a full disk's reserve the snapshot may use.
+func (t *incoming) shareOfReserve() float64 {
+	switch {
+	case t.header.Pressing: // its range commits nothing until then
+		return 3.0 / 4
+	case t.priority == ForVoter:
+		return 1.0 / 3
+	}
+	return 0
 }
 
 // resume takes a transfer back from whoever it was lent to.

@@ -185,8 +185,10 @@ type Batch struct {
 	Via uint64 `protobuf:"varint,70,opt,name=via,proto3" json:"via,omitempty"`
 	// How much older than echo the latest reading is that reached the sender directly,
 	// and if it is older, the store through which the latest came.
-	DirectLag     int64      `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
-	HeardVia      uint64     `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
+	DirectLag int64  `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
+	HeardVia  uint64 `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
+	// The sender's disk has no room for more data.
+	Exhausted     bool       `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	Messages      []*Message `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	Confirm       *Confirm   `protobuf:"bytes,13,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	Confirmed     *Confirmed `protobuf:"bytes,14,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -366,6 +368,13 @@ func (x *Batch) GetHeardVia() uint64 {
 	return 0
 }
 
+func (x *Batch) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
+}
+
 func (x *Batch) GetMessages() []*Message {
 	if x != nil {
 		return x.Messages
@@ -427,6 +436,8 @@ type Message struct {
 	Context      []byte        `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
 	Timestamp    int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Control      *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
+	// From the leader: nothing commits without the receiver, so it should use its disk's reserve.
+	Pressing bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
 	// The incarnation that a vote is granted to, or that has acknowledged the log up
 	// to a heartbeat's commit index. It means nothing to any other.
 	ToIncarnation uint64 `protobuf:"fixed64,19,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
@@ -590,6 +601,13 @@ func (x *Message) GetControl() *Control {
 		return x.Control
 	}
 	return nil
+}
+
+func (x *Message) GetPressing() bool {
+	if x != nil {
+		return x.Pressing
+	}
+	return false
 }
 
 func (x *Message) GetToIncarnation() uint64 {
@@ -1378,7 +1396,9 @@ type SnapshotHeader struct {
 	Progress   *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Tombstones []byte    `protobuf:"bytes,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The sender's store, and those of its Lineage.
-	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	Sources []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	// As in Message.
+	Pressing      bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1482,13 @@ func (x *SnapshotHeader) GetSources() []uint64 {
 	return nil
 }
 
+func (x *SnapshotHeader) GetPressing() bool {
+	if x != nil {
+		return x.Pressing
+	}
+	return false
+}
+
 // IDGrant gives one boot of a store the range IDs from first up to limit.
 type IDGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1527,7 +1554,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\x98\x06\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xb6\x06\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1551,12 +1578,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03via\x18F \x01(\x04R\x03via\x12\x1d\n" +
 	"\n" +
 	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
-	"\theard_via\x18H \x01(\x04R\bheardVia\x121\n" +
+	"\theard_via\x18H \x01(\x04R\bheardVia\x12\x1c\n" +
+	"\texhausted\x18I \x01(\bR\texhausted\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12/\n" +
 	"\aconfirm\x18\r \x01(\v2\x15.seam.wire.v1.ConfirmR\aconfirm\x125\n" +
 	"\tconfirmed\x18\x0e \x01(\v2\x17.seam.wire.v1.ConfirmedR\tconfirmed\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xa9\x05\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xc5\x05\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
@@ -1577,7 +1605,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fintroduction\x18\x0f \x01(\v2\x1a.seam.wire.v1.IntroductionR\fintroduction\x12\x18\n" +
 	"\acontext\x18\x10 \x01(\fR\acontext\x12\x1c\n" +
 	"\ttimestamp\x18\x11 \x01(\x10R\ttimestamp\x12/\n" +
-	"\acontrol\x18\x12 \x01(\v2\x15.seam.wire.v1.ControlR\acontrol\x12%\n" +
+	"\acontrol\x18\x12 \x01(\v2\x15.seam.wire.v1.ControlR\acontrol\x12\x1a\n" +
+	"\bpressing\x18F \x01(\bR\bpressing\x12%\n" +
 	"\x0eto_incarnation\x18\x13 \x01(\x06R\rtoIncarnation\x12\x1f\n" +
 	"\vcommit_term\x18\x14 \x01(\x04R\n" +
 	"commitTerm\"@\n" +
@@ -1664,7 +1693,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
 	"\aREFUSED\x10\x05\x12\b\n" +
-	"\x04WAIT\x10\x06\"\xe4\x01\n" +
+	"\x04WAIT\x10\x06\"\x80\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1674,7 +1703,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x06 \x01(\fR\n" +
 	"tombstones\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asources\"I\n" +
+	"\asources\x18< \x03(\x04R\asources\x12\x1a\n" +
+	"\bpressing\x18F \x01(\bR\bpressing\"I\n" +
 	"\aIDGrant\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +

@@ -47,6 +47,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Via = m.Via
 	r.DirectLag = m.DirectLag
 	r.HeardVia = m.HeardVia
+	r.Exhausted = m.Exhausted
 	r.Confirm = m.Confirm.CloneVT()
 	r.Confirmed = m.Confirmed.CloneVT()
 	r.Transfer = m.Transfer.CloneVT()
@@ -90,6 +91,7 @@ func (m *Message) CloneVT() *Message {
 	r.Introduction = m.Introduction.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.Control = m.Control.CloneVT()
+	r.Pressing = m.Pressing
 	r.ToIncarnation = m.ToIncarnation
 	r.CommitTerm = m.CommitTerm
 	if rhs := m.Entries; rhs != nil {
@@ -366,6 +368,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.Term = m.Term
 	r.Layout = m.Layout.CloneVT()
 	r.Progress = m.Progress.CloneVT()
+	r.Pressing = m.Pressing
 	if rhs := m.Tombstones; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -501,6 +504,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if this.HeardVia != that.HeardVia {
 		return false
 	}
+	if this.Exhausted != that.Exhausted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -589,6 +595,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.CommitTerm != that.CommitTerm {
+		return false
+	}
+	if this.Pressing != that.Pressing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -961,6 +970,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 			return false
 		}
 	}
+	if this.Pressing != that.Pressing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1025,6 +1037,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Exhausted {
+		i--
+		if m.Exhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.HeardVia != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardVia))
@@ -1265,6 +1289,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pressing {
+		i--
+		if m.Pressing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CommitTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
@@ -2210,6 +2246,18 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pressing {
+		i--
+		if m.Pressing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Sources) > 0 {
 		var pksize2 int
 		for _, num := range m.Sources {
@@ -2414,6 +2462,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.HeardVia != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardVia))
 	}
+	if m.Exhausted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2489,6 +2540,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.CommitTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.Pressing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2822,6 +2876,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Pressing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3396,6 +3453,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3874,6 +3951,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pressing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6105,6 +6202,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pressing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6776,6 +6893,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7251,6 +7388,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pressing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9475,6 +9632,26 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pressing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

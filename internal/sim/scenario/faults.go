@@ -59,7 +59,7 @@ func (s *Script) nodeCommand(verb string, a *args) bool {
 	case "drain":
 		a.node().Draining = true
 	case "space":
-		n, spaces := a.node(), map[string]replica.Space{"ample": replica.Ample, "full": replica.Full, "exhausted": replica.Exhausted}
+		n, spaces := a.node(), map[string]replica.Space{"ample": replica.Ample, "full": replica.Full, "exhausted": replica.Exhausted, "spent": replica.Spent}
 		n.SetSpace(named(a, spaces))
 	case "corrupt":
 		err := a.node().Corrupt(a.key())

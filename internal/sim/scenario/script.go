@@ -48,7 +48,7 @@
 //	crash NODE HOW         crash-at NODE N HOW    start NODE       join
 //	backup NODE            restore NODE           wipe NODE        retire NODE
 //	leave NODE             stay NODE              drain NODE       skew NODE DURATION
-//	corrupt NODE KEY       space NODE ample|full|exhausted
+//	corrupt NODE KEY       space NODE ample|full|exhausted|spent
 //
 // An operator's commands, which print what they do or why they refuse. VIA is a running node.
 //
