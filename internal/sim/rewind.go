@@ -62,7 +62,7 @@ func (w *rewind) begin(stale *Node) {
 	w.stale, w.backup = stale, w.restored.Backup()
 	c.Logf("%s is copied, and %s is to stop", w.restored.Name, stale.Name)
 	w.after(c.between(2*time.Millisecond, 20*time.Millisecond), func() { stale.Crash(Kill) })
-	w.after(c.between(300*time.Millisecond, 10*time.Second), w.reassemble)
+	w.after(c.between(300*time.Millisecond, 10*time.Second), pick(c, func() { w.reassemble(nil) }, w.awaitEmptyReplica))
 	w.churn()
 }
 
@@ -79,10 +79,23 @@ func (w *rewind) churn() {
 	case w.staying() > 3 && n != w.restored && !n.Leaving:
 		n.Leaving, w.moving = true, append(w.moving, n)
 	}
-	w.after(c.between(200*time.Millisecond, 2*time.Second), w.churn)
+	w.after(c.between(100*time.Millisecond, time.Second), w.churn)
 }
 
-func (w *rewind) reassemble() {
+// awaitEmptyReplica reassembles the past while a replica waits for its first snapshot,
+// and so knows less than its store once did.
+func (w *rewind) awaitEmptyReplica() {
+	var receiver *Node
+	w.c.Drop(func(p Packet) bool {
+		if receiver == nil && p.Batch.Transfer.GetHeader() != nil && p.To != w.stale && p.To != w.restored && w.c.chance(0.3) {
+			receiver = p.To
+			w.after(time.Millisecond, func() { w.reassemble(receiver) })
+		}
+		return false
+	})
+}
+
+func (w *rewind) reassemble(bystander *Node) {
 	c := w.c
 	w.ended = true
 	// Nothing can save what a range's only voter has forgotten.
@@ -97,7 +110,7 @@ func (w *rewind) reassemble() {
 		if n == w.restored {
 			n.Restore(w.backup)
 		}
-		if n == w.restored || n == w.stale || c.chance(0.3) {
+		if n == w.restored || n == w.stale || n == bystander || c.chance(0.2) {
 			n.Start()
 		} else {
 			w.after(lasts, func() { w.restart(n) })
