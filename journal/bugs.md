@@ -410,3 +410,12 @@ A follower that logged faster than it applied kept the difference in memory, a n
 
 After an uneven failover they kept evening out between themselves, though the lost node was back and would take those leaders anyway.
 The drill `sleepers` found it. See [placement.md](placement.md#leaders-that-are-due-elsewhere).
+
+## One restored disk forked a range (`bug_restored_disk_meets_stale_voter`, `bug_third_voter_forgotten`)
+
+A restarted replica asked the voters that it remembered, and they were not always the ones that knew better. The rule was
+[replaced](returning-disks.md).
+
+## A move had four voters for a moment (`joint_change_outlasts_a_zone`)
+
+Losing the zone that two of them shared stopped the range, and so did a disk that was replaced twice. Voters now change jointly.

@@ -295,3 +295,14 @@ By the same reader, from the diffs.
 | `TestSilenceTurnsToDeath` | Stricter: it names the moment, where it took the roster's word for it. |
 | `wide`, `large-values`, and the judge's check of counts | Only additions. The other storms draw the same faults and make the same demands. |
 | the ledger loads in smaller batches after a failure (e3c3f0b, unlisted) | As strict in what the drills measure: it still loads every account, and does so before the measured traffic. |
+
+## When the rule for returning disks was replaced
+
+| change | why |
+| --- | --- |
+| `returning_disks` lost "A votes for B, and forgets it" and "D's promotion is committed" | Both watched the old rule's questions. A restored disk may now vote twice, and is not counted. `unrecorded_words`, `bug_third_voter_forgotten` and `survey` take their place. |
+| Its two cases of a forgotten split now stop B, where they only dropped B's messages | With A and B up, the new rule rightly records C's restart. They now also ask for a read and a write, which must be refused. |
+| `bug_floor_rolled_back` drops `MsgApp\b` | The old pattern dropped acknowledgements too, which the wide quorum needs. |
+| `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | B is no longer asked anything. |
+| `schedule1` and `schedule6` keep gossip and requests for votes from B | B can now learn from those that the split is committed, and the schedule needs it not to. The expected output is unchanged. |
+| `forgetful_majority_…`, `bug_floor_of_a_lost_store`, `bug_all_witnesses_gone`, `bug_merge_known_only_by_descriptor` print other status lines | Every voter that knows says whom the range waits for, and a replica now runs Raft while it waits. |

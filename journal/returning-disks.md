@@ -1,45 +1,91 @@
 # A disk that has forgotten
 
+A store that cannot prove its disk current draws a new incarnation, and each of its ranges records that in its log. Until
+then its votes and acknowledgements count only when all three voters take part. Voters change only through joint configurations,
+because the rule is unsafe without them.
+
 ## The problem
 
 A node restored from an old copy of its disk has forgotten votes and acknowledgements. With a lagging third replica it
 forms a majority that lacks acknowledged writes. etcd 3.7.4 loses them this way, or panics on the first heartbeat.
 
-The evidence can only be off the disk: at the other voters, or in the machine's memory. R19 uses both.
+The evidence can only be off the disk: at the other voters, or in the machine's memory. The sync counter is the second, and
+makes a restart of the process free. This page is about what happens when there is no counter.
 
-## Retire the store, or move to a later term
+## The first rule, and how it failed
 
-The first design retired the whole store when a leader's record of what a replica had matched was not in that replica's
-log: wipe it, and rejoin under a new ID. The reason is that Raft never lowers that record within a term.
+Until 89fcf31 a restarted replica stayed out of Raft until every other voter had told it its term and last entry. It took the highest
+term with its vote spent, and would not vote for a log behind the furthest one. That held through 200,000 seeds, and a review
+then broke it twice. Both times the replica asked the wrong stores, since it had only its own old memory to say who the voters were.
 
-But it does forget it between terms. So the replica takes a term one past the leader's. The leader's stale heartbeats are
-then dropped unread, the answer deposes it, and the next leader probes the replica's log from scratch. What the replica
-forgot is protected as it is in any other case, by the floor below which it will not vote.
+- The range had left B and come back to it. B's new, empty replica answered in place of its tombstone, and the restored A
+  elected a leader with the long-absent C (`bug_restored_disk_meets_stale_voter`).
+- A voter's promotion was in a log but not known to be committed, so it was not asked. Going from two voters to three lost a
+  write (`bug_third_voter_forgotten`), and from three to four gave two leaders in a term.
 
-That costs one election in each range that was written since the copy was made, and nothing in the others. Retiring would
-copy the whole disk again, and leave every range on it with two replicas meanwhile, including those for which the old copy
-was perfectly good.
+It also waited for ever for a store that had been retired, and every special case had needed another: a floor that had to be
+reviewed, exemptions for replicas born later, a range that was merged away.
 
-## Replicas that are created later
+## The options
 
-A replica made after the restart may have existed in the forgotten future, so it must ask too. Taken literally, that binds
-a store for ever: months after a reboot, no split's right half could start while its third store was down. Two cases are
-exempt, because they are provably new:
+| | why not |
+| --- | --- |
+| Patch both holes | In a model the patched rule still elects two leaders: a voter that does not know of its removal keeps a vote that the restored disk has forgotten. |
+| No vote until a leader has caught the replica up | After a total power cut nobody could vote. |
+| A counter that peers remember for each store | To survive a power cut it must be durable at the peers, and an old copy cannot know which peers hold it. Every reboot would wait for the whole cluster. |
+| Retire the store and refill it | A reboot would copy a whole disk, and a total power cut would lose everything. |
+| **Record the incarnation in the log** | Chosen. It asks nothing of the restarted replica's memory: the burden is on whoever counts its word. |
 
-- a split whose entry lies beyond the left half's floor, since no voter had it when they were asked;
-- a member whose descriptor records the store's present *life*, a random ID that changes at every unproven restart.
+The chosen rule removed the questions, the floors and the state in which a replica runs no Raft. It added a pure package of
+150 lines, and the code that holds words back from the library.
 
-## A trap
+## Choices within the rule
 
-A voter that has no replica answers all the same. If it has applied a merge, "I have nothing" would let an old disk from
-before the Freeze join a lagging third replica, and the two would serve a range that no longer exists. So a grave keeps the
-descriptor that ended the replica, the answer carries it, and a replica whose range was merged away never starts again.
+- **The library is not changed.** Votes are held back until they are enough, and then all stepped. An acknowledgement that does not
+  count in full is passed on only up to what is committed by the rule, or the last entry of earlier terms. That keeps the library's flow control going.
+- **Incarnations are in the replicated state, not the descriptor.** A record then leaves the generation alone, applies in a
+  frozen range, and is not gossiped. A reboot of a node with 8,000 replicas changes nothing in the directory.
+- **The leader records what it hears from the store**, not from the replica. A store's heartbeat is enough to wake all its
+  sleeping ranges, and a learner is recorded while its snapshot is still on the way.
+- **An incarnation stops counting when its replacement is logged**, not applied. Otherwise a copied folder and its original can
+  each make a majority with a different voter. An incarnation may be recorded again later; the model found that safe.
+- **Current reads take only words that count in full.** Whenever a wide quorum is there, the record commits within a round trip,
+  so a second way to confirm a read would buy nothing.
+- **A survey takes answers only from stores that know of the same stores.** The first rule waited three seconds for gossip to name
+  them, which was a guess. That wait is left only for a store that knows of no other.
 
-## What the witness does not cover
+## What it costs
 
-A disk that is moved to another machine and run there, while an older copy is later started on the first machine without a
-reboot, matches that machine's counter. So does a virtual machine restored together with its memory. Delete the store's
-file in `/dev/shm`, or reboot, before starting a copy in either case.
+After B reboots, nothing commits until the third voter has logged the record. Before, its answer was enough. If it is far
+behind, the range waits for its snapshot, so snapshots for voters go first. [The model's page](recovery-model.md) says why its
+answer alone was not made enough.
 
-A run without the witness deletes the counter that the last run kept, if it can see that folder. One that cannot, such as a
+A move takes four entries where it took three.
+
+## Mistakes on the way
+
+- Only merges and changes of members named the entry that made their generation. A survey would then have failed for ever on a split
+  that only a lost leader had known to be committed. The model showed it before the code ran.
+- A survey was dropped as needless whenever the acknowledgements in hand looked like a quorum, and they included an old one from the
+  store that was gone. Five of the first 400 seeds never recovered.
+- The list of stores that a range waits for was part of the published view, and applying a record changed it. So a view was
+  published in the middle of applying, before the engine had the data. One seed in 600 crashed on it, by luck: it could as well have
+  answered wrongly. The list is no longer in the view.
+
+## Why 200,000 seeds had missed it
+
+Every simulated cluster began with three to five nodes and never had fewer, and faults were drawn one at a time. These bugs need
+a copy taken just as one node stops, changes of members, and then the copy and that node brought back with the others away.
+The fault `rewind` does just that, and clusters now begin with one to seven nodes.
+
+With that simulator on the code of 89fcf31, 10 of the first 800 seeds fork a range. Seven of them pass once logged promotions are
+asked too, so the second hole takes about 115 seeds. The first is rarer. With the second patched, seed 827 was the only one of
+1,700 that fails and is cured by answering from the tombstone; it also fails with nothing patched.
+
+## What the sync counter does not cover
+
+A virtual machine that is restored together with its memory has a counter that matches its disk. So does an older copy that is started on a
+machine, without a reboot, after the folder has run on another. [irreversible-steps.md](../docs/irreversible-steps.md) says what peers can tell of these.
+
+A run without the counter deletes the one that the last run kept, if it can see that folder. One that cannot, such as a
 container without the mount, counts as another machine.
