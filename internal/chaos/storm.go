@@ -40,7 +40,11 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 	if slices.ContainsFunc(deck, func(f fault) bool { return f.network }) {
 		demands.Counters[harmedPackets] = 1
 	}
-	return Script{nodes: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
+	settings := StormSettings
+	if slices.Contains(faultNames, damageName) {
+		settings = append(slices.Clone(settings), damageSetting)
+	}
+	return Script{nodes: nodes, settings: settings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
 		untruth := r.checkStatus()
@@ -50,9 +54,13 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 
 func deckOf(names ...string) (deck []fault, err error) {
 	for _, name := range names {
+		if name == damageName {
+			deck = append(deck, fault{name, false, strike.damage})
+			continue
+		}
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no fault %q, only %v", name, FaultNames())
+			return nil, fmt.Errorf("there is no fault %q, only %v", name, append(FaultNames(), damageName))
 		}
 		if faults[i].network && !canPartition() {
 			return nil, fmt.Errorf("fault %q needs Linux, with socket diagnostics and /proc", name)
