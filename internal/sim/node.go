@@ -158,7 +158,7 @@ func (n *Node) Corrupt(key []byte) error {
 	if err != nil {
 		return err
 	}
-	v.Value = fmt.Appendf(nil, "%s%s", v.Value, n.Name)
+	v.Value = append([]byte(n.Name[:1]), v.Value[1:]...) // damage keeps the length
 	b.Put(key, v)
 	return errors.Join(b.Commit(), n.Store().Engine().Sync())
 }

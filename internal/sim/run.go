@@ -31,7 +31,9 @@ func Run(seed uint64, log Log) Result {
 		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)
 	}
-	config.Damage = damages(seed)
+	if config.Damage = damages(seed); config.Damage {
+		config.Nodes = max(config.Nodes, placement.Replication) // or the one bad disk would be a majority
+	}
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm
