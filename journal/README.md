@@ -16,6 +16,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
 | [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
+| [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
 | [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What should a clock that jumps cost? |

@@ -419,3 +419,13 @@ A restarted replica asked the voters that it remembered, and they were not alway
 ## A move had four voters for a moment (`joint_change_outlasts_a_zone`)
 
 Losing the zone that two of them shared stopped the range, and so did a disk that was replaced twice. Voters now change jointly.
+## One flipped bit lost data on all three replicas (`TestDamageNeverLeavesAHole`, `copy_is_no_second_opinion`)
+
+Pebble took a damaged manifest for a short one. The replica with the hole sent a snapshot, and the two outvoted the third.
+In its write-ahead log, the same bit revived a range that had been merged away (`TestDamageNeverPassesForATornTail`). Other damage was never repaired, and
+opening or closing could hang (`TestOpenEndsWhicheverOperationFails`, `TestInterruptFreesAWriterThatWaitsForCompactions`).
+See [damaged-disks.md](damaged-disks.md).
+
+## A repair replaced a store that was only out of reach, and kept one that was gone (`TestStormsWithABadDisk`)
+
+The two ranked alike. The range ended with two of its three voters on one node's bad disk. A gone store now goes first.

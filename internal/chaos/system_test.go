@@ -30,6 +30,5 @@ func TestDrills(t *testing.T) {
 }
 
 func TestStormWithABadDisk(t *testing.T) {
-	t.Parallel()
 	playStorm(t, 4, 800, 3, 90*time.Second, damageName, damageName, damageName, "kill", "pause", "partition")
 }
