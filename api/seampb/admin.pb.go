@@ -638,6 +638,8 @@ type NodeStatus struct {
 	Displaced bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// It answers gossip, but its peers cannot work with it. It counts as silent or dead.
 	Unusable bool `protobuf:"varint,30,opt,name=unusable,proto3" json:"unusable,omitempty"`
+	// How many of its replicas are of ranges that cannot serve.
+	Stranded uint32 `protobuf:"varint,31,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// The first few stores that it has set aside and copies of outvoted replicas, and the size of all.
 	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
@@ -785,6 +787,13 @@ func (x *NodeStatus) GetUnusable() bool {
 		return x.Unusable
 	}
 	return false
+}
+
+func (x *NodeStatus) GetStranded() uint32 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetKept() []string {
@@ -1568,7 +1577,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
-	"\bDISPUTED\x10\b\"\x98\x04\n" +
+	"\bDISPUTED\x10\b\"\xb4\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -1588,7 +1597,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
 	"waitingFor\x12\x1c\n" +
 	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\x12\x1a\n" +
-	"\bunusable\x18\x1e \x01(\bR\bunusable\x12\x12\n" +
+	"\bunusable\x18\x1e \x01(\bR\bunusable\x12\x1a\n" +
+	"\bstranded\x18\x1f \x01(\rR\bstranded\x12\x12\n" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\"1\n" +

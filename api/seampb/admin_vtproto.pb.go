@@ -190,6 +190,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Waiting = m.Waiting
 	r.Displaced = m.Displaced
 	r.Unusable = m.Unusable
+	r.Stranded = m.Stranded
 	r.KeptBytes = m.KeptBytes
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -737,6 +738,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Unusable != that.Unusable {
+		return false
+	}
+	if this.Stranded != that.Stranded {
 		return false
 	}
 	if len(this.Kept) != len(that.Kept) {
@@ -1535,6 +1539,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.Stranded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stranded))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Unusable {
 		i--
@@ -2578,6 +2589,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Unusable {
 		n += 3
+	}
+	if m.Stranded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stranded))
 	}
 	if len(m.Kept) > 0 {
 		for _, s := range m.Kept {
@@ -4215,6 +4229,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unusable = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			}
+			m.Stranded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stranded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
@@ -7305,6 +7338,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unusable = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			}
+			m.Stranded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stranded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)

@@ -114,3 +114,17 @@ func BenchmarkJudge(b *testing.B) {
 		Judge(nodes, table, cluster)
 	}
 }
+
+func TestUseless(t *testing.T) {
+	for _, c := range []struct{ stores, voters, want string }{
+		{"live silent live", "ABC", ""},
+		{"live silent silent", "ABC", "none of the node's ranges can serve: B is silent; C is silent"},
+		{"live silent silent live", "BCD", "no range can serve: B is silent; C is silent"},
+		{"live live live", "", `no range can serve: no node that is up is known to hold ["", "")`},
+		{"gone live live live", "BCD", "the node has been removed"},
+	} {
+		if got := Useless(sketch(c.stores, c.voters), 'A'); got != c.want {
+			t.Errorf("%s on %s: got %q", c.stores, c.voters, got)
+		}
+	}
+}

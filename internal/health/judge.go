@@ -166,6 +166,9 @@ func (j *judge) judgeRange(route *seampb.Route) {
 		j.judgeServing(d.Id, leader, voters, short, faults)
 		return
 	}
+	for _, m := range d.Members {
+		j.node(m.Store).Stranded++
+	}
 	j.Unavailable++
 	j.find(seampb.Finding_UNAVAILABLE, d.Id, strings.Join(faults, "; "))
 }
@@ -206,6 +209,26 @@ func (j *judge) absence(store, rangeID uint64) string {
 		return n.Name() + " waits for " + strings.Join(names, " and ")
 	case n.has(seampb.Trouble_LEADERLESS, rangeID):
 		return n.Name() + " finds no leader"
+	}
+	return ""
+}
+
+// Useless says why the node that made a judgment should be sent no clients, or "". It does
+// not give up over some ranges, since every other node would do the same. But if none of its
+// own can serve, it may well be the one that is cut off.
+func Useless(status *seampb.StatusResponse, self uint64) string {
+	var serving uint32
+	for _, n := range status.Nodes {
+		serving += n.Replicas - n.Stranded
+		if n.Store == self && n.Replicas > 0 && n.Stranded == n.Replicas {
+			return "none of the node's ranges can serve: " + status.Findings[0].Reason
+		}
+	}
+	switch {
+	case slices.ContainsFunc(status.Departed, func(n *seampb.NodeStatus) bool { return n.Store == self }):
+		return "the node has been removed"
+	case serving == 0:
+		return "no range can serve: " + status.Findings[0].Reason
 	}
 	return ""
 }

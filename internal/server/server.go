@@ -80,7 +80,7 @@ type Server struct {
 	members atomic.Pointer[membership.Membership]
 
 	draining  atomic.Bool
-	outage    outage
+	readiness readiness
 	writeOffs writeOffs
 	// closing ends when no more requests are taken, and life when connections are dropped.
 	closing, life context.Context
@@ -211,5 +211,7 @@ func (s *Server) Ready() error {
 	case s.cfg.Directory.Lookup(nil) == nil:
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
-	return s.serving(members)
+	var self uint64
+	s.withStore(func(st Store) { self = st.ID() })
+	return s.serving(members, self)
 }

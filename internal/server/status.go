@@ -10,7 +10,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/health"
-	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/placement"
 )
@@ -53,29 +52,27 @@ func count[T any](all []T, ok func(T) bool) (n int) {
 	return n
 }
 
-// outage remembers for a moment whether any range can serve, since anyone may probe a
-// node's readiness, and as often as they like.
-type outage struct {
+// readiness remembers a judgment for a moment, since anyone may probe a node, and as often
+// as they like.
+type readiness struct {
 	mu    sync.Mutex
 	until time.Time
-	err   error
+	why   string
 }
 
-// serving returns nil unless every range is unavailable, as this node sees them. A node
-// does not give up its clients over some ranges: every other node would do the same.
-func (s *Server) serving(members *membership.Membership) error {
-	o := &s.outage
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if began := time.Now(); began.After(o.until) {
-		o.err = nil
-		r := s.judge(members.View())
-		if gaps := len(s.cfg.Directory.Gaps(keys.Span{})); int(r.Unavailable) >= int(r.Ranges)+gaps && len(r.Findings) > 0 {
-			o.err = status.Errorf(codes.Unavailable, "no range can serve: %s", r.Findings[0].Reason)
-		}
-		o.until = began.Add(100 * time.Since(began)) // so it takes a hundredth of a processor at most
+// serving returns an error if the ranges leave the node of no use to clients.
+func (s *Server) serving(members *membership.Membership, self uint64) error {
+	r := &s.readiness
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if began := time.Now(); began.After(r.until) {
+		r.why = health.Useless(s.judge(members.View()), self)
+		r.until = began.Add(min(100*time.Since(began), time.Second)) // so it takes a hundredth of a processor
 	}
-	return o.err
+	if r.why != "" {
+		return status.Error(codes.Unavailable, r.why)
+	}
+	return nil
 }
 
 // Status describes the cluster as this node knows it.
