@@ -25,6 +25,8 @@ type Range struct {
 	// Last is the timestamp of the last change, and Horizon the oldest readable.
 	Last, Horizon int64
 	LiveBytes     int64
+	// StoredBytes also counts history, span deletes and request records.
+	StoredBytes int64
 	// Load is in requests a second.
 	Load float64
 	// MergeStatus says why the range is not absorbing its right neighbor.
@@ -180,7 +182,7 @@ func (c *Client) rangeOf(info *seampb.ReplicaInfo) Range {
 	r := Range{
 		ID: d.Id, Start: slices.Clone(d.Start), End: slices.Clone(d.End), Generation: d.Generation,
 		State: info.State, Last: info.Last, Horizon: info.Horizon,
-		LiveBytes: info.LiveBytes, Load: info.Load, MergeStatus: info.MergeStatus,
+		LiveBytes: info.LiveBytes, StoredBytes: info.StoredBytes, Load: info.Load, MergeStatus: info.MergeStatus,
 	}
 	stores := c.nodes.stores()
 	for _, m := range d.Members {

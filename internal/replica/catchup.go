@@ -13,7 +13,8 @@ const (
 	voterGrace = 150 * time.Millisecond
 	// splitGrace is how long it waits for a range that is over the budget to split.
 	splitGrace = 10 * time.Second
-	// The log is held for a snapshot in flight, and a little after (R17).
+	// The log is held for a snapshot in flight, and a little after (R17). Beyond
+	// holdInFlight, that is only while the logs are within log.max-bytes.
 	holdInFlight = 5 * time.Minute
 	holdAfter    = 2 * time.Second
 	// hopelessAfter is how many snapshots may fail before offering more is no progress.

@@ -52,7 +52,8 @@ func (r *Replica) raiseHorizons() bool {
 	keep := int64(max(r.env.Settings.HistoryKeep, minHistory))
 	history := r.env.Peers.Expired(time.Duration(keep))
 	deleted := d.WorthReclaiming(history) && history >= d.Horizon+min(keep/2, int64(reclaimEvery))
-	if deleted || d.WorthSweeping(history, keep) && history >= d.Horizon+keep/2 {
+	soonVacant := history < d.VacantAt && d.VacantAt < history+min(keep/2, int64(reclaimEvery)) // and then far cheaper to clear
+	if !soonVacant && (deleted || d.WorthSweeping(history, keep) && history >= d.Horizon+keep/2) {
 		h = cmp.Or(h, &wire.Horizons{})
 		h.History = history
 	}

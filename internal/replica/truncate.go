@@ -29,19 +29,19 @@ func (r *Replica) truncateLog() {
 	if g == nil {
 		return
 	}
-	index := r.durable
+	index, roomy := r.durable, r.env.Log.LiveBytes() <= r.env.Settings.LogMaxBytes
 	if g.leader != nil {
 		kept := r.meta.Commit
 		for _, f := range g.leader.followers {
 			kept = min(kept, f.match)
-			if r.host.Now() < f.holdUntil {
+			if r.host.Now() < f.holdUntil || roomy && f.offered && f.holdUntil != 0 {
 				index = min(index, max(f.hold, f.match))
 			}
 		}
 		g.kept = max(g.kept, kept)
 	}
-	if settings := r.env.Settings; r.env.Log.LiveBytes() <= settings.LogMaxBytes {
-		owed := min(r.applied.index, uint64(settings.LogMaxEntries))
+	if roomy {
+		owed := min(r.applied.index, uint64(r.env.Settings.LogMaxEntries))
 		index = min(index, max(g.kept, r.applied.index-owed))
 	}
 	if index >= r.log.FirstIndex() {

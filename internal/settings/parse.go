@@ -23,7 +23,7 @@ func (d Definition) Value() string { return d.value.String() }
 // Definitions lists every setting, with its value in s.
 func (s *Settings) Definitions() []Definition {
 	return []Definition{
-		{"range.max-bytes", "a range larger than this splits", size{&s.RangeMaxBytes, 1 << 10}},
+		{"range.max-bytes", "a range with more live data than this splits", size{&s.RangeMaxBytes, 1 << 10}},
 		{"range.min-bytes", "a cold range with less live data than this merges with a neighbor", size{&s.RangeMinBytes, 0}},
 		{"range.merge-after", "how long a range must have been small and cold, or split by hand, before it merges", duration{&s.RangeMergeAfter, 0}},
 		{"range.split-load", "a range with more requests a second than this splits", count{&s.RangeSplitLoad, 1}},
