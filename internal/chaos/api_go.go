@@ -62,7 +62,7 @@ func (g *goAPI) read(ctx context.Context, op *checker.Op) error {
 
 func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadOption) (err error) {
 	if op.Counted {
-		if op.Total, op.TS, err = g.Count(ctx, []byte(op.Key), []byte(op.End)); err != nil {
+		if op.Total, op.TS, err = g.Count(ctx, []byte(op.Key), []byte(op.End), options...); err != nil {
 			return err
 		}
 		options = append(options, client.AtConfirmed(op.TS))

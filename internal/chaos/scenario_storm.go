@@ -34,6 +34,10 @@ func wideScript(full bool) Script {
 				caller += 2
 			})
 		}
+		r.repeat(time.Second/2, func() { // only snapshot scans are relayed from first to last
+			op := checker.Op{Client: 804, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Snapshot: true}
+			r.do(r.ctx, r.goClients[0], 2*patience, op)
+		})
 		return r.deal(deck, duration)
 	}}
 }

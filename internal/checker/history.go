@@ -119,6 +119,8 @@ func (op *Op) Class() string {
 		class = "go " + string(op.Kind)
 	}
 	switch {
+	case op.Snapshot:
+		class += "-snapshot"
 	case op.Counted:
 		class += "-counted"
 	case op.At != 0:
