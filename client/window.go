@@ -13,6 +13,9 @@ const (
 	minWindow = 512
 	// yieldingWindow takes the place of minWindow for reads, while writes are held.
 	yieldingWindow = 256
+	// fixWindow takes its place for the steps of a scan, which are tiny, and keep writers
+	// waiting until the last of them has been sent.
+	fixWindow = 8 << 10
 	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
 	// that opened by a whole burst would make each larger than the last.
 	rateMemory = time.Second
@@ -26,6 +29,7 @@ const (
 const (
 	writeKind = iota
 	currentKind
+	fixKind
 	otherKind
 	kinds
 )
@@ -34,6 +38,8 @@ func kindOf(req *seampb.Request) uint64 {
 	switch {
 	case req.Write != nil:
 		return writeKind
+	case req.Read.GetFix() != nil:
+		return fixKind
 	case req.Read != nil && req.Read.Mode == seampb.Read_CURRENT:
 		return currentKind
 	}
@@ -68,7 +74,9 @@ type windows [kinds]window
 
 func (ws *windows) room(kind uint64) int {
 	least := minWindow
-	if ws.yields(kind) {
+	if kind == fixKind {
+		least = fixWindow
+	} else if ws.yields(kind) {
 		least = yieldingWindow
 	}
 	return least + int(ws[kind].earned) - ws[kind].owed

@@ -27,6 +27,8 @@ type fences struct {
 	list []fence
 	// blockedAt is when they began to keep a write waiting, or 0.
 	blockedAt time.Duration
+	// sealParked is set if a seal may be waiting to go into the log before the next write.
+	sealParked bool
 	// restUntil is when a scan may fence again, and paidUntil when the long waits are
 	// paid for. All scans wait for the same moment, and so share the next pause.
 	restUntil, paidUntil time.Duration
@@ -79,7 +81,12 @@ func (f *fences) holdUntil(now time.Duration) (until time.Duration) {
 
 // fenced reports whether the leader's writes must wait, and sets the timer for them.
 func (r *Replica) fenced() bool {
-	until := r.raft.leader.fences.holdUntil(r.host.Now())
+	f := &r.raft.leader.fences
+	if f.sealParked {
+		f.sealParked = false
+		r.unpark()
+	}
+	until := f.holdUntil(r.host.Now())
 	if until != 0 {
 		r.wakeAt(until)
 	}

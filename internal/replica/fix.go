@@ -59,10 +59,17 @@ func (r *Replica) handleFence(c Call) {
 	}
 }
 
-// handleSeal lets the writes go at once, since they enter the log behind the seal.
+// handleSeal lets the writes go at once, since they enter the log behind the seal. If
+// none is waiting it may put off its entry, so that a wide scan's thousands of entries
+// do not delay the lifting of its other fences.
 func (r *Replica) handleSeal(c Call) {
-	read := c.Request.Read
-	r.raft.leader.fences.lift(read.Fix.Fence)
+	read, f := c.Request.Read, &r.raft.leader.fences
+	f.lift(read.Fix.Fence)
+	if len(r.writes) == 0 && !r.due(c.since+min(time.Duration(read.Fix.Hold), patience/2)) {
+		f.sealParked = true
+		r.park(c, "its seal was put off")
+		return
+	}
 	r.host.Schedule(r)
 	if read.Timestamp > max(r.env.Peers.Limit(), r.data.Last) {
 		r.wakeIn(followerPatience)

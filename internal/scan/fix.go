@@ -17,6 +17,9 @@ const (
 	// doubles with each attempt. Only a caller that stalls keeps writers that long.
 	firstHold   = 25 * time.Millisecond
 	holdPerSpan = 100 * time.Microsecond
+	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
+	promptSeals = 16
+	sealGap     = 100 * time.Microsecond
 )
 
 // A piece is a part of a span that one range has answered for.
@@ -122,9 +125,12 @@ func fence(c Cluster, pieces []piece, hold time.Duration) (fenced []piece, err e
 // seal raises the pieces to the timestamp, and reports whether all were unchanged.
 func seal(c Cluster, pieces []piece, timestamp int64) (ok bool, err error) {
 	ok = true
+	sent := 0
 	err = visit(c, pieces, func(p *piece) *seampb.Read {
 		read := step(p.Span, &seampb.Fix{Step: seampb.Fix_SEAL, Fence: p.fence, Since: p.last})
 		read.Timestamp, read.Confirmed = timestamp, true
+		sent++
+		read.Fix.Hold = int64(max(sent-promptSeals, 0)) * int64(sealGap)
 		return read
 	}, func(_ piece, resp *seampb.Response) {
 		ok = ok && !resp.Changed

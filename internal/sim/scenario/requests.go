@@ -76,6 +76,9 @@ func (s *Script) request(verb string, a *args) *seampb.Request {
 	case "seal":
 		read := step(seampb.Fix_SEAL)
 		read.Fix.Fence, read.Fix.Since, read.Timestamp = uint64(a.number()), named(a, s.marks), named(a, s.marks)
+		if a.more() {
+			read.Fix.Hold = int64(a.duration())
+		}
 		return &seampb.Request{Read: read}
 	case "put":
 		return write(s.knownKey(a), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: fmt.Append(nil, a.number())})

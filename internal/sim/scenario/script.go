@@ -13,7 +13,7 @@
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
 //	split KEY              merge KEY              transfer KEY NODE
 //	scan-all FROM TO [snapshot]   the Go client's current scan, over any number of ranges
-//	look FROM TO           fence FROM TO ID HOLD  seal FROM TO ID SINCE AT
+//	look FROM TO           fence FROM TO ID HOLD  seal FROM TO ID SINCE AT [HOLD]
 //	                       its steps, one range at a time; an ID of 0 is no fence
 //	fill FROM TO BYTES     writes every key of the span
 //	mark NAME [DURATION]   names the last response's timestamp, or one that much later;
