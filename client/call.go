@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/retry"
 )
 
 // A call is one request, through all its attempts.
@@ -17,7 +18,7 @@ import (
 // connection, the local node, a stall or a timer. Only a blocked caller whose
 // context ends acts from outside: it marks the call finished and leaves it to
 // the owner to drop. mu orders that against the owner's use of the caller's
-// slices and of doubt.
+// slices and of retry.
 type call struct {
 	mu   sync.Mutex
 	wake chan struct{} // tells a blocked caller that resp and err are set
@@ -43,9 +44,7 @@ type callState struct {
 
 	finished bool
 	inFlight bool
-	doubt    bool // a write of which some attempt may have been applied
-	// goodBirth is a range's word on when to be born, if its clock has run ahead.
-	goodBirth int64
+	retry    retry.State
 
 	route    *seampb.Route // by which the last attempt was sent
 	store    uint64        // to which it went, if by the route
@@ -136,7 +135,9 @@ func (k *call) abandon() error {
 	}
 	k.finished = true
 	k.c.pending.Add(-1)
-	k.doubt = k.doubt || k.inFlight && k.req.Write != nil
+	if k.inFlight {
+		k.retry.Unanswered(&k.req)
+	}
 	return k.giveUp(k.ctx.Err())
 }
 
@@ -191,9 +192,9 @@ func (k *call) giveUp(reason error) error {
 		last = k.c.search.failure.Load()
 	}
 	switch {
-	case k.doubt && last.GetMessage() != "":
+	case k.retry.InDoubt() && last.GetMessage() != "":
 		return fmt.Errorf("%w: %s (%w)", ErrUnknownOutcome, last.Message, reason)
-	case k.doubt:
+	case k.retry.InDoubt():
 		return fmt.Errorf("%w (%w)", ErrUnknownOutcome, reason)
 	case errors.Is(reason, ErrClosed):
 		return reason
@@ -239,10 +240,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		// (nonce, born) is fixed by the first attempt that may have been applied.
-		if w.Replay = k.doubt; !k.doubt && !w.Dated {
-			w.Born = max(k.c.Now(), k.goodBirth)
-		}
+		k.retry.Prepare(w, k.c.Now())
 	}
 	k.inFlight = true
 	if n.local {

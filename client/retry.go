@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/retry"
 )
 
 const (
@@ -45,13 +46,10 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if k.finished {
 		return false, nil
 	}
-	k.goodBirth = max(k.goodBirth, e.GoodBirth)
 	if e != errNoRoute && e != errNoAddress || k.last == nil {
 		k.last = e
 	}
 	k.inFlight = false
-	forgotten := k.write.Dated && e.GoodBirth != 0 // another call may have applied it
-	k.doubt = k.doubt || forgotten || k.req.Write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
 	if err := k.verdict(e); err != nil {
 		return false, err
 	}
@@ -99,20 +97,15 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 
 // verdict returns the error with which a failure ends the call, if it does.
 func (k *call) verdict(e *seampb.Error) error {
-	switch e.Code {
-	case seampb.Error_INVALID_ARGUMENT, seampb.Error_TOO_OLD, seampb.Error_FUTURE:
-		// An invalid write is final even after a doubtful attempt: a replay is
-		// evaluated only if no earlier attempt was applied, and then fences them.
+	switch k.retry.Failed(&k.req, e) {
+	case retry.Refused:
 		return errorOf(e)
-	case seampb.Error_BAD_BIRTH, seampb.Error_REFUSED:
-		if k.doubt {
-			return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
-		}
-		if e.Code == seampb.Error_REFUSED {
-			return errorOf(e)
-		}
+	case retry.Unknown:
+		return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
+	}
+	switch e.Code {
 	case seampb.Error_OVERLOADED:
-		if limit := k.c.config.OverloadTimeout; limit > 0 && k.sent-k.began > limit && !k.doubt {
+		if limit := k.c.config.OverloadTimeout; limit > 0 && k.sent-k.began > limit && !k.retry.InDoubt() {
 			return errorOf(e)
 		}
 	case seampb.Error_REDIRECT:

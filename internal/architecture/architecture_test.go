@@ -17,12 +17,12 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys api/seampb scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog replica transfer store salvage`)
+var core = strings.Fields(`keys api/seampb retry scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog replica transfer store salvage`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "api/seampb directory frame hedge keys scan socket",
+	"client":  "api/seampb directory frame hedge keys retry scan socket",
 	"etcdapi": "api/seampb client keys rpc",
 	"admin":   "api/seampb directory hedge inquiry keys sleep",
 	"audit":   "api/seampb admin keys",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/directory"
+	"github.com/seamkv/seam/internal/retry"
 	"github.com/seamkv/seam/internal/sim/oracle"
 )
 
@@ -22,8 +23,8 @@ type clients struct {
 
 func newClients() clients { return clients{routes: directory.New()} }
 
-// A Call is one request, with all its attempts. It follows the protocol of
-// kv.proto, and every answer to it is judged.
+// A Call is one request, with all its attempts. It is retried by the Go client's
+// rules, and every answer to it is judged.
 type Call struct {
 	Request *seampb.Request
 	// Response is nil until the call is done. It may be an error.
@@ -35,8 +36,7 @@ type Call struct {
 	only     *Node
 	attempts int
 	deadline time.Duration
-	// inDoubt is set once an attempt at a write has had no definite answer.
-	inDoubt bool
+	retry    retry.State
 
 	read  *oracle.Read
 	write *oracle.Write
@@ -125,10 +125,10 @@ func (c *Cluster) forgetDeadRoute(key []byte) {
 func (call *Call) attempt() {
 	c, to := call.c, call.route()
 	call.attempts++
-	request := call.Request.CloneVT()
-	if request.Write != nil {
-		request.Write.Replay = call.inDoubt
+	if w := call.Request.Write; w != nil && call.attempts > 1 {
+		call.retry.Prepare(w, c.Clock())
 	}
+	request := call.Request.CloneVT()
 	over := false
 	end := func(response *seampb.Response) {
 		if !over {
@@ -159,12 +159,8 @@ func (call *Call) consider(response *seampb.Response) {
 		return
 	}
 	c.clients.routes.Learn(e.Route)
-	call.inDoubt = call.inDoubt || call.write != nil && e.Code == seampb.Error_UNKNOWN_OUTCOME
-	switch {
-	case e.GoodBirth != 0 && !call.inDoubt && c.now < call.deadline:
-		call.Request.Write.Born = e.GoodBirth // only ever later, so the oracle's bound still holds
-		call.attempt()
-	case e.Code > seampb.Error_UNKNOWN_OUTCOME, c.now >= call.deadline && !call.inDoubt:
+	switch verdict := call.retry.Failed(call.Request, e); {
+	case verdict != retry.Again, c.now >= call.deadline && !call.retry.InDoubt():
 		call.finish(response)
 	case e.Code == seampb.Error_REDIRECT && call.attempts < 3:
 		call.attempt()
@@ -184,7 +180,7 @@ func (call *Call) finish(response *seampb.Response) {
 		if err := call.write.Accepted(response); err != nil {
 			c.Failf("%s: %w", fields(call.Request), err)
 		}
-	case call.inDoubt || response.Error.Code == seampb.Error_UNKNOWN_OUTCOME:
+	case call.retry.InDoubt() || response.Error.Code == seampb.Error_UNKNOWN_OUTCOME:
 		c.counts.Doubts++
 	default:
 		call.write.Refused()

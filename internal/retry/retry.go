@@ -1,0 +1,66 @@
+// Package retry is the caller's half of applying a write once (R3): what each attempt
+// at a request carries, and which failures end it.
+//
+// Where and when to try again cannot make an answer wrong, and is left to the caller.
+// The Go client and the simulator's callers both use this, so the simulator tests the
+// decisions that users' programs make.
+package retry
+
+import "github.com/seamkv/seam/api/seampb"
+
+// Verdict is what follows from the failure of an attempt.
+type Verdict int
+
+const (
+	// Again means that another attempt is safe, and may succeed.
+	Again Verdict = iota
+	// Refused ends a request that has changed nothing, and never will.
+	Refused
+	// Unknown ends a write of which no attempt can tell whether it was applied.
+	Unknown
+)
+
+// State is what a request must remember between attempts. The zero State is before the first.
+type State struct {
+	doubt bool
+	// goodBirth is a range's word on when to be born, if its time has run ahead.
+	goodBirth int64
+}
+
+// InDoubt reports whether some attempt at a write may have been applied, or may yet be.
+// A caller that gives up must then report the outcome as unknown.
+func (s *State) InDoubt() bool { return s.doubt }
+
+// Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
+// is fixed by the first attempt that may have been applied, or by its caller if it is dated.
+func (s *State) Prepare(w *seampb.Write, now int64) {
+	if w.Replay = s.doubt; !s.doubt && !w.Dated {
+		w.Born = max(now, s.goodBirth)
+	}
+}
+
+// Unanswered takes an attempt that was sent, and whose answer will not be waited for.
+func (s *State) Unanswered(request *seampb.Request) { s.doubt = s.doubt || request.Write != nil }
+
+// Failed takes the failure of an attempt.
+func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
+	s.goodBirth = max(s.goodBirth, e.GoodBirth)
+	forgotten := request.Write.GetDated() && e.GoodBirth != 0 // another call may have applied it
+	if forgotten || e.Code == seampb.Error_UNKNOWN_OUTCOME {
+		s.Unanswered(request)
+	}
+	switch e.Code {
+	case seampb.Error_INVALID_ARGUMENT, seampb.Error_TOO_OLD, seampb.Error_FUTURE:
+		// An invalid write is final even after a doubtful attempt: a replay is
+		// evaluated only if no earlier attempt was applied, and then fences them.
+		return Refused
+	case seampb.Error_BAD_BIRTH, seampb.Error_REFUSED:
+		if s.doubt {
+			return Unknown
+		}
+		if e.Code == seampb.Error_REFUSED {
+			return Refused
+		}
+	}
+	return Again
+}
