@@ -429,3 +429,24 @@ See [damaged-disks.md](damaged-disks.md).
 ## A repair replaced a store that was only out of reach, and kept one that was gone (`TestStormsWithABadDisk`)
 
 The two ranked alike. The range ended with two of its three voters on one node's bad disk. A gone store now goes first.
+## A current scan could show a later write without an earlier one (`scan_keeps_real_time_order`, `TestRealTimeOrderAcrossKeys`)
+
+It read every range at the largest of their timestamps, and timestamps do not follow real time across ranges. See [scans.md](scans.md).
+
+## `seam del-range "$UNSET" "$UNSET"` erased every key (`TestDataCommands`, `TestOpenEndOfADeleteMustBeAskedFor`)
+
+An empty bound meant an open end, in the command and in the Go client. Both now want it asked for by name, and the command says how many keys went.
+An empty `--request-id` was a trap of the same kind, since it silently named nothing, and is refused too.
+
+## An etcd page looked like the end of its list (`TestCountStopsAThousandKeysPastTheLimit`, `TestAgainstModel`)
+
+With a limit, `count` stopped at the keys returned, which Kubernetes takes to mean that there are no more. And `RangeStream` sent the revision and
+`more` only after the chunk that filled the page. The model test had been written to excuse the first, and did not try the second.
+
+## A committed `Txn` could end in a retryable error (`TestResponseIsBoundedByTheNodesMemory`)
+
+Its response was found too large only after the write. That is now `Unknown`, with the revision in the message, in place of `ResourceExhausted`.
+
+## JavaScript rounded the timestamps in JSON (`TestDataCommands`)
+
+A number there is exact only up to 2^53, so a script that passed one back to `--at` read a slightly different moment. They are now strings.

@@ -306,3 +306,9 @@ By the same reader, from the diffs.
 | `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | B is no longer asked anything. |
 | `schedule1` and `schedule6` keep gossip and requests for votes from B | B can now learn from those that the split is committed, and the schedule needs it not to. The expected output is unchanged. |
 | `forgetful_majority_…`, `bug_floor_of_a_lost_store`, `bug_all_witnesses_gone`, `bug_merge_known_only_by_descriptor` print other status lines | Every voter that knows says whom the range waits for, and a replica now runs Raft while it waits. |
+## Additions for linearizable scans
+
+Nothing was loosened. The simulator's workload and the storms' each gained a caller that writes keys in turn while their span is scanned, so every
+seed now runs differently, and both judges gained the check across keys. The scenario `wide` gained a caller of snapshot scans, because its other
+scans are no longer relayed. The client's two tests of relays ask for snapshots for the same reason. The simulator's callers now follow the Go
+client's rules for retries, so a write that is not in doubt is born again at each attempt. See [scans.md](scans.md).

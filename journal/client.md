@@ -102,6 +102,8 @@ The ledger at 5,000 ops/s, with the node that led most ranges stopped for 3 s. T
 | SIGKILL, one run, which is the election alone | 880 | 27 |
 
 ## Scans
+These numbers are of what is now the snapshot scan; [scans.md](scans.md) has the linearizable one.
+
 Every operation on a span is one walk: cut it by the cached routes, keep up to 128 requests in flight, take the answers in order, and
 walk again whatever an answer left of its piece. The pieces tile the span by construction, so a stale cache costs only time.
 Over 2,000 ranges of 5 keys, on three nodes in one process: a current scan took 360-390 ms (570-980 ms from a client that began

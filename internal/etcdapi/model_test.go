@@ -3,8 +3,10 @@ package etcdapi_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -325,6 +328,9 @@ func send(t *testing.T, kv pb.KVClient, op *pb.RequestOp) (*pb.ResponseOp, int64
 	switch ctx := t.Context(); {
 	case op.GetRequestRange() != nil:
 		resp, err := kv.Range(ctx, op.GetRequestRange())
+		if err == nil {
+			checkStream(t, kv, op.GetRequestRange(), resp)
+		}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: resp}}, resp.GetHeader().GetRevision(), err
 	case op.GetRequestPut() != nil:
 		resp, err := kv.Put(ctx, op.GetRequestPut())
@@ -335,6 +341,24 @@ func send(t *testing.T, kv pb.KVClient, op *pb.RequestOp) (*pb.ResponseOp, int64
 	}
 	resp, err := kv.Txn(t.Context(), op.GetRequestTxn())
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, resp.GetHeader().GetRevision(), err
+}
+
+// checkStream requires the chunks of a RangeStream to add up to the answer to Range.
+func checkStream(t *testing.T, kv pb.KVClient, r *pb.RangeRequest, want *pb.RangeResponse) {
+	got := new(pb.RangeResponse)
+	stream, err := kv.RangeStream(t.Context(), r)
+	for err == nil {
+		var chunk *pb.RangeStreamResponse
+		if chunk, err = stream.Recv(); err == nil {
+			proto.Merge(got, chunk.RangeResponse)
+		}
+	}
+	if *realEtcd != "" && status.Code(err) == codes.Unimplemented { // for sorting and filters
+		return
+	}
+	if got.Header = want.Header; !errors.Is(err, io.EOF) || !proto.Equal(got, want) {
+		t.Fatalf("%v\nstreamed %v (%v)\nwant %v", r, got, err, want)
+	}
 }
 
 func dropHeaders(op *pb.ResponseOp) {
