@@ -1115,6 +1115,7 @@ type Fix struct {
 	// Names the fence. Random, or 0 in a SEAL that follows none.
 	Fence uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// FENCE: nanoseconds after which it lifts by itself. The node has a cap of its own.
+	// SEAL: nanoseconds for which its entry may be put off, unless a write comes.
 	Hold int64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
 	// SEAL: the timestamp that the range gave at the step before.
 	Since         int64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`

@@ -10,7 +10,7 @@ import (
 )
 
 // A current scan of several ranges needs an instant at which all of them stood still
-// (R21). Its caller notes each one's last, and then has each sealed: an empty entry
+// (R23). Its caller notes each one's last, and then has each sealed: an empty entry
 // raises last to the scan's timestamp, and applying it shows whether any write came
 // between. So the proof is the order of the log, whoever leads and whatever has split
 // or merged. A fence (fence.go) only makes it likely that no write did come.

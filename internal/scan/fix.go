@@ -32,7 +32,7 @@ type piece struct {
 }
 
 // Fix returns a timestamp that describes the spans as they all were at one instant
-// during the call (R21). None may be empty.
+// during the call (R23). None may be empty.
 //
 // It visits every range twice. The first visit notes the range's timestamp, and the
 // second raises it to the largest of them, and finds whether it has been written to
