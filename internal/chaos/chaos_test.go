@@ -60,6 +60,10 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 	playStorm(t, 3, 500, 4, 0, "lasting-cut", "lasting-delay", "lasting-firewall", "kill", "pause")
 }
 
+func TestStormOfMistakes(t *testing.T) {
+	playStorm(t, 3, 500, 3, 0, "clone", "swap-folders", "foreign-folder", "reuse-address", "new-cluster-at-old-address", "init-again")
+}
+
 // TestLostWritesAreCaught does what no promise covers: it puts every node back
 // to an old copy, and reboots them all.
 func TestLostWritesAreCaught(t *testing.T) {

@@ -28,7 +28,7 @@ type fault struct {
 	do      func(s strike) error
 }
 
-var faults = []fault{
+var faults = append([]fault{
 	{"kill", false, func(s strike) error { return s.outage(1, false) }},
 	{"kill-majority", false, func(s strike) error { return s.outage(s.majority(), false) }},
 	{"kill-all", false, func(s strike) error { return s.outage(len(s.nodes), false) }},
@@ -68,7 +68,7 @@ var faults = []fault{
 	{"lasting-cut", true, strike.lastingCut},
 	{"lasting-delay", true, strike.lastingDelay},
 	{"lasting-firewall", true, strike.lastingFirewall},
-}
+}, mistakes...)
 
 // FaultNames lists the faults that a storm can have.
 func FaultNames() []string {

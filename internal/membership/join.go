@@ -166,7 +166,13 @@ func (m *Membership) checkOutlived(p Peer) {
 	if yielded {
 		m.standing.Yield(p)
 	}
+	apart := id == nil && p.Cluster != "" && p.Cluster == m.ClusterID() && !m.standing.kin(p)
 	m.mu.Unlock()
+	if apart {
+		m.estranged.Do(func() {
+			m.cfg.Logger.Warn("a node is in another history of this cluster, since one of the two grew from an old copy of the founder's disk; they will not mix", "node", p.Addr)
+		})
+	}
 	if yielded {
 		m.saveVital()
 		m.fence.Do(func() { m.fenced <- ErrOutlived })

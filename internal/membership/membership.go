@@ -60,12 +60,14 @@ type Membership struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	view            atomic.Pointer[View]
-	identity        atomic.Pointer[Identity] // nil outside a cluster
-	detector        atomic.Pointer[detector] // likewise
-	joined          chan struct{}
-	fenced          chan error
-	fence, declined sync.Once
+	view     atomic.Pointer[View]
+	identity atomic.Pointer[Identity] // nil outside a cluster
+	detector atomic.Pointer[detector] // likewise
+	joined   chan struct{}
+	fenced   chan error
+	fence    sync.Once
+	// These are warnings that would otherwise be logged at every greeting.
+	declined, estranged sync.Once
 	// review asks for the open connections to be checked again.
 	review  chan struct{}
 	poke    chan struct{} // asks for a refresh ahead of the tick

@@ -8,13 +8,37 @@ import (
 	"github.com/seamkv/seam/internal/wire"
 )
 
-// Obsolete returns a committed descriptor which proves that the store has no use
-// for the replica, or nil (R7). Call it on the worker.
+// A Dismissal is the proof that a store has no use for one of its replicas (R7). Only
+// that replica can make one, and nothing else lets it be removed.
+type Dismissal struct {
+	of *Replica
+	// by is the committed descriptor that leaves it out, if that is known.
+	by *seampb.Descriptor
+}
+
+// Obsolete returns nil unless a committed descriptor dismisses the replica. Call it on the worker.
+func (r *Replica) Obsolete() *Dismissal {
+	if desc := r.dismissedBy(); desc != nil {
+		return &Dismissal{r, desc}
+	}
+	return nil
+}
+
+// Succeeded returns nil unless a message introduces a later replica of the range to
+// this store, which the range can have added only after removing this one.
+func (r *Replica) Succeeded(m *wire.Message) *Dismissal {
+	if m.Range == r.rangeID && m.To > r.id && m.Introduction != nil {
+		return &Dismissal{of: r}
+	}
+	return nil
+}
+
+// dismissedBy looks in the directory, which holds only this cluster's descriptors.
 //
 // It is not enough that the range was merged away. If the range that took its
 // keys is on this store, the merge may yet need this replica to commit; it goes
 // when that merge is applied here, or when a snapshot subsumes it.
-func (r *Replica) Obsolete() *seampb.Descriptor {
+func (r *Replica) dismissedBy() *seampb.Descriptor {
 	if r.removed() {
 		return r.desc()
 	}
@@ -45,13 +69,13 @@ func (r *Replica) collectIfObsolete() {
 }
 
 // Remove destroys the replica and clears its data, unless it is busy or pinned.
-// proof is from Obsolete, or nil if a later replica of the range was introduced
-// to this store. Call it exclusively, and commit the batch.
-func (r *Replica) Remove(b *mvcc.Batch, proof *seampb.Descriptor) (removed bool, err error) {
+// Call it exclusively, and commit the batch.
+func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err error) {
+	r.assert(proof.of == r, "removed on another replica's dismissal (R7)")
 	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
 		return false, nil
 	}
-	r.destroy(b, proof)
+	r.destroy(b, proof.by)
 	return true, r.clearData(b)
 }
 

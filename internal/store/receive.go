@@ -131,9 +131,10 @@ func (w *worker) step(from replica.Sender, m *wire.Message) {
 		w.stepAbsent(from, m)
 	case m.Control != nil || m.To == r.ID():
 		r.Step(from, m)
-	case m.To > r.ID() && m.Introduction != nil:
-		// The range removed this replica, and has since added the store again.
-		w.exclusively(func() error { return w.remove(r, nil) })
+	default:
+		if proof := r.Succeeded(m); proof != nil {
+			w.exclusively(func() error { return w.remove(r, proof) })
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func (w *worker) Collect(r *replica.Replica) {
 
 // remove runs exclusively. The keys are free at once: whatever is written to
 // them next is made durable after the clearing.
-func (w *worker) remove(r *replica.Replica, proof *seampb.Descriptor) error {
+func (w *worker) remove(r *replica.Replica, proof *replica.Dismissal) error {
 	s := w.store
 	removed, err := r.Remove(w.batch, proof)
 	if err != nil || !removed {
