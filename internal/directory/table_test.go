@@ -182,3 +182,15 @@ func BenchmarkLearn(b *testing.B) {
 		table.Learn(route(fmt.Sprintf("acct/%06d", i), fmt.Sprintf("acct/%06d", i+1), 1, term, 1))
 	}
 }
+
+func TestConfinedTableHoldsOneClustersRoutes(t *testing.T) {
+	of := func(cluster string, generation uint64) *seampb.Route {
+		return &seampb.Route{Range: &seampb.Descriptor{Cluster: cluster, Id: 1, Generation: generation}}
+	}
+	table := New()
+	table.Learn(of("ours", 9)) // from another history
+	table.Confine("ours")
+	if !table.Learn(of("ours", 1)) || table.Learn(of("theirs", 2)) {
+		t.Errorf("it holds %v", table.Lookup(nil))
+	}
+}

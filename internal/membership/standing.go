@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -110,13 +109,10 @@ func (s *Standing) Hear(records ...*Record) {
 }
 
 func (s *Standing) hear(r *Record) urgency {
-	was := s.record(r.GetStore())
-	change := s.roster.merge(cmp.Or(r, &Record{}))
-	if change == unchanged {
-		return change
-	}
+	was := s.record(r.Store)
+	change := s.roster.merge(r)
 	now := s.record(r.Store)
-	if now.gone() != was.gone() || len(now.Tenure.GetEndedIncarnations()) > 0 && now.Tenure.Incarnation != was.GetTenure().GetIncarnation() {
+	if now.gone() != was.gone() || len(now.Tenure.GetEndedIncarnations()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
 		s.vital = s.roster.position
 	}
 	switch holder := now.Tenure; {
@@ -127,6 +123,9 @@ func (s *Standing) hear(r *Record) urgency {
 		s.fenced = ErrOusted
 	case holder != nil && holder.Boot != s.self.Boot:
 		s.succeed(holder)
+	case !s.tenure.accountsFor(r.Tenure):
+		s.succeed(r.Tenure)
+		return urgent
 	}
 	return change
 }
@@ -189,8 +188,8 @@ func (s *Standing) kin(p Peer) bool {
 
 // Admit returns an error unless the two processes may exchange more than greetings.
 func (s *Standing) Admit(p Peer) error {
-	if s.kin(p) && p.Store != s.self.Store {
-		s.hear(&Record{Store: p.Store, Tenure: p.Credentials.GetTenure()})
+	if tenure := p.Credentials.GetTenure(); s.kin(p) && p.Store != s.self.Store && tenure.accountsFor(s.record(p.Store).Tenure) {
+		s.hear(&Record{Store: p.Store, Tenure: tenure})
 	}
 	return s.Check(p)
 }
@@ -206,6 +205,8 @@ func (s *Standing) Check(p Peer) error {
 		return fmt.Errorf("store %d was declared gone", p.Store)
 	case p.Store == s.self.Store, known.Tenure.GetBoot() != tenure.GetBoot() && known.Tenure.supersedes(tenure):
 		return fmt.Errorf("another process than the one at %s speaks for store %d", p.Addr, p.Store)
+	case !tenure.accountsFor(known.Tenure):
+		return fmt.Errorf("the process at %s has yet to learn what it succeeds as store %d", p.Addr, p.Store)
 	}
 	return nil
 }

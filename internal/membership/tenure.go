@@ -26,6 +26,11 @@ func (t *Tenure) ends(other *Tenure) bool {
 	return slices.Contains(t.GetEndedBoots(), other.GetBoot()) || slices.Contains(t.GetEndedIncarnations(), other.GetIncarnation())
 }
 
+// accountsFor reports whether t's holder has heard of other's incarnation, if there is one.
+func (t *Tenure) accountsFor(other *Tenure) bool {
+	return other == nil || t.GetIncarnation() == other.Incarnation || t.ends(other)
+}
+
 // supersedes puts a successor above its predecessor, however often that one restarts.
 func (t *Tenure) supersedes(old *Tenure) bool {
 	if later := t.ends(old); later != old.ends(t) {

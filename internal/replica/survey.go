@@ -19,7 +19,7 @@ const (
 	surveyResend = 200 * time.Millisecond
 	// maxSurveyShift bounds the doubling of surveyResend.
 	maxSurveyShift = 3
-	// aloneFor is how long a store that knows of no other gives them to find it.
+	// aloneFor is how long a sole voter gives the stores that it has forgotten to find it.
 	aloneFor = 3 * time.Second
 )
 
@@ -104,7 +104,8 @@ func (r *Replica) concludeSurvey() {
 	if s.missing = len(r.unsurveyed()); s.missing > 0 || r.superseded(r.meta.Start, s.generation) != nil {
 		return
 	}
-	if r.env.Cluster().Len() <= 1 && (r.env.Accompanied || !r.due(s.since+aloneFor)) {
+	// A sole voter may have brought in stores that nobody here has heard of.
+	if r.env.Cluster().Len() <= 1 && r.env.Accompanied || r.members().Voters().Len() == 1 && !r.due(s.since+aloneFor) {
 		return
 	}
 	s.passed = true

@@ -1,0 +1,92 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/testcluster"
+)
+
+func TestStoreFromAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	ours, theirs := testcluster.Start(t, testcluster.Config{Nodes: 1}), testcluster.Start(t, testcluster.Config{Nodes: 1})
+	ours.Stop(0)
+	theirs.Stop(0)
+	path := filepath.Join(ours.Dir(0), "store")
+	must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(theirs.Dir(0), "store"), path)))
+	n, err := node.Start(node.Config{Dir: ours.Dir(0), Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		n.Close()
+	}
+	if !errors.Is(err, store.ErrForeign) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// restoredFounder grows a cluster from one node to three, stops them all, and starts the
+// first on a copy from when it was alone, with the given --join list.
+func restoredFounder(t *testing.T, join func(c *testcluster.Cluster) []string) *testcluster.Cluster {
+	var seeds atomic.Pointer[[]string]
+	seeds.Store(new([]string))
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.Join = *seeds.Load()
+		}
+	}})
+	put := func(value string) {
+		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+	}
+	put("old")
+	c.Kill(0)
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	c.Restart(0)
+	c.Add()
+	c.Add()
+	c.WaitHealthy()
+	put("new")
+	seeds.Store(new(join(c)))
+	c.Kill(1)
+	c.Kill(2)
+	c.Wipe(0)
+	must(t, os.CopyFS(c.Dir(0), os.DirFS(backup)))
+	c.Restart(0)
+	return c
+}
+
+func TestFounderThatWasToldOfOneOtherNodeDoesNotServeAlone(t *testing.T) {
+	t.Parallel()
+	c := restoredFounder(t, func(c *testcluster.Cluster) []string { return c.Endpoints()[1:2] })
+	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+	defer cancel()
+	if got, err := connect(t, c.Endpoints()[:1], nil).Get(ctx, []byte("k")); err == nil {
+		t.Errorf("it answered %q", got.Value)
+	}
+}
+
+func TestHistoryOfAFounderThatServedAloneReplacesNothing(t *testing.T) {
+	t.Parallel()
+	c := restoredFounder(t, func(*testcluster.Cluster) []string { return nil })
+	alone, copied := connect(t, c.Endpoints()[:1], nil), c.Node(0).StoreID()
+	for _, key := range "zyxwvutsrqponm" { // its generations overtake the cluster's
+		must(t, alone.Split(t.Context(), []byte{byte(key)}))
+	}
+	c.Restart(1)
+	c.Restart(2)
+	eventually(t, "the copy to be set aside", func() bool { return c.Node(0).StoreID() != copied })
+	c.WaitHealthy()
+	for i := range 3 {
+		if got, err := connect(t, c.Endpoints()[i:i+1], nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+			t.Errorf("node %d: got %q, %v", i, got.Value, err)
+		}
+	}
+}
