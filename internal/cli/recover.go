@@ -114,6 +114,8 @@ func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, los
 			span.Warning, empty = "ALL ITS DATA IS LOST", append(empty, loss.Span)
 		case loss.Survivor.Outvoted:
 			span.Warning = "this replica's data was found to be wrong"
+		case loss.Survivor.Disputed:
+			span.Warning = "this replica's data differed from the others'"
 		case loss.Stale:
 			span.Warning = "this replica is known to be behind"
 		}

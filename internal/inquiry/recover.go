@@ -118,17 +118,18 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 	return best
 }
 
-// merit orders replicas that overlap. Those of one generation are of one range, and a
-// voter's log may hold acknowledged writes that no learner has.
+// merit orders replicas that overlap. Those of one generation are of one range, in which a
+// voter's log may hold acknowledged writes that no learner has. The older member wins a tie.
 func (s *survivor) merit() []uint64 {
 	d, sound, votes := s.Route.Range, uint64(1), uint64(0)
 	if s.Outvoted {
 		sound = 0
 	}
-	if m := d.OnStore(s.store); m != nil && !m.Learner {
+	m := d.OnStore(s.store)
+	if m != nil && !m.Learner {
 		votes = 1
 	}
-	return []uint64{sound, d.Generation, s.Applied, votes, s.store}
+	return []uint64{sound, d.Generation, s.Applied, votes, d.NextReplica - m.GetReplica(), s.store}
 }
 
 func (r *Recovery) lostSpans() (spans []keys.Span) {

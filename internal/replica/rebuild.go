@@ -131,7 +131,7 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 func succeed(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
 	layout, data := &wire.Layout{Range: desc, Incarnations: &wire.Incarnations{}}, eval.State{}
 	if old != nil {
-		data, layout.NextRangeId = old.data, old.layout.NextRangeId
+		data, layout.NextRangeId, layout.RequestMarks = old.data, old.layout.NextRangeId, old.layout.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
 	}
 	data.Last = max(data.Last, req.Now)
