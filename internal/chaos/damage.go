@@ -18,7 +18,7 @@ const (
 	// damageName is the fault that harms the files of one node. It is dealt only when named.
 	damageName = "damage"
 	// damageSetting makes memtables so small that a storm's data is flushed and compacted.
-	damageSetting = "node.memory=32MiB"
+	damageSetting = "node.memory=64MiB"
 	blockBytes    = 4096
 )
 

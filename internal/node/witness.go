@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -66,16 +67,19 @@ func retireWitness(dir string, id uint64) error {
 	return nil
 }
 
-// lastWitnessDir returns "" if no run has noted one.
+// lastWitnessDir returns "" if no run has noted one, or the note is damaged.
 func (n *Node) lastWitnessDir() (string, error) {
 	f, err := n.cfg.FS.Open(n.path(witnessFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		return "", nil
 	} else if err != nil {
 		return "", err
 	}
 	defer f.Close()
 	note, err := io.ReadAll(f)
+	if errors.Is(err, syscall.EIO) {
+		return "", nil
+	}
 	if dir, ok := strings.CutPrefix(string(note), witnessNote); ok {
 		return dir, err
 	}

@@ -66,6 +66,12 @@ func ofTheMedium(err error) bool {
 }
 
 func (f Folder) read(path string, offset, length int64) error {
+	if info, err := f.FS.Stat(path); err != nil {
+		return err
+	} else if info.IsDir() {
+		_, err := f.FS.List(path)
+		return err
+	}
 	file, err := f.FS.Open(path)
 	if err != nil {
 		return err
@@ -105,8 +111,18 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 		path = ""
 	} else if err != nil {
 		return "", err
+	} else {
+		f.explain(path, v)
 	}
 	return path, f.syncParent()
+}
+
+// explain leaves the cause in the folder if the disk allows, which also dates it.
+func (f Folder) explain(path string, v *Verdict) {
+	if note, err := f.FS.Create(f.FS.PathJoin(path, "CAUSE"), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = fmt.Fprintln(note, v.cause)
+		_ = note.Close()
+	}
 }
 
 func (f Folder) syncParent() error {

@@ -43,8 +43,14 @@ func TestOnlyThisDisksDamageCondemnsAStore(t *testing.T) {
 		disk      errorfs.InjectorFunc
 		condemned bool
 	}{
-		"damage":                {fmt.Errorf("%w: a hole", store.ErrCorrupt), reads("", nil), true},
-		"a lost sector":         {unread, reads(table, syscall.EIO), true},
+		"damage":        {fmt.Errorf("%w: a hole", store.ErrCorrupt), reads("", nil), true},
+		"a lost sector": {unread, reads(table, syscall.EIO), true},
+		"a lost folder": {&store.ReadError{Path: "data/store", Err: syscall.EIO}, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpList {
+				return syscall.EIO
+			}
+			return nil
+		}, true},
 		"a passing error":       {unread, reads("", nil), false},
 		"a volume that is away": {unread, reads("", syscall.EIO), false},
 		"a lack of memory":      {unread, reads(table, syscall.ENOMEM), false},

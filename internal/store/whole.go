@@ -37,7 +37,7 @@ func (s *Store) checkHalves(id uint64) error {
 // ReadError is a disk's failure to read. It may pass, or the place may be lost for good.
 type ReadError struct {
 	Path string
-	// Length is 0 if the file could not even be opened.
+	// Length is 0 if the file could not even be opened, or is a folder.
 	Offset, Length int64
 	Err            error
 }
@@ -75,11 +75,20 @@ func (w watchedFS) Stat(name string) (vfs.FileInfo, error) {
 	return info, err
 }
 
-func (w watchedFS) watch(name string, f vfs.File, err error) (vfs.File, error) {
+func (w watchedFS) List(dir string) ([]string, error) {
+	names, err := w.FS.List(dir)
+	w.check(dir, err)
+	return names, err
+}
+
+func (w watchedFS) check(name string, err error) {
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
 		w.fail(&ReadError{Path: name, Err: err})
 	}
-	if err != nil {
+}
+
+func (w watchedFS) watch(name string, f vfs.File, err error) (vfs.File, error) {
+	if w.check(name, err); err != nil {
 		return nil, err
 	}
 	return &watchedFile{File: f, path: name, fail: w.fail}, nil
