@@ -52,6 +52,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [operator-commands](operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
 | [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |
 | [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? |
+| [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 
 ## Knowing that it works

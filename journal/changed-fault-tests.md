@@ -312,3 +312,11 @@ Nothing was loosened. The simulator's workload and the storms' each gained a cal
 seed now runs differently, and both judges gained the check across keys. The scenario `wide` gained a caller of snapshot scans, because its other
 scans are no longer relayed. The client's two tests of relays ask for snapshots for the same reason. The simulator's callers now follow the Go
 client's rules for retries, so a write that is not in doubt is born again at each attempt. See [scans.md](scans.md).
+## Cut links, now that a third store relays
+
+| test | change |
+| --- | --- |
+| scripts `bug_all_witnesses_gone` and `repair_past_a_bad_learner`; the storm's `partition` | They say `partition`, which stops relayed batches too, as `cut` used to stop everything. The transcripts are the same. |
+| the storm's `cut link` and `full disk` | A cut may be one way, and may or may not be relayed around. A disk stays full across a restart, and may have used up its reserve. |
+| `TestMissedHeartbeatsStartTheClock` | It demanded that a store which answers only gossip stay silent for ever. It now demands that it be dead after `node.dead-after`. |
+| `TestProgressWhileFaultsLast`, which is new | With its three lasting faults alone it failed the storm's demand for one subsumption, which they do not provoke. It also has `kill` and `pause`, and the same seed and demands. |

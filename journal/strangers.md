@@ -40,6 +40,20 @@ chain. A stranger's HTTP connection serves one request, so the turns ration thos
 
 These options were weighed by argument, and only the chosen ones were built.
 
+## Under a flood
+
+Three nodes were allowed 2,048 descriptors each, so 256 places on each port. Strangers at the clients' own address dialed both ports again
+as soon as they were closed, from the clients' own process, on the nodes' four cores. Each row is 8 s; the first of two runs shared those cores with other work.
+
+| strangers | failed puts | slowest first put of a new client | slowest put of an established client |
+| --- | --- | --- | --- |
+| none | 0, 0 | 27 ms, 7 ms | 5 ms, 2 ms |
+| 6,000 that say nothing | 0, 0 | 4.1 s, 0.32 s | 123 ms, 9 ms |
+| 1,500 that begin handshakes | 0, 0 | 2.7 s, 1.3 s | 483 ms, 441 ms |
+
+A node's memory went from 46 to 87 MiB at most. We tried giving a connection only 20 ms for its first byte, to empty the kernel's queue
+sooner. That was worse: a real client got no put through in 10 s, presumably since it was too short of CPU to send its hello in time.
+
 ## What is left
 
 A stranger at the same address as a real client, more than 100 ms away, can have that client's handshake closed. With `--insecure`

@@ -11,7 +11,8 @@ import (
 // cut loses what crosses the links, each of which is a sender and a receiver.
 func (w *world) cut(links ...[2]uint64) {
 	w.lost = func(b *wire.Batch) bool {
-		return slices.Contains(links, [2]uint64{b.From, b.NextHop(b.From)}) || slices.Contains(links, [2]uint64{b.Via, b.To})
+		from, to := b.Hop()
+		return slices.Contains(links, [2]uint64{from, to}) || slices.Contains(links, [2]uint64{b.Via, b.To})
 	}
 }
 

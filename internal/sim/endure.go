@@ -39,7 +39,7 @@ var ordeals = []struct {
 	}},
 	{"slow node", func(c *Cluster, o *ordeal) {
 		o.away, o.limps = o.a, true
-		o.a.slowLinks = Delay{Usual: c.between(50*time.Millisecond, 2*time.Second)}
+		c.Slow(o.a, c.between(50*time.Millisecond, 2*time.Second))
 	}},
 	{"firewall", func(c *Cluster, o *ordeal) { o.away = o.a; c.Firewall(o.a) }},
 	{"hung disk", func(_ *Cluster, o *ordeal) {

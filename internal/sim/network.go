@@ -56,6 +56,12 @@ func (c *Cluster) Firewall(n *Node) (mend func()) {
 	return func() { n.firewalls-- }
 }
 
+// Slow delays each batch to or from a node by about so much.
+func (c *Cluster) Slow(n *Node, by time.Duration) (mend func()) {
+	n.slowLinks = Delay{Usual: by}
+	return func() { n.slowLinks = Delay{} }
+}
+
 func impair(from, to []*Node, count func(l *link, by int)) (mend func()) {
 	change := func(by int) {
 		for _, a := range from {
@@ -135,10 +141,8 @@ func (p *process) Send(b *wire.Batch) {
 		return
 	}
 	packet := Packet{p.node, to, b}
-	if b.Via == p.node.identity.id { // the rules have seen it already
-		if to != p.node { // or it is for an earlier store of this node, and nobody answers to that
-			c.carry(packet)
-		}
+	if b.Relayed { // the rules have seen it already
+		c.carry(packet)
 		return
 	}
 	if p.store != nil {

@@ -184,8 +184,9 @@ func (p *process) hears(from *process) bool {
 
 // takes is hears for a batch, which was sent to an address and may be for its last holder.
 func (p *process) takes(from *process, b *wire.Batch) bool {
+	_, to := b.Hop()
 	return p.member == nil || from != nil &&
-		b.NextHop(from.member.self.Store) == p.member.self.Store && p.hears(from) && !p.member.Shuns(b.From, b.FromIncarnation, b.FromBoot)
+		to == p.member.self.Store && p.hears(from) && !p.member.Shuns(b.From, b.FromIncarnation, b.FromBoot)
 }
 
 // nodeOf returns where a process's batches for a store go, or nil.

@@ -309,10 +309,9 @@ func (s *Store) carryOut(out *outcome) {
 func (s *Store) expireRounds(now time.Duration) {
 	c := &s.confirmer
 	var out outcome
-	timeout := confirmTimeout + s.env.Peers.Slack(s.env.Store)
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
-		if rd := c.rounds[id]; now >= rd.at+timeout {
+		if rd := c.rounds[id]; now >= rd.at+confirmTimeout+s.env.Peers.Slack(rd.store) {
 			delete(c.rounds, id)
 			out.giveUp(rd.store, rd.reads)
 		}

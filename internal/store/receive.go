@@ -25,7 +25,8 @@ func (s *Store) Receive(b *wire.Batch) {
 	if s.stopped.Load() {
 		return
 	}
-	if b.Via == s.env.Store {
+	if b.Via == s.env.Store && !b.Relayed {
+		b.Relayed = true
 		s.network.Send(b)
 		return
 	}

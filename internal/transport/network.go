@@ -31,10 +31,10 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 		if err := b.UnmarshalVT(frame); err != nil {
 			return err
 		}
-		if !travels(b, from, e.store) {
+		if sender, receiver := b.Hop(); sender != from || receiver != e.store {
 			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}
-		if b.Via == from && e.shuns(b) {
+		if b.Relayed && e.shuns(b) {
 			return nil
 		}
 		st.Receive(b)
@@ -48,14 +48,9 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 	}
 }
 
-// travels reports whether a link is on a batch's way.
-func travels(b *wire.Batch, from, to uint64) bool {
-	return (from == b.From || from == b.Via) && b.NextHop(from) == to
-}
-
 // Send queues a batch for the next store on its way. It never blocks, and may drop.
 func (n *Network) Send(b *wire.Batch) {
-	if to := b.NextHop(n.Endpoint.store); b.Bulk {
+	if _, to := b.Hop(); b.Bulk {
 		n.Bulk.Send(to, b)
 	} else {
 		n.Store.Send(to, b)

@@ -183,6 +183,8 @@ type Batch struct {
 	Greeting bool `protobuf:"varint,11,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	// The third store that passes the batch on, if the direct link is cut or being doubted.
 	Via uint64 `protobuf:"varint,70,opt,name=via,proto3" json:"via,omitempty"`
+	// It has done so. No batch is passed on twice.
+	Relayed bool `protobuf:"varint,74,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// How much older than echo the latest reading is that reached the sender directly,
 	// and if it is older, the store through which the latest came.
 	DirectLag int64  `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
@@ -352,6 +354,13 @@ func (x *Batch) GetVia() uint64 {
 		return x.Via
 	}
 	return 0
+}
+
+func (x *Batch) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 func (x *Batch) GetDirectLag() int64 {
@@ -1554,7 +1563,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xb6\x06\n" +
+	"\x18internal/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x19internal/wire/state.proto\"\xd0\x06\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1575,7 +1584,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bwatching\x18\n" +
 	" \x01(\bR\bwatching\x12\x1a\n" +
 	"\bgreeting\x18\v \x01(\bR\bgreeting\x12\x10\n" +
-	"\x03via\x18F \x01(\x04R\x03via\x12\x1d\n" +
+	"\x03via\x18F \x01(\x04R\x03via\x12\x18\n" +
+	"\arelayed\x18J \x01(\bR\arelayed\x12\x1d\n" +
 	"\n" +
 	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
 	"\theard_via\x18H \x01(\x04R\bheardVia\x12\x1c\n" +

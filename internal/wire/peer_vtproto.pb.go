@@ -45,6 +45,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Watching = m.Watching
 	r.Greeting = m.Greeting
 	r.Via = m.Via
+	r.Relayed = m.Relayed
 	r.DirectLag = m.DirectLag
 	r.HeardVia = m.HeardVia
 	r.Exhausted = m.Exhausted
@@ -505,6 +506,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.Exhausted != that.Exhausted {
+		return false
+	}
+	if this.Relayed != that.Relayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1037,6 +1041,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Relayed {
+		i--
+		if m.Relayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Exhausted {
 		i--
@@ -2465,6 +2481,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Exhausted {
 		n += 3
 	}
+	if m.Relayed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3473,6 +3492,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Exhausted = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Relayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6913,6 +6952,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Exhausted = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Relayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

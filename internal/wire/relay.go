@@ -1,9 +1,12 @@
 package wire
 
-// NextHop returns the store to which the holder of a batch passes it.
-func (b *Batch) NextHop(holder uint64) uint64 {
-	if b.Via != 0 && b.Via != holder {
-		return b.Via
+// Hop returns the two ends of the link that the batch is to cross next, or has just crossed.
+func (b *Batch) Hop() (from, to uint64) {
+	switch {
+	case b.Via == 0:
+		return b.From, b.To
+	case b.Relayed:
+		return b.Via, b.To
 	}
-	return b.To
+	return b.From, b.Via
 }

@@ -37,7 +37,7 @@ func (a *args) packets() *hold {
 
 func (s *Script) holdCommand(verb string, a *args) bool {
 	switch verb {
-	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall":
+	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall", "slow":
 		name := a.word()
 		require(s.holds[name] == nil, "%q is in use", name)
 		s.holds[name] = s.newHold(verb, a)
@@ -103,6 +103,8 @@ func (s *Script) newHold(verb string, a *args) *hold {
 		n := a.node()
 		n.Hush(uint64(a.number()))
 		h.release = func() { n.Hush(0) }
+	case "slow":
+		h.release = s.Slow(a.node(), a.duration())
 	case "firewall":
 		h.release = s.Firewall(a.node())
 	case "cut", "partition":

@@ -32,6 +32,7 @@
 //	hush NAME NODE N       keeps gossip about range N from it
 //	cut NAME A,B C         cuts those links both ways; "A,B > C" loses only that direction
 //	partition NAME A,B C   the same, and no other node can relay between them
+//	slow NAME NODE DURATION  delays each batch to or from it
 //	firewall NAME NODE     keeps all but gossip from it
 //
 // Meanwhile:
