@@ -71,6 +71,9 @@ A move takes four entries where it took three.
 - The list of stores that a range waits for was part of the published view, and applying a record changed it. So a view was
   published in the middle of applying, before the engine had the data. One seed in 600 crashed on it, by luck: it could as well have
   answered wrongly. The list is no longer in the view.
+- Reading the code against the model found two more. A store answered a survey from what it had applied, though its log had
+  committed a newer descriptor, as it often has just after a restart. And a leader that lacked only the news that a record was
+  committed kept its term for ever, since only a replica with no leader hears such news.
 
 ## Why 200,000 seeds had missed it
 

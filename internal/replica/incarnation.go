@@ -94,6 +94,14 @@ func (r *Replica) applyRecord(record *wire.Incarnations) {
 	}
 }
 
+// giveUpLeading ends a term that has committed nothing, and has no quorum to. A leader
+// cannot be told what is committed, and may lack just the record that would give it one.
+func (r *Replica) giveUpLeading() {
+	if r.leads() && !r.raft.leader.quorum && r.host.Now() >= r.raft.leader.since+commitOverdue {
+		r.abdicate(0)
+	}
+}
+
 // tellCommitted puts the commit position in a message between replicas that have no leader.
 func (r *Replica) tellCommitted(m *wire.Message) {
 	m.Commit = r.meta.Commit

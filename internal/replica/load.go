@@ -94,6 +94,7 @@ func (r *Replica) alignLog() {
 		batch.Reset(r.log, r.applied.index, r.applied.term)
 	}
 	r.meta.Commit = max(r.meta.Commit, r.applied.index)
+	r.gate.committed.Store(r.meta.Commit)
 	r.raiseTerm(r.applied.term)
 	batch.SetMeta(r.log, r.meta)
 }

@@ -34,7 +34,9 @@ func (r *Replica) Step(from Sender, m *wire.Message) {
 	case m.Kind == wire.Message_NOTICE:
 		r.stepNotice(m)
 	case !r.leads():
-		r.hearCommitted(m)
+		if r.hearCommitted(m); m.From == r.raft.lead && m.Kind == wire.Message_POKE {
+			r.forgetLeader() // it no longer thinks that it leads
+		}
 	case m.Kind == wire.Message_POKE:
 		r.heartbeat(m.From)
 	case m.Kind == wire.Message_ADVANCE:

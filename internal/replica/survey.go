@@ -118,6 +118,10 @@ func (r *Replica) concludeSurvey() {
 	r.recount()
 }
 
+// Applying reports whether the replica has yet to apply entries that it knows to be
+// committed, and so may know of a newer descriptor than it shows. It may be called from anywhere.
+func (r *Replica) Applying() bool { return r.gate.committed.Load() > r.View().Applied }
+
 // AnswerSurvey returns a store's answer for a range. local holds the descriptors
 // that its replicas and tombstones have, which the directory may have let go of.
 func (e *Env) AnswerSurvey(rangeID uint64, q *wire.Survey, local ...*seampb.Descriptor) *wire.Message {

@@ -94,6 +94,7 @@ func (r *Replica) doChores() (idle bool) {
 	r.checkHandOver()
 	if !r.serving() {
 		r.learnChange()
+		r.giveUpLeading()
 		return false
 	}
 	if !l.quorum || r.outlived() {

@@ -99,7 +99,7 @@ func (w *rewind) reassemble(bystander *Node) {
 	c := w.c
 	w.ended = true
 	// Nothing can save what a range's only voter has forgotten.
-	if slices.ContainsFunc(c.Ranges(), hasSoleVoter) || w.restored.retired {
+	if slices.ContainsFunc(c.Ranges(), hasSoleVoter) || w.restored.retired || c.young && w.restored.process == nil {
 		w.restart(w.stale)
 		return
 	}

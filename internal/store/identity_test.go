@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/wire"
 )
 
@@ -99,5 +101,29 @@ func TestSurveyGoesOnUntilTheStoresKnowOfTheSameStores(t *testing.T) {
 	c.run(10 * time.Second)
 	if response := s.get("a"); response.Error == nil {
 		t.Fatalf("it took itself for the range: %v", response)
+	}
+}
+
+// A store that has just restarted shows the descriptor that its engine kept, which may be
+// older than what its log has committed.
+func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
+	c := newStepped(t)
+	s, asker := c.stores[1], c.stores[0].ID()
+	w, r := s.workerOf(replica.FirstRange), s.index.get(replica.FirstRange)
+	answered := func() bool {
+		w.outbox = nil
+		w.answerSurvey(asker, replica.FirstRange, &wire.Survey{})
+		return len(w.outbox) > 0
+	}
+	if c.run(time.Second); !answered() {
+		t.Fatal("an idle store did not answer")
+	}
+	v := r.View()
+	entry := &wire.Entry{Term: v.Term}
+	r.Step(replica.Sender{Store: asker}, &wire.Message{
+		Type: uint32(raftpb.MsgApp), From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied, Commit: v.Applied + 1, Entries: []*wire.Entry{entry},
+	})
+	if r.Advance(); answered() {
+		t.Error("it answered with a committed entry unapplied")
 	}
 }

@@ -170,6 +170,9 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	}
 	var held *seampb.Descriptor
 	if r := s.index.holder(q.Start); r != nil {
+		if r.Applying() {
+			return // it will be asked again
+		}
 		held = r.View().Layout.GetRange()
 	}
 	w.Send(asker, s.env.AnswerSurvey(rangeID, q, grave.Proof, held))
