@@ -33,10 +33,12 @@ type Call struct {
 	c    *Cluster
 	then func(*seampb.Response)
 	// only is the one node to ask, if the call is not routed.
-	only     *Node
-	attempts int
-	deadline time.Duration
-	retry    retry.State
+	only            *Node
+	attempts        int
+	began, deadline time.Duration
+	retry           retry.State
+	// repeats is set if an earlier call has had the answer.
+	repeats bool
 
 	read  *oracle.Read
 	write *oracle.Write
@@ -78,11 +80,14 @@ func unanswered() *seampb.Response {
 }
 
 func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) *Call {
-	call := &Call{Request: request, c: c, then: then}
+	call := &Call{Request: request, c: c, then: then, began: c.now}
 	c.clients.active++
 	if w := request.Write; w != nil {
 		c.clients.nonces++
 		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
+		if c.config.WrongClock && c.chance(0.02) {
+			w.Born += int64(c.wrongBy())
+		}
 		call.write = c.history.BeginWrite(w)
 	} else if request.Read != nil {
 		call.read = c.history.BeginRead(request.Read)
@@ -174,7 +179,7 @@ func (call *Call) finish(response *seampb.Response) {
 	call.Response = response
 	c.clients.active--
 	switch {
-	case call.write == nil:
+	case call.write == nil, call.repeats && response.Error != nil:
 	case response.Error == nil:
 		c.counts.Writes++
 		if err := call.write.Accepted(response); err != nil {
@@ -238,7 +243,7 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 	case e.GetCode() == seampb.Error_INVALID_ARGUMENT && call.only == nil:
 		return errors.New("the request was valid")
 	case e != nil:
-		return call.c.watch.checkDescriptor(e.Route.GetRange())
+		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
 	case call.read != nil:
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)

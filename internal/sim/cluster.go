@@ -33,6 +33,8 @@ type Config struct {
 	PatrolShare time.Duration
 	// CheckEvery is how often every replica is looked over.
 	CheckEvery time.Duration
+	// WrongClock gives one node, and some callers, clocks that are wrong by years.
+	WrongClock bool
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log
@@ -99,6 +101,7 @@ type Cluster struct {
 	spy     func(Packet)
 	history *oracle.History
 	clients clients
+	clock   wrongClock
 	watch   watch
 	operator
 	sizes sizes
@@ -130,6 +133,9 @@ func New(config Config) *Cluster {
 	defer c.catch()
 	for range c.config.Nodes {
 		c.Add()
+	}
+	if config.WrongClock {
+		c.chooseWrongClock()
 	}
 	c.Nodes[0].act(func(p *process) {
 		if err := c.found(p); err != nil {

@@ -60,6 +60,7 @@ func (s *storm) crash(n *Node) func() {
 
 // restart starts a node, which now and then crashes again as it recovers.
 func (s *storm) restart(n *Node) {
+	s.resetClock(n)
 	if n.process == nil && !n.retired && s.c.chance(0.15) {
 		s.restartOnCrash(n)
 		n.CrashAt(s.c.rnd.IntN(12), s.anyCrash(), false)
@@ -178,6 +179,10 @@ func (s *storm) fullDisk(n *Node) func() {
 }
 
 func (s *storm) clockJump(n *Node) func() {
+	if wrong := s.c.clock.node; wrong != nil {
+		wrong.Skew = s.c.wrongBy()
+		return func() { wrong.Skew = 0 }
+	}
 	n.Skew = pick[time.Duration](s.c, 1, -1) * s.c.between(10*time.Millisecond, time.Hour)
 	return func() { n.Skew = 0 }
 }

@@ -39,6 +39,9 @@ func (c *Cluster) Heal() {
 			c.require(&seampb.Request{Write: &seampb.Write{Key: []byte(c.config.Keys[i]), Mutation: &seampb.Mutation{}}})
 		}
 	}
+	if c.config.WrongClock {
+		c.requireOneTime()
+	}
 	c.Verify()
 	c.compareReplicas()
 }

@@ -91,6 +91,9 @@ func (c *Cluster) checkStore(n *Node) error {
 		if holdsData(info) {
 			owners = append(owners, info.Route.Range)
 		}
+		if err := c.checkTime(info); err != nil {
+			return err
+		}
 	}
 	sortByStart(owners)
 	for i, d := range owners {

@@ -21,7 +21,7 @@ const (
 
 	// epoch is the wall clock when a run begins. It is round, so that a timestamp
 	// can be read as virtual time.
-	epoch = int64(1e15)
+	epoch = int64(1e18)
 )
 
 var otherWork = Work{Loop: -1}

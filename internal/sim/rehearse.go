@@ -20,7 +20,7 @@ func (c *Cluster) Rehearse(without *Node) {
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
 	r := newCluster(config)
-	r.history = c.history.Fork()
+	r.history, r.config.WrongClock = c.history.Fork(), false
 	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
 	kind := pick(c, LoseWrites, PowerLoss)
 	twins := make(map[*Node]*Node)

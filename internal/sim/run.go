@@ -34,6 +34,9 @@ func Run(seed uint64, log Log) Result {
 	if config.Damage = damages(seed); config.Damage {
 		config.Nodes = max(config.Nodes, placement.Replication) // or the one bad disk would be a majority
 	}
+	if seed%4 == 3 && !config.Mistakes && !config.Damage {
+		config = withWrongClock(config)
+	}
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm

@@ -54,6 +54,9 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 	if c.config.Mistakes {
 		s.addMistakes()
 	}
+	if c.config.WrongClock {
+		s.faults = append(s.faults, slices.Repeat([]fault{{"wrong clock at start", 1, (*storm).restartWrong}}, 1+len(s.faults)/5)...)
+	}
 	return s
 }
 

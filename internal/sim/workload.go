@@ -56,6 +56,9 @@ func (w *workload) start() {
 	w.repeat(pick[time.Duration](w.c, 10, 30)*w.reads, w.scanSpan)
 	w.repeat(w.writes, w.write)
 	w.repeat(w.changes, w.change)
+	if w.c.config.WrongClock {
+		w.repeat(time.Second, w.pushTime)
+	}
 }
 
 // repeat runs fn at random times, with the odd lull in which ranges fall asleep.
@@ -189,12 +192,20 @@ func (w *workload) send(write *seampb.Write, then func()) {
 	if w.writing >= maxWriting || w.stopped {
 		return
 	}
-	// A write with a request ID can be retried for ever, so it never stays in doubt.
+	// A write with a request ID can be retried until that expires, so it seldom stays in doubt.
+	if w.c.config.WrongClock && w.c.history.Doubts(write.Key) >= 2*maxDoubts {
+		return
+	}
 	if w.c.chance(0.2) || w.c.history.Doubts(write.Key) >= maxDoubts {
 		write.RequestId = fmt.Append(nil, "request ", w.c.clients.nonces)
+		write.Dated = w.c.config.WrongClock && w.c.chance(0.3)
 	}
 	w.writing++
-	w.c.Do(&seampb.Request{Write: write}, w.patience(), func(response *seampb.Response) {
+	var call *Call
+	call = w.c.Do(&seampb.Request{Write: write}, w.patience(), func(response *seampb.Response) {
+		if w.c.config.WrongClock && len(write.RequestId) > 0 && response.Error == nil {
+			w.repeatLater(call)
+		}
 		w.writing--
 		w.remember(response)
 		if len(response.Resume) > 0 {

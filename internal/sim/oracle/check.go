@@ -149,7 +149,7 @@ func (r *replay) step(w world, p point, yield func(world)) {
 }
 
 func (r *replay) couldApply(w *Write, by int64) bool {
-	return by > w.floors[r.key-w.first] && (len(w.write.RequestId) > 0 || by > w.write.Born)
+	return by > w.floors[r.key-w.first] && by > w.write.Born
 }
 
 // applyEach yields w after each one write in doubt that would change it.
