@@ -49,6 +49,7 @@ var Drills = []Scenario{
 	{"corrupt", "a damaged log, table, snapshot and replica are each found and replaced", drill(corruptDrill)},
 	{"clocks", "clocks jump by an hour, both ways (needs Go and the source)", drill(func() Script { return clockDrill(someClocks) })},
 	{"clocks-all", "the same with every clock at once, so that the cluster's follows", drill(func() Script { return clockDrill(allClocks) })},
+	{"clocks-storm", "a storm with one clock wrong by years, also at start-up, while request IDs expire", drill(clockStorm)},
 }
 
 func drill(script func() Script) func(bool) Script { return func(bool) Script { return script() } }

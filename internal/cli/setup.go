@@ -46,7 +46,7 @@ that they are in none.`,
 		}
 		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if most --join nodes are silent, or another cluster knows their addresses")
+	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if most --join nodes are silent, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }
 

@@ -35,6 +35,8 @@ const (
 	silentPatience = 8 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
 	surveyWidth = 64
+	// aheadAtMost is how far a founder's clock may be ahead of every other node's.
+	aheadAtMost = 10 * time.Second
 )
 
 var (
@@ -44,6 +46,8 @@ var (
 	ErrContested = errors.New("another init is under way")
 	// ErrSilentSeeds means that the node's seeds may be in a cluster.
 	ErrSilentSeeds = errors.New("most --join nodes do not answer, and may be in a cluster already")
+	// ErrClockAhead means that the founder would start the cluster's time in the future.
+	ErrClockAhead = errors.New("this node's clock is ahead of all the others")
 	// ErrSought means that the node, or one beside it, may be a wiped member of a cluster.
 	ErrSought = errors.New("these nodes may belong to a cluster already")
 )
@@ -57,12 +61,15 @@ type Founding struct {
 }
 
 // Found starts a new cluster. With force it takes silent seeds to be absent, and
-// does not mind that another cluster knows these addresses.
+// minds neither that another cluster knows these addresses, nor the others' clocks.
 func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 	m.founding.Lock()
 	defer m.founding.Unlock()
 	p, err := m.survey(ctx, force)
 	if err != nil {
+		return Founding{}, err
+	}
+	if err := p.checkClock(); err != nil && !force {
 		return Founding{}, err
 	}
 	if err := m.claimAll(ctx, p.present, force); err != nil {
@@ -86,6 +93,7 @@ type poll struct {
 	present  map[uint64]string // each store that was reached, this one included
 	answered map[string]uint64 // the store at each address that answered
 	silent   map[string]bool   // the others that have ever seemed to be occupied
+	leads    []time.Duration   // of this node's clock over each other's, or a little less
 	taken    bool              // some node that answered is in a cluster
 }
 
@@ -106,6 +114,15 @@ func (p *poll) doubt() error {
 		return nil
 	}
 	return fmt.Errorf("%w (%s)", ErrSilentSeeds, strings.Join(missing, ", "))
+}
+
+// checkClock stands in for the vote on the time, which the founder's store cannot hold
+// before it has given out its first timestamps.
+func (p *poll) checkClock() error {
+	if len(p.leads) == 0 || slices.Min(p.leads) <= aheadAtMost {
+		return nil
+	}
+	return fmt.Errorf("%w, by %v: set it right, or run init on another node", ErrClockAhead, slices.Min(p.leads).Round(time.Second))
 }
 
 // isAbsent reports whether a greeting failed because no node runs at the address:
@@ -165,6 +182,7 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 			tried[addr] = true
 			wg.Go(func() {
 				slots <- struct{}{}
+				asked := time.Now()
 				peer, w, err := m.greet(ctx, addr, new(Greeting))
 				<-slots
 				mu.Lock()
@@ -172,6 +190,9 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 				if err == nil {
 					p.answered[addr], p.present[peer.Store] = peer.Store, addr
 					p.taken = p.taken || w.Identity != nil
+					if peer.Store != p.self {
+						p.leads = append(p.leads, asked.Sub(time.Unix(0, w.Wall)))
+					}
 					visit(w.Contacts)
 				} else if !isAbsent(err) {
 					p.silent[addr] = true

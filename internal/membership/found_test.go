@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 )
 
 // notANode returns a host whose port treats each connection in a given way, or is closed.
@@ -60,5 +61,21 @@ func TestFoundingWithMissingSeeds(t *testing.T) {
 	}
 	for range cases {
 		<-done
+	}
+}
+
+func TestFounderMustNotBeAheadOfEveryOtherClock(t *testing.T) {
+	for _, c := range []struct {
+		leads []time.Duration
+		want  error
+	}{
+		{nil, nil},
+		{[]time.Duration{time.Hour, 0}, nil},
+		{[]time.Duration{-time.Hour, -time.Hour}, nil},
+		{[]time.Duration{time.Hour, time.Minute}, ErrClockAhead},
+	} {
+		if err := (&poll{leads: c.leads}).checkClock(); !errors.Is(err, c.want) {
+			t.Errorf("ahead by %v: got %v", c.leads, err)
+		}
 	}
 }

@@ -143,6 +143,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 	m.mu.Lock()
 	w := m.standing.Welcome(peer, g, time.Now())
 	m.mu.Unlock()
+	w.Wall = time.Now().UnixNano()
 	if m.saveVital() == nil || !w.Identity.complete() {
 		c.Send(w)
 	}

@@ -872,7 +872,9 @@ type Welcome struct {
 	// What the listener knows of the dialer's store, if they are in one cluster.
 	Yours *Record `protobuf:"bytes,5,opt,name=yours,proto3" json:"yours,omitempty"`
 	// From a node in no cluster: one that it may belong in.
-	SoughtBy      string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
+	SoughtBy string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
+	// The listener's wall clock, in Unix nanoseconds.
+	Wall          int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *Welcome) GetSoughtBy() string {
 		return x.SoughtBy
 	}
 	return ""
+}
+
+func (x *Welcome) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
 }
 
 // Cursor is a position in one run of a node's changes. Each side of the news
@@ -1152,13 +1161,14 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\x12\x14\n" +
 	"\x05addrs\x18\x05 \x03(\tR\x05addrs\x12\x16\n" +
 	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
-	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\"\xd3\x01\n" +
+	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\"\xe7\x01\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
 	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x120\n" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
-	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\"L\n" +
+	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
+	"\x04wall\x182 \x01(\x10R\x04wall\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +

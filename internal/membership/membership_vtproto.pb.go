@@ -276,6 +276,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.ClaimGranted = m.ClaimGranted
 	r.Yours = m.Yours.CloneVT()
 	r.SoughtBy = m.SoughtBy
+	r.Wall = m.Wall
 	if rhs := m.Contacts; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -749,6 +750,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.SoughtBy != that.SoughtBy {
+		return false
+	}
+	if this.Wall != that.Wall {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1627,6 +1631,14 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Wall != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Wall))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.SoughtBy) > 0 {
 		i -= len(m.SoughtBy)
 		copy(dAtA[i:], m.SoughtBy)
@@ -2129,6 +2141,9 @@ func (m *Welcome) SizeVT() (n int) {
 	l = len(m.SoughtBy)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Wall != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4275,6 +4290,16 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SoughtBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)
+			}
+			m.Wall = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wall = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6701,6 +6726,16 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SoughtBy = stringValue
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)
+			}
+			m.Wall = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wall = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,8 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 		return nil, status.Error(codes.AlreadyExists, err.Error())
 	case errors.Is(err, membership.ErrSilentSeeds), errors.Is(err, membership.ErrSought):
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	case errors.Is(err, membership.ErrClockAhead):
+		return nil, status.Error(codes.OutOfRange, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
