@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/settings"
 	"github.com/seamkv/seam/internal/testcluster"
 )
 
@@ -177,5 +178,25 @@ func TestAddsApplyOnceWhileNodesDie(t *testing.T) {
 	wg.Wait()
 	if got, err := c.Get(ctx, key); err != nil || string(got.Value) != strconv.FormatInt(added.Load(), 10) {
 		t.Errorf("%d adds made %s: %v", added.Load(), got.Value, err)
+	}
+}
+
+func TestDatedWriteNeverAppliesTwice(t *testing.T) {
+	t.Parallel()
+	brief := func(s *settings.Settings) { s.RequestKeep = time.Second }
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: brief}), t.Context()
+	c, key := clientOf(t, cluster.Endpoints()...), []byte("balance")
+	id := client.DatedRequestID("rent", c.Now())
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		r, err := c.Add(ctx, key, 70, id)
+		if errors.Is(err, client.ErrUnknownOutcome) {
+			break
+		}
+		if err != nil || r.Total != 70 || time.Now().After(deadline) {
+			t.Fatalf("got %d, %v", r.Total, err)
+		}
+	}
+	if r, err := c.Get(ctx, key); err != nil || string(r.Value) != "70" {
+		t.Errorf("the key holds %q (%v)", r.Value, err)
 	}
 }

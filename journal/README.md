@@ -20,7 +20,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
 | [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
-| [clocks](clocks.md) | What should a clock that jumps cost? |
+| [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
+| [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
+| [halting](halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 
 ## Speed

@@ -450,3 +450,16 @@ Its response was found too large only after the write. That is now `Unknown`, wi
 ## JavaScript rounded the timestamps in JSON (`TestDataCommands`)
 
 A number there is exact only up to 2^53, so a script that passed one back to `--at` read a slightly different moment. They are now strings.
+
+## Clocks could expire a request ID, push time ahead and break scans (`TestNoClockExpiresARequestID`, `clock_pushed_by_a_reader`, `clock_fast_at_start`, `clock_left_in_the_future`)
+
+A caller's word on a timestamp was believed, and so was a clock that had only one other to outvote it. The storms missed it: their clocks were wrong by an hour at most, and their
+request IDs never expired. See [clocks.md](clocks.md).
+
+## An add applied twice (`TestNamedWriteThatOutlivesItsRecordIsRefused`, `TestRepeatedBatchEndsTheStream`)
+
+Once because [its retry outlived its record](request-ids.md), and once because [a proxy repeated its frame](exactly-once.md).
+
+## An unknown kind of entry was skipped (`TestReplicaHaltsAtAnEntryThatItCannotApply`)
+
+Replicas of two versions would have differed in silence. See [halting.md](halting.md).

@@ -320,3 +320,13 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | the storm's `cut link` and `full disk` | A cut may be one way, and may or may not be relayed around. A disk stays full across a restart, and may have used up its reserve. |
 | `TestMissedHeartbeatsStartTheClock` | It demanded that a store which answers only gossip stay silent for ever. It now demands that it be dead after `node.dead-after`. |
 | `TestProgressWhileFaultsLast`, which is new | With its three lasting faults alone it failed the storm's demand for one subsumption, which they do not provoke. It also has `kill` and `pause`, and the same seed and demands. |
+
+## A caller can no longer push a range an hour ahead
+
+| test | change |
+| --- | --- |
+| `timestamps_across_splits_and_merges` | It pushed `last` an hour ahead with a read, which was [a bug](clocks.md) and is now refused. It pushes 490 ms, and catches the same mutants. |
+| `bug_recent_read_ahead_of_the_clock` | The same. A second part gets the hour from three wrong clocks, and adds a restart. |
+| `bug_fast_clock` | The history now outlives the leap, so the script waits until the horizon is in the future before it puts the clocks right. |
+| `TestFastClockThatCannotBeOutvotedKnowsIt` | The fast clock now gives way. `TestEarlierOfTwoNewClocksIsTaken` demands that. |
+| the random storms | One seed in four gains a wrong clock, expiring request IDs and three checks. In those, only that clock jumps, and a key with six writes in doubt gets no more. |

@@ -1,27 +1,60 @@
-# What a clock that jumps should cost
+# What a wrong clock may cost
 
-No answer depends on a clock, but a read at a timestamp is refused if that looks too old or too new. In the drill `clocks`, 15% of the follower reads were refused (15.4% when I ran it again).
+The cluster's clock goes forwards only on the word of two machines, and takes the earlier of two that disagree. It never falls more than half a second
+behind a committed timestamp. No range is raised more than half a second past it, whatever a caller claims.
 
-**Why.** The cluster's clock was the median of three, so it ignored one machine's jump and followed two. The ledger reads at timestamps that it was given
-2 to 5 s before. From the code, three things then go wrong:
+## The problems
 
-1. **Forwards:** those timestamps are suddenly an hour old, and refused although the data is there. Leaders then raise their horizons, which drops the
-   history, and the request IDs of that hour, before their time.
-2. **Backwards:** a timestamp from one range is an hour in the future for any other whose `last` is lower.
-3. **Forwards and back** is the second case for a whole hour, since timestamps never fall. The drill ends 6 s into it, and so hid most of the cost.
+No answer depends on a clock, but timestamps never fall, so one that is too late cannot be taken back.
 
-**A clock that never goes back** would cure the last two. But one mistake would then put the cluster ahead for good, and a caller who reads at its own
-wall clock would be told that that is too old. It was not built.
+- **One read moved every range a day ahead.** A scan must raise each range to the latest one's time, so a caller could mark a timestamp as `confirmed`, and was believed.
+  A minute after a write, a read at two seconds ago gave the old value, and no history was collected.
+- **A clock that started a year ahead broke scans for a year.** With the third node down, nothing outvoted it. Its range was then further from the others than a scan could raise them.
+- **One slow clock expired a request ID.** That has [its own page](request-ids.md).
+- Earlier, in the drill `clocks`, two clocks that jumped got 15% of the follower reads refused, and aged the history by an hour.
 
-**What was built** (`peers/clock.go`):
+## Evidence that a range may be raised
 
-- Each batch already carries its sender's wall and monotonic clocks, so a jump can be seen exactly. For ten minutes, a clock that has jumped counts as a vote for the
-  time so far, unless all the clocks agree. My first thought was to take its vote away. Then one node that restarted with a wrong clock would have ruled two that had just been put right.
-- When the cluster's clock does leap forwards, history and request IDs go on ageing by the monotonic clock.
-- When it is set back, a timestamp up to the latest that it ever showed is not "in the future". The read raises the range's `last`, as any read ahead of it does (R1).
+| Option | Verdict |
+| --- | --- |
+| A smaller allowance for `confirmed` | A caller repeats it, and ranges that are further apart still cannot be scanned. |
+| A signed timestamp, which the caller passes on | The etcd API has only a bare revision to pass on. |
+| Stores tell each other the highest `last`, and allow reads up to it | Scans work. But in a range that is ahead, "two seconds ago" stays stale, and nothing expires. |
+| **The clock itself keeps up with what is committed** | Chosen. There is one time, so everything else works as it always does. |
 
-The first alone would pass `clocks`, and leave it testing nothing else. So `clocks-all` moves all three clocks at once, and both now fail if 1% of the follower reads are refused.
-Both answered 100.00%.
+This journal once rejected "a clock that never goes back", because one mistake would put the cluster ahead for good. That was the wrong comparison: after such a mistake the ranges
+are ahead anyway, and a caller who reads at its own wall clock is better served by "too old" than by a state that is a year stale.
 
-**What remains.** A node that restarts forgets the latest time and whom it doubted. After an hour forwards and back, a range that was written meanwhile has timestamps an hour ahead,
-and keeps its history until the clock has caught up.
+The **floor** is the latest committed timestamp less the half second that a caller may add, so callers cannot ratchet it. Heartbeats carry it, and so does gossip while it matters, since stores that
+share no range exchange no heartbeats. It runs at seven eighths of real time, so the wall clocks catch up in the end. `confirmed` now only lets a read *wait* for the clock, for up to 5 s.
+
+## Keeping one clock from making the mistake
+
+- The vote is the median of the wall clocks. Each batch carries its sender's wall and monotonic clocks, so a jump is seen exactly. For ten minutes a clock that has jumped
+  counts as a vote for the time so far, unless all agree. (Taking its vote away would let one node that restarted with a wrong clock rule two that had just been put right.)
+- A store that has just started has no time so far. It takes that of a peer whose vote two machines have agreed on, or else the earlier of the two clocks.
+  Too early costs freshness while it lasts; too late costs for good. It votes as soon as it hears a peer, before that peer can help it commit anything.
+- A store that has lost its peers keeps the time that it had, and does not fall back on its own clock.
+- A founder has no peers yet, so `seam init` compares clocks itself.
+- History ages by the monotonic clock across a leap, and none goes until a store has been up for `history.keep`, or ten minutes.
+
+## What finds it
+
+One seed in four has [a wrong clock](../docs/testing.md#a-wrong-clock). These are counts of such seeds, with guards taken out:
+
+| Taken out | Failed | The first to fail | How |
+| --- | --- | --- | --- |
+| the limit on `confirmed` (a day, as it was) | 10 of 32 | 2nd | a range is ahead of the true time |
+| the earlier of two clocks | 10 of 77 | 2nd | the same |
+| the floor | 6 of 70 | 8th | a range cannot be read at another's time |
+| refusing a named write that is older than the records | 10 of 25 | 8th | a write has two outcomes |
+| ageing by marks, the floor, a settled peer's time and the later stamp, all together | 1 of 90 | 79th | a request ID is forgotten early |
+| ageing by marks alone | 0 of 168 | | the other guards keep timestamps right; `TestNoClockExpiresARequestID` finds it |
+
+## What remains
+
+- A lone node cannot tell a wrong clock from a right one. It ignores a jump for ten minutes, but believes its clock at start-up. If that was ahead, so is the cluster from then on.
+  It loses no request ID by that, and no history before `history.keep` (or ten minutes) is up, but reads at the old timestamps are refused as too old unless they are `confirmed`.
+- While only two nodes that have just started can talk and one is slow, the cluster's clock is behind by up to the time for which they were down or idle.
+- A node that restarts forgets whom it doubted.
+- A clock that runs fast without ever jumping is followed while only two can talk.

@@ -23,6 +23,11 @@ A write that changes a key already leaves something behind, its version. Eight b
 
 Span deletes have no one version, and a caller's request ID must outlast the history, so both always leave a record.
 Records are stored under their key, and so move through splits, merges and snapshots with no code for it.
+[request-ids.md](request-ids.md) says when they expire, and what bounds them.
+
+A first attempt that looks for nothing must arrive only once. TLS sees to that, but a faulty proxy on a plain connection repeated a frame, and one add
+of 100 left 200. Having every first attempt look would cost a hot key a search of its recent versions for each write, and would still miss
+one that changed nothing. So the Go client numbers its batches, and one that is out of turn ends the connection.
 
 ## Measured
 

@@ -105,6 +105,9 @@ func testCounters(s shell) {
 	}
 	s.fails(2, "request", "add", "n", "8", "--request-id", "payment-1")
 	s.fails(2, "cannot be empty", "add", "n", "8", "--request-id", "")
+	for range 2 {
+		s.prints("3\n", "add", "fees", "3", "--request-id", "fee-1", "--request-date", "1700000000000000000")
+	}
 	if got := decode[item](s, "key total timestamp", "add", "n", "-20"); got.Total != -8 {
 		s.Errorf("got %+v", got)
 	}

@@ -128,6 +128,17 @@ func TestNamedWriteThatOutlivesItsRecordIsRefused(t *testing.T) {
 	}
 }
 
+// A merge brings the horizon of a range whose clock was right.
+func TestRecordIsNotMadeOldByASlowClock(t *testing.T) {
+	r := newReplica(t)
+	r.proposal = Proposal{At: 10, Latest: 1000}
+	w := &seampb.Write{Key: []byte("k"), Mutation: add(70), RequestId: []byte("rent")}
+	first := r.apply(w)
+	r.Last, r.RequestHorizon = 1000, 900
+	r.sweep(1, 0)
+	same(t, r.apply(w), first)
+}
+
 func TestFullKeyAnswersOldNamesAndTakesDatedOnes(t *testing.T) {
 	r := newReplica(t)
 	named := func(id string, dated bool) *seampb.Response {
