@@ -44,7 +44,7 @@ SIM ?= -seeds 1000
 sim:
 	go run ./cmd/seam-sim $(SIM)
 
-# The long searches of the model of returning disks: half an hour on three cores, and 4 GB.
+# The long searches of the model of returning disks: about a quarter of an hour on three cores.
 model:
 	go test -count=1 -timeout 0 -v ./internal/model/recovery -long -walks 20000
 

@@ -22,17 +22,19 @@ func TestLimitsAreReal(t *testing.T) {
 }
 
 // After one of three voters reboots, the third must take the record before anything commits.
-// Its mere answer would do, but only with no clone and no change of members under way.
-func TestAnswerInPlaceOfAcknowledgement(t *testing.T) {
-	promoting := scenario{voters: abc, learners: "D", plan: swap[:2], victims: "B", answering: always, budget: budget{restores: 1, campaigns: 1, records: 1},
-		opening: opening("A logs joint(ABD); A sends B up to 1; A commits 1; A sends D up to 1; D campaigns in term 2")}
-	mustBreak(t, promoting)
-	mustBreak(t, scenario{voters: abc, cloned: "B", answering: betweenChanges, budget: budget{campaigns: 1, writes: 1}})
-	promoting.answering = betweenChanges
-	mustHold(t, promoting)
-	if *long {
-		promoting.opening = nil
-		mustHold(t, promoting)
-		mustHold(t, scenario{voters: abc, victims: "AB", answering: betweenChanges, budget: budget{restores: 1, campaigns: 2, writes: 1, records: 1}})
-	}
+// Its mere answer would do only if members never changed, and no folder were ever cloned.
+func TestAnswerIsNoAcknowledgement(t *testing.T) {
+	t.Run("a departing voter campaigns", func(t *testing.T) {
+		mustBreak(t, scenario{voters: abc, learners: "D", plan: swap[:2], victims: "B", answering: true, budget: budget{restores: 1, campaigns: 1, records: 1},
+			opening: opening(agree("joint(ABD)", 1, "B"), "A logs leave; A sends B up to 2; A sends C up to 2; C campaigns in term 2; C asks B for its vote")})
+	})
+	t.Run("a clone", func(t *testing.T) {
+		mustBreak(t, scenario{voters: abc, cloned: "B", answering: true, budget: budget{campaigns: 1, writes: 1}})
+	})
+	t.Run("neither", func(t *testing.T) {
+		if !*long {
+			t.Skip("needs -long")
+		}
+		mustHold(t, scenario{voters: abc, victims: "AB", answering: true, budget: budget{restores: 1, campaigns: 2, writes: 1, records: 1}})
+	})
 }

@@ -118,7 +118,7 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 			send((fresh || behind) && m.maySendSnapshot(s, n, rng), opSnapshot, k, r.applied)
 			send(m.fine && r.commit > v.commit, opHeartbeat, k, 0)
 			l.add(v.id < d.id[store] && m.fine, move{op: opPreVote, n: n, rng: rng, k: k})
-			l.add(m.answering != never && d.voters().has(store), move{op: opAnswer, n: n, rng: rng, k: k})
+			l.add(m.answering && d.voters().has(store), move{op: opAnswer, n: n, rng: rng, k: k})
 		}
 		for index := r.commit + 1; index <= r.last; index++ {
 			l.add(true, move{op: opCommit, n: n, rng: rng, at: index})

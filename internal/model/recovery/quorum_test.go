@@ -63,7 +63,7 @@ func (m *model) quorum(s *state, n, rng, index uint8) bool {
 			return false
 		case majority(half, yes[fullWord]), !m.has(weighed):
 			return true
-		case wide(half, yes[anyWord]|m.answers(r, &d)):
+		case wide(half, yes[anyWord]|r.answers(&d)):
 			return m.has(wideQuorums)
 		}
 		return half&^s.gone&^yes[surveyedWord] == 0 && m.has(excuseGone)
@@ -125,26 +125,18 @@ func (m *model) confirmsRead(s *state, n, rng uint8, up set) bool {
 	return majority(d.in, yes) && (d.out == 0 || majority(d.out, yes) || !m.has(readHalves))
 }
 
-// answering says when a leader may count an answer.
-type answering uint8
-
-const (
-	never answering = iota
-	always
-	betweenChanges
-)
-
-func (m *model) answers(r *replica, d *descriptor) set {
-	if r.answered != 0 && m.answering == betweenChanges && (d.out != 0 || slices.ContainsFunc(r.entries[r.applied:r.last], entry.changesMembers)) {
-		return 0
-	}
-	return r.answered
-}
-
 // answer is an alternative that the store does not use. A voter that says that it has
 // seen no later term makes up a wide quorum, without holding the entry.
 func (m *model) answer(s *state, n, rng, k uint8) bool {
 	r, v, d := &s.node[n].replica[rng], &s.node[k].replica[rng], m.applied(s, n, rng)
 	r.answered |= only(m.store[k])
 	return v.id == d.id[m.store[k]] && v.term <= r.term && m.isFull(r, &d, m.store[k], s.node[k].incarnation)
+}
+
+// answers count only while no change of members is logged or under way.
+func (r *replica) answers(d *descriptor) set {
+	if r.answered == 0 || d.out != 0 || slices.ContainsFunc(r.entries[r.applied:r.last], entry.changesMembers) {
+		return 0
+	}
+	return r.answered
 }

@@ -12,7 +12,8 @@ var shortSearches = []trial{
 }
 
 var longSearches = []trial{
-	{"clone of a follower", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 2, records: 2}}},
+	{"three elections", scenario{voters: abc, victims: "AB", live: true, budget: budget{restores: 1, campaigns: 3, records: 1}}},
+	{"clone of a follower", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 2, records: 2, writes: 1}}},
 	{"clone recorded back and forth", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 1, records: 3, writes: 1}}},
 	{"clone of the leader", scenario{voters: abc, cloned: "A", live: true, budget: budget{campaigns: 1, records: 2, holds: 1}}},
 	{"clone and power cut", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 1, records: 2, powerCuts: 1}}},
@@ -24,13 +25,15 @@ var longSearches = []trial{
 	{"four voters", scenario{voters: abcd, victims: "AB", live: true, budget: budget{restores: 1, campaigns: 2, records: 1}}},
 	{"one voter to three", scenario{voters: "A", spare: "BC", plan: plan(add('B'), joint("AB"), leave, add('C'), joint(abc), leave), victims: abc, live: true, budget: budget{restores: 1, campaigns: 1, records: 3}}},
 	{"swap of the leader", scenario{voters: abc, learners: "D", plan: plan(joint("BCD"), leave, drop('A')), victims: "AB", losable: "AC", live: true, oneAway: true, budget: budget{restores: 1, gone: 1, campaigns: 1}}},
+	{"two swaps", scenario{voters: abc, learners: "DE", plan: plan(joint("ABD"), leave, joint("ADE"), leave), victims: "A", losable: "B", live: true, budget: budget{restores: 1, gone: 1, campaigns: 1},
+		opening: opening(agree("joint(ABD)", 1, "BD"), agree("leave", 2, "BD"))}},
 	{"swap in fine steps", scenario{voters: abc, learners: "D", plan: swap[:2], victims: "B", fine: true, live: true, oneAway: true, budget: budget{restores: 1, campaigns: 1}}},
 	{"gone but running", scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "AB", lingers: true, live: true, budget: budget{restores: 1, gone: 1, campaigns: 1}}},
 	{"split with elections", scenario{voters: abc, victims: "B", live: true, oneAway: true, budget: budget{splits: 1, restores: 1, campaigns: 2}}},
 	{"split with a clone", scenario{voters: abc, cloned: "B", live: true, budget: budget{splits: 1, campaigns: 1, records: 1}}},
 	{"split, then a swap", scenario{voters: abc, learners: "D", plan: swap, losable: abc, live: true, oneAway: true, budget: budget{splits: 1, campaigns: 1, gone: 1}}},
 	{"split, then a merge", scenario{voters: abc, victims: "B", losable: "A", live: true, oneAway: true, budget: budget{splits: 1, merges: 1, campaigns: 1, restores: 1, gone: 1, snapshots: 1}}},
-	{"merge with an election", scenario{voters: abc, twoRanges: true, victims: "AB", live: true, oneAway: true, budget: budget{merges: 1, restores: 1, campaigns: 1, snapshots: 1}}},
+	{"merge with an election", scenario{voters: abc, twoRanges: true, victims: "AB", live: true, oneAway: true, budget: budget{merges: 1, restores: 1, campaigns: 1, records: 1, snapshots: 1}}},
 	{"merge aborted with an election", scenario{voters: abc, twoRanges: true, losable: "A", live: true, oneAway: true, budget: budget{merges: 1, aborts: 1, gone: 1, campaigns: 1}}},
 	{"merge with a clone", scenario{voters: abc, twoRanges: true, cloned: "B", live: true, budget: budget{merges: 1, campaigns: 1, records: 1},
 		opening: opening(agree("Begin", 1, "BC"), agree("R: Freeze", 1, "B"))}},

@@ -42,7 +42,7 @@ type scenario struct {
 	healing    healing
 	unpromised bool
 	// answering lets a voter's answer stand in for its acknowledgement.
-	answering answering
+	answering bool
 }
 
 type trial struct {
