@@ -138,7 +138,7 @@ type WriteOption struct {
 // mergeWriteOptions returns one option that says what all of them say.
 func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 	for _, option := range options {
-		if option.requestID != "" {
+		if option.requestID != "" || option.date != 0 {
 			o.requestID, o.date = option.requestID, option.date
 		}
 		if option.hasFloor {

@@ -15,7 +15,14 @@ import (
 
 // addRequestIDFlag returns what the flags say, once they are parsed.
 func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
-	id := cmd.Flags().String("request-id", "", "an `ID` under which the write applies once, however often the command is run")
+	id := new(string)
+	const usage = "an `ID` under which the write applies once, however often the command is run"
+	cmd.Flags().Func("request-id", usage, func(text string) error {
+		if *id = text; text == "" { // a variable that was never set must not let the write apply twice
+			return errors.New("a request ID cannot be empty")
+		}
+		return nil
+	})
 	date := cmd.Flags().Int64("request-date", 0, "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused")
 	return func() client.WriteOption {
 		if cmd.Flags().Changed("request-date") {
