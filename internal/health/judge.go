@@ -129,10 +129,8 @@ func (j *judge) find(effect seampb.Finding_Effect, rangeID uint64, reason string
 }
 
 func (j *judge) judgeRange(route *seampb.Route) {
-	d, leader := route.Range, &Node{}
-	if n := j.nodes[route.Leader]; n != nil && n.live() {
-		leader = n
-	}
+	// A leader that is not live is still believed: its followers may be unable to replace it.
+	d, leader := route.Range, cmp.Or(j.nodes[route.Leader], &Node{})
 	var voters []uint64
 	var faults []string
 	behind := leader.others(seampb.Trouble_BEHIND, d.Id)

@@ -30,7 +30,7 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 
 func describe(m membership.Member) *health.Node {
 	f, u := m.Facts, m.Facts.GetUsage()
-	node := &health.Node{NodeStatus: &seampb.NodeStatus{
+	node := &health.Node{Troubles: u.GetTroubles(), Stalled: u.GetStalled(), NodeStatus: &seampb.NodeStatus{
 		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
 		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
 	}}
@@ -38,7 +38,6 @@ func describe(m membership.Member) *health.Node {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
 		node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
 		node.Kept, node.KeptBytes = u.GetKept(), u.GetKeptBytes()
-		node.Troubles, node.Stalled = u.GetTroubles(), u.GetStalled()
 	}
 	return node
 }

@@ -18,7 +18,7 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 		return nil, err
 	}
 	for _, n := range lost {
-		if !n.retired {
+		if !n.identity.gone {
 			n.Retire()
 		}
 	}

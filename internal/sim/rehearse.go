@@ -1,5 +1,7 @@
 package sim
 
+import "slices"
+
 // Rehearse shows that the cluster could lose a node now. It copies what is
 // durable on the other disks into a cluster of its own, in which that node is
 // gone, and requires every range to serve every acknowledged write. The cluster
@@ -16,6 +18,21 @@ func (c *Cluster) Rehearse(without *Node) {
 		name = without.Name
 	}
 	c.Logf("rehearsing a power loss that %s does not return from", name)
+	r := c.copyWithout(without)
+	r.Verify()
+	counts := r.Close()
+	c.counts.Rehearsals++
+	c.counts.Simulated += counts.Simulated
+	c.counts.Events += counts.Events
+	c.trace.record(c.now, r.trace.hash.Sum(nil))
+	c.Logf("the rehearsal is over")
+	if r.err != nil {
+		c.Failf("in a rehearsal without %s, %w", name, r.err)
+	}
+}
+
+// copyWithout starts a cluster from what is durable on the disks of all but some nodes.
+func (c *Cluster) copyWithout(lost ...*Node) *Cluster {
 	config := c.config
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
@@ -26,7 +43,7 @@ func (c *Cluster) Rehearse(without *Node) {
 	twins := make(map[*Node]*Node)
 	for _, n := range c.Nodes {
 		twin := r.addNode(n.disk.Crash(n.loss(kind)))
-		twin.Skew, twin.retired = c.now, n.retired || n == without
+		twin.Skew, twin.retired = c.now, n.retired || slices.Contains(lost, n)
 		if kind != PowerLoss {
 			twin.witness = n.witness
 		}
@@ -41,14 +58,5 @@ func (c *Cluster) Rehearse(without *Node) {
 	for _, n := range r.Nodes {
 		n.Start()
 	}
-	r.Verify()
-	counts := r.Close()
-	c.counts.Rehearsals++
-	c.counts.Simulated += counts.Simulated
-	c.counts.Events += counts.Events
-	c.trace.record(c.now, r.trace.hash.Sum(nil))
-	c.Logf("the rehearsal is over")
-	if r.err != nil {
-		c.Failf("in a rehearsal without %s, %w", name, r.err)
-	}
+	return r
 }
