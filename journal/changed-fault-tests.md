@@ -330,3 +330,11 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | `bug_fast_clock` | The history now outlives the leap, so the script waits until the horizon is in the future before it puts the clocks right. |
 | `TestFastClockThatCannotBeOutvotedKnowsIt` | The fast clock now gives way. `TestEarlierOfTwoNewClocksIsTaken` demands that. |
 | the random storms | One seed in four gains a wrong clock, expiring request IDs and three checks. In those, only that clock jumps, and a key with six writes in doubt gets no more. |
+## When removals began to ask the ranges
+
+| test | change |
+| --- | --- |
+| the storms, simulated and real | Only additions: the faults `removal` and `impatient operator`, the fault `impatient`, and the comparison of status with a client. Every seed now runs differently. |
+| `TestDeadNodeIsReplacedAndALiveOneRemoved` | It waited for one directory to count no replicas, and now waits for the node to be retired. |
+| `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | Their cases moved, with the code, to `health.TestJudge` and `inquiry.TestDecisions`. A node that is leaving and down now stays listed until it is retired. |
+| `TestTeamsAreFewAndGiveEachStoreItsShare` | Its machines have names of their own in each zone, since one name in two zones now means one machine. |

@@ -135,10 +135,10 @@ type (
 		MergeStatus        string `json:"merge_status"`
 	}
 	listedNode struct {
-		ID                uint64
-		Addr, State       string
-		Live              bool
-		Replicas, Leaders int
+		ID                   uint64
+		Addr, State, Machine string
+		Live                 bool
+		Replicas, Leaders    int
 	}
 	clusterStatus struct {
 		Nodes               []listedNode

@@ -108,6 +108,7 @@ func TestNodesDown(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 
+	s.fails(1, "would have no majority", "node", "drain", c.Node(1).Addr)
 	s.mentions("PARTIAL", "check")
 	s.fails(1, "could not see 2 replicas", "check", "--strict")
 
@@ -137,6 +138,12 @@ func TestDrainAndRemove(t *testing.T) {
 	s.mentions("leads no ranges", "node", "drain", fmt.Sprint(s.status().node(addr).ID))
 	if slices.ContainsFunc(s.ranges(), func(r listedRange) bool { return r.Leader == addr }) {
 		t.Errorf("%s still leads: %+v", addr, s.ranges())
+	}
+	other := c.Endpoints()[(old.Index+1)%3]
+	s.mentions("Do not stop both", "node", "drain", s.status().node(other).Machine)
+	s.ok("node", "drain", other, "--cancel")
+	if nodes := decode[[]listedNode](s, "id addr state machine", "node", "list"); len(nodes) != 3 {
+		t.Errorf("%+v", nodes)
 	}
 	s.mentions("takes leaders again", "node", "drain", "--endpoints", addr, "--cancel")
 

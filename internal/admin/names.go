@@ -78,13 +78,18 @@ func Find(status *seampb.StatusResponse, name string) (found *seampb.NodeStatus,
 }
 
 // FindDown is Find for a node that is meant to be down. A name that has passed to a new
-// store then stands for the old one.
+// store then stands for the old one, until that is gone and no range names it.
 func FindDown(status *seampb.StatusResponse, name string) (*seampb.NodeStatus, error) {
-	down := slices.DeleteFunc(slices.Concat(status.Nodes, status.Departed), func(n *seampb.NodeStatus) bool { return !n.Displaced })
-	if node, err := Find(&seampb.StatusResponse{Nodes: down}, name); err == nil {
-		return node, nil
+	node, err := Find(status, name)
+	if err != nil || node.State != seampb.NodeStatus_LIVE || name == strconv.FormatUint(node.Store, 10) {
+		return node, err
 	}
-	return Find(status, name)
+	for _, old := range slices.Concat(status.Nodes, status.Departed) {
+		if old.Addr == node.Addr && (old.Displaced || old.State == seampb.NodeStatus_GONE && old.Replicas > 0) {
+			return old, nil
+		}
+	}
+	return node, nil
 }
 
 // Effect words what a finding means for its ranges.

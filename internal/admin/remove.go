@@ -160,12 +160,28 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 		return false, errors.New("the node has just restarted")
 	}
 	if err := c.mark(ctx, node, &seampb.RemoveRequest{Retire: true}); err != nil {
-		return Code(err) != codes.Unavailable, err
+		return Code(err) == codes.FailedPrecondition, err
+	}
+	if err := c.spreadRetirement(ctx, status, node.Store); err != nil {
+		return false, err
 	}
 	if other := answer.GetStore(); other != 0 && other != node.Store {
 		return true, fmt.Errorf("store %d is removed, but %s now runs store %d, which may hold replicas: remove that too before you shut it down", node.Store, node.Addr, other)
 	}
 	return true, nil
+}
+
+// spreadRetirement has another node record it too, since the retired one may be shut down
+// before it has told any.
+func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (err error) {
+	for _, n := range status.Nodes {
+		if n.State == seampb.NodeStatus_LIVE && !n.Leaving && n.Store != store {
+			if err = c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: store, Retire: true}); err == nil {
+				break
+			}
+		}
+	}
+	return err
 }
 
 // DeclareGone records that a node which is down will never return, unless a range needs it.
