@@ -21,6 +21,7 @@ processes showed these.
 | **A current read that returns the descriptor** | Chosen. A majority vouches for it by the path that every read takes, and it costs other reads nothing. |
 | Confirmed descriptors for `--force` too | The ranges that need it are the ones that cannot confirm. |
 | For `--force`, an answer from every store | With two nodes dead, neither could be declared gone. A majority of each descriptor is enough, since no later one was committed without it. |
+| For `--force`, count every voter that answers | The first try. A stale, wide descriptor was taken for the newest of a right half that nobody up had heard of, since its voters answered, though they had long moved on. Seed 123 of `TestRecoveryAtBadMoments` found it. A voter now counts only if it holds that replica, or an older one. |
 | For `--force`, count silent voters as remaining | That is how two of three were declared gone in turn while both disks existed. |
 
 ## Proof that stays true

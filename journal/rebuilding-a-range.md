@@ -32,7 +32,7 @@ it may be frozen, hold a merge's Commit, be half of an open split or be in a joi
 
 The script `recover_from_a_survivor` forces six cases, and five mutants show that it notices a missing guard. `TestRecoveryAtBadMoments` copies a cluster in a storm just as a
 change is on its way, takes two or three disks from the copy, and crashes nodes between the rounds of its recovery. The copy must become whole, with every acknowledged write outside the lost
-spans. Inside them it checks only that the replicas agree. RESULT Two tests run the command on real processes.
+spans. Inside them it checks only that the replicas agree. Two tests run the command on real processes.
 
 ## What is left
 

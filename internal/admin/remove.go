@@ -190,21 +190,33 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		return nil
 	}
 	// The first round tells nobody, so that a refusal gets in no other operator's way.
-	var status *seampb.StatusResponse
 	for _, writeOff := range []uint64{0, node.Store} {
-		var err error
-		if status, err = c.Status(ctx); err != nil {
+		if err := c.mayDeclareGone(ctx, node.Store, writeOff); err != nil {
+			return err
+		}
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.markGone(ctx, Addr(status, status.Store), node.Store)
+}
+
+// mayDeclareGone asks a few times, since a store may answer in the midst of a split.
+func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) error {
+	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
+		status, err := c.Status(ctx)
+		if err != nil {
 			return err
 		}
 		canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{WriteOff: writeOff})
 		if err != nil {
 			return err
 		}
-		if err := inquiry.MayDeclareGone(node.Store, canvass); err != nil {
+		if err = inquiry.MayDeclareGone(store, canvass); err == nil || time.Since(began) > silentWithin {
 			return err
 		}
 	}
-	return c.markGone(ctx, Addr(status, status.Store), node.Store)
 }
 
 // markGone gives the node at addr time to notice that a store has stopped.

@@ -117,3 +117,27 @@ func (c *Canvass) newest() *directory.Table {
 	}
 	return table
 }
+
+// witnesses returns a test for the members whose answers bear a descriptor out: those that
+// have its replica, or an older one of its first key. A store that has moved on, or has
+// nothing, may have helped to commit a later descriptor that nobody here knows of.
+func (c *Canvass) witnesses() func(*seampb.Descriptor, *seampb.Member) bool {
+	type replica struct{ store, rangeID uint64 }
+	generations, holders := map[replica]uint64{}, map[uint64]*directory.Table{}
+	for store, answer := range c.Answers {
+		holders[store] = directory.New()
+		for _, info := range answer.Replicas {
+			d := info.Route.GetRange()
+			if generations[replica{store, d.GetId()}] = d.GetGeneration(); len(d.GetMembers()) > 0 {
+				holders[store].Learn(info.Route)
+			}
+		}
+	}
+	return func(d *seampb.Descriptor, m *seampb.Member) bool {
+		if generation, held := generations[replica{m.Store, d.Id}]; held || holders[m.Store] == nil {
+			return held && generation <= d.Generation
+		}
+		older := holders[m.Store].Lookup(d.Start)
+		return older != nil && older.Range.Generation <= d.Generation
+	}
+}

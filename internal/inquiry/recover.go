@@ -47,8 +47,9 @@ type Recovery struct {
 	// Losses are in key order.
 	Losses []Loss
 
-	canvass *Canvass
-	newest  *keys.Map[*seampb.Descriptor]
+	canvass  *Canvass
+	bearsOut func(*seampb.Descriptor, *seampb.Member) bool
+	newest   *keys.Map[*seampb.Descriptor]
 	// These are the highest that anyone has shown.
 	generation, rangeID uint64
 }
@@ -72,7 +73,7 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 			spare = n.Store
 		}
 	}
-	r := &Recovery{canvass: c, newest: keys.NewMap[*seampb.Descriptor]()}
+	r := &Recovery{canvass: c, bearsOut: c.witnesses(), newest: keys.NewMap[*seampb.Descriptor]()}
 	best := r.rank()
 	for _, span := range r.lostSpans() {
 		for p := range best.Overlapping(span) {
@@ -146,7 +147,7 @@ func (r *Recovery) lostSpans() (spans []keys.Span) {
 }
 
 func (r *Recovery) lives(d *seampb.Descriptor) bool {
-	return d != nil && d.HasMajority(func(m *seampb.Member) bool { return r.canvass.Answers[m.Store] != nil })
+	return d != nil && d.HasMajority(func(m *seampb.Member) bool { return r.bearsOut(d, m) })
 }
 
 // Same reports whether two plans rebuild the same spans from the same replicas. Stores

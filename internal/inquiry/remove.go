@@ -89,7 +89,7 @@ func MayRetire(store uint64, t *Tiling) error {
 // MayDeclareGone returns nil if every range could do without a store for good.
 //
 // Ranges need not be serving. It is enough that, for every key, most voters of the newest
-// descriptor have answered: no later one can have been committed without them.
+// descriptor bear it out: no later one can have been committed without them.
 func MayDeclareGone(store uint64, c *Canvass) error {
 	if c.Answers[store] != nil {
 		return fmt.Errorf("%s is running: remove it without --force, or stop it first", c.name(store))
@@ -99,13 +99,15 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
 	}
 	off[store] = true
-	remains := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil && !off[m.Store] }
+	bearsOut := c.witnesses()
 	for _, route := range newest.Span(keys.Span{}, 0) {
-		switch d := route.Range; {
+		d := route.Range
+		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
+		switch {
 		case !d.HasMajority(remains) && d.OnStore(store) != nil:
-			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down or gone"))
+			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a replica"))
 		case !d.HasMajority(remains):
-			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", and only %s could tell"))
+			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
 		case d.OnStore(store) != nil && promotionCouldCost(d, off):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
 		}

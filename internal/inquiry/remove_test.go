@@ -56,6 +56,11 @@ func (c *Canvass) hold(store uint64, text string) *Canvass {
 	return c
 }
 
+func (c *Canvass) hinted(text string) *Canvass {
+	c.Hints = append(c.Hints, route(text))
+	return c
+}
+
 func (c *Canvass) but(store uint64, edit func(*seampb.InspectResponse)) *Canvass {
 	edit(c.Answers[store])
 	return c
@@ -91,11 +96,14 @@ func TestDecisions(t *testing.T) {
 
 		"force one of three":          {MayDeclareGone('A', canvass("BC", "- 1 ABC")), ""},
 		"force one that runs":         {MayDeclareGone('A', canvass("ABC", "- 1 ABC")), "is running"},
-		"force one of two that sleep": {MayDeclareGone('A', canvass("C", "- 1 ABC")), "as B is down or gone"},
-		"force two at once":           {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('C', writesOff('B'))), "as B is down or gone"},
+		"force one of two that sleep": {MayDeclareGone('A', canvass("C", "- 1 ABC")), "as B is down, gone"},
+		"force two at once":           {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('C', writesOff('B'))), "as B is down, gone"},
 		"force across a gap":          {MayDeclareGone('A', canvass("DEF", "-m 2 ABC", "m- 2 DEF")), `where ["", "m") is kept`},
 		"force on an old descriptor":  {MayDeclareGone('A', canvass("DE").hold('D', "- 1 BCD")), "may have moved to A"},
-		"force on the newest":         {MayDeclareGone('A', canvass("CD", "- 9 ABD").hold('C', "- 1 ACD")), "as B is down or gone"},
+		"force on the newest":         {MayDeclareGone('A', canvass("CD", "- 9 ABD").hold('C', "- 1 ACD")), "as B is down, gone"},
+		"force past a split":          {MayDeclareGone('D', canvass("AB", "-m 3 ABC").hinted("- 1 ABC")), "may have moved to D"},
+		"force past a move":           {MayDeclareGone('D', canvass("ABC").hold('C', "- 1 ABC")), "may have moved to D"},
+		"force amid a split":          {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC")), ""},
 		"force before a promotion":    {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', writesOff('D'))), "changing its members"},
 
 		"replicated":           {whole.Replicated(keys.Span{Start: []byte("m")}, 'A'), ""},

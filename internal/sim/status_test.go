@@ -31,25 +31,28 @@ func TestStatusTellsTheTruth(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		cut := breakAllButFirst(c)
 
-		calls := map[string]*Call{}
-		write := func(key string) *Call {
-			return c.Do(&seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE}}}, time.Hour, nil)
+		watches, served := map[*Node]*health.Watch{}, map[string]bool{}
+		var status *seampb.StatusResponse
+		for round := range 12 { // the first half is for the cluster to do what it can
+			calls := map[*Call]string{}
+			for _, n := range c.running() {
+				for _, key := range keys {
+					if n.responsive() {
+						calls[n.Ask(&seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE}}})] = key
+					}
+				}
+			}
+			status = statusAfter(c, 2*time.Second, watches)
+			for call, key := range calls {
+				served[key] = served[key] || round >= 6 && call.Response != nil && call.Response.Error == nil
+			}
 		}
-		for _, key := range keys {
-			write(key)
-		}
-		watches := map[*Node]*health.Watch{}
-		statusAfter(c, 10*time.Second, watches)
-		for _, key := range keys {
-			calls[key] = write(key)
-		}
-		status := statusAfter(c, 15*time.Second, watches)
 		for _, key := range keys {
 			id := c.Nodes[0].process.directory.Lookup([]byte(key)).GetRange().GetId()
 			said := !slices.ContainsFunc(status.Findings, func(f *seampb.Finding) bool {
 				return f.Effect == seampb.Finding_UNAVAILABLE && slices.Contains(f.Ranges, id)
 			})
-			served := calls[key].Response != nil && calls[key].Response.Error == nil
+			served := served[key]
 			if said != served && (said || !cut) {
 				t.Errorf("seed %d: range %d serves: %v, yet status says %v\n%s", seed, id, served, status.Findings, c.Status())
 			}
