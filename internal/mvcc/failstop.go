@@ -108,26 +108,38 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 		}
 	}
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !isTable(name) {
-		return f, err
+	if err != nil {
+		return nil, err
 	}
-	return storedTable{f, name, fs.e}, nil
+	return storedFile{f, name, fs.e}, nil
 }
 
-// storedTable fails the Engine if the file is cut short while it is open. Pebble would
-// pass on a bare EOF, and repeat the compaction that met it for ever.
-type storedTable struct {
+// storedFile fails the Engine if it cannot be read. Pebble may take an error in a log for
+// its end, and would then make that loss final. It repeats a compaction for ever whose
+// table was cut short while open.
+type storedFile struct {
 	vfs.File
 	name string
 	e    *Engine
 }
 
-func (f storedTable) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
-	if n < len(p) && errors.Is(err, io.EOF) {
-		err = f.e.failIf(fmt.Errorf("%w: %s ends before byte %d", ErrDamaged, f.name, offset+int64(len(p))))
+func (f storedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	if !errors.Is(err, io.EOF) {
+		err = f.e.failIf(err)
 	}
 	return n, err
+}
+
+func (f storedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if errors.Is(err, io.EOF) {
+		if n == len(p) || !isTable(f.name) {
+			return n, err
+		}
+		err = fmt.Errorf("%w: %s ends before byte %d", ErrDamaged, f.name, offset+int64(len(p)))
+	}
+	return n, f.e.failIf(err)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {

@@ -163,6 +163,30 @@ func TestOpenEndsWhicheverOperationFails(t *testing.T) {
 	}
 }
 
+func TestPassingReadErrorAtOpenLosesNothing(t *testing.T) {
+	t.Parallel()
+	whole, want, vouched := history(t, true)
+	for nth := int32(1); ; nth++ {
+		var reads atomic.Int32
+		disk := whole.CrashClone(vfs.CrashCloneCfg{})
+		e, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && !isTable(op.Path) && reads.Add(1) == nth {
+				return syscall.EIO
+			}
+			return nil
+		})), "db", Options{Vouched: vouched})
+		if err == nil {
+			_ = e.Close()
+		}
+		if got, _ := recovered(t, disk, "after a read error", vouched); errors.Is(err, ErrDamaged) || got != want {
+			t.Fatalf("read %d failed with %v, and left %q", nth, err, got)
+		}
+		if reads.Load() < nth {
+			return
+		}
+	}
+}
+
 func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
 	t.Parallel()
 	disk := &shrinkingFS{FS: vfs.NewMem()}

@@ -103,7 +103,9 @@ func (p *plan) dispensable(s *store, rest []*store) [6]int {
 	unwanted := 0
 	switch {
 	case s.Status == Gone: // any other may yet return with its data
-		unwanted = 3
+		unwanted = 4
+	case !p.reachable(s) && (s.machine == p.newest().machine || p.c.byID[s.ID] == nil):
+		unwanted = 3 // the newest may be its successor, on the same bad disk
 	case p.doomed(s) && !p.reachable(s):
 		unwanted = 2
 	case p.doomed(s):

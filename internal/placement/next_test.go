@@ -100,6 +100,7 @@ func TestNext(t *testing.T) {
 		{"dead with no replacement", "a1 b2 c3:dead c4:full c5:draining c6:silent", "1 2 3?", nil, ""},
 		{"dead to gossip but heard from", "a1 b2 c3:dead c4", "1 2 3", nil, ""},
 		{"gone goes before one that may return", "a1 b2:full c3:gone c3", "1 2? 3 4L", nil, "J4/3! L! R3!"},
+		{"a silent store on the learner's machine goes first", "a1 b2:leaving c3:silent c3", "1 2 3? 4L", nil, "J4/3! L! R3!"},
 		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "A4! J4/3! L! R3!"},
 		{"no quorum", "a1 b2:silent c3:dead c4", "1 2? 3?", nil, ""},
 		{"leaving", "a1:leaving b2 c3 a4", "1 2 3<", nil, "T2! A4! J4/1! L! R1!"},

@@ -5,8 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/salvage"
 	"github.com/seamkv/seam/internal/sim/disk"
+	"github.com/seamkv/seam/internal/wire"
 )
 
 // FirstDamageSeed and the billion seeds from it run with Config.Damage.
@@ -18,9 +23,9 @@ const storesSetAside = "stores set aside"
 
 func (n *Node) folder() salvage.Folder { return salvage.Folder{FS: n.disk, Store: dataDir} }
 
-// Damage harms some file of the node's store, whether or not it is running.
-func (n *Node) Damage(harm disk.Harm) {
-	if what := n.disk.Damage(dataDir, harm, n.c.rnd); what != "" {
+// Damage harms some file in a folder, whether or not the node is running.
+func (n *Node) Damage(dir string, harm disk.Harm) {
+	if what := n.disk.Damage(dir, harm, n.c.rnd); what != "" {
 		n.c.Logf("%s: %s", n.Name, what)
 		n.damaged, n.c.unproven = true, true
 	}
@@ -71,21 +76,56 @@ func (s *storm) addBadDisk() {
 	c := s.c
 	c.badDisk = cmp.Or(c.badDisk, pick(c, s.members()...))
 	s.lost = c.badDisk
-	s.faults = append(s.faults, slices.Repeat([]fault{{"damage", 1, (*storm).damage}}, len(s.faults))...)
+	// Frequent damage meets a store that is refilling, and rare damage one with a past.
+	s.faults = append(s.faults, slices.Repeat([]fault{{"damage", 1, (*storm).damage}}, pick(c, 0, 1, len(s.faults)))...)
+}
+
+// aimDamage now and then harms what the bad disk's engine has just written for a merge.
+func (s *storm) aimDamage(p Packet) {
+	c := s.c
+	if p.To == c.badDisk && commitsMerge(p.Batch) && c.chance(0.15) {
+		s.after(c.between(5*time.Millisecond, 200*time.Millisecond), func() {
+			c.counts.fault("damage after a merge")
+			s.damageIn(engineDir)
+		})
+	}
+}
+
+func commitsMerge(b *wire.Batch) bool {
+	return slices.ContainsFunc(b.Messages, func(m *wire.Message) bool {
+		return slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool {
+			change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data)
+			return change.GetCommit() != nil
+		})
+	})
 }
 
 func (s *storm) damage(*Node) func() {
-	n := s.lost
-	if n.retired {
-		return nil
-	}
-	harm := pick(s.c, disk.Flip, disk.Flip, disk.Flip, disk.Zero, disk.Unreadable, disk.Cut, disk.Lose)
-	if s.c.chance(0.3) {
-		n.Damage(harm)
-		return func() {}
-	}
-	n.Crash(s.anyCrash())
-	n.Damage(harm)
-	s.after(s.c.between(time.Millisecond, time.Second), func() { s.restart(n) })
+	s.damageIn(dataDir)
 	return func() {}
+}
+
+func (s *storm) damageIn(dir string) {
+	n, harm := s.lost, pick(s.c, disk.Flip, disk.Flip, disk.Flip, disk.Zero, disk.Unreadable, disk.Cut, disk.Lose)
+	if n.retired {
+		return
+	}
+	if s.c.chance(0.7) {
+		n.Crash(s.anyCrash())
+		s.after(s.c.between(time.Millisecond, time.Second), func() { s.restart(n) })
+	}
+	n.Damage(dir, harm)
+}
+
+// hearOfSetAside models that a node's new store is made known with the end of its last.
+func (v *view) hearOfSetAside(stores []*identity) {
+	succeeded := false
+	for i, s := range slices.Backward(stores) {
+		if r := &v.rumors[i]; s.node.damaged && r.facts != nil {
+			if succeeded {
+				r.status = placement.Gone
+			}
+			succeeded = true
+		}
+	}
 }

@@ -163,6 +163,7 @@ func (p *process) hearGossip(joining bool) {
 			r.status = placement.Silent
 		}
 	}
+	v.hearOfSetAside(c.stores)
 	if c.now >= v.renewAt {
 		if v.renew(c.now); p.member != nil {
 			v.cluster = p.judge(v.cluster)

@@ -88,6 +88,9 @@ func holdsData(info *seampb.ReplicaInfo) bool {
 func (c *Cluster) checkStore(n *Node) error {
 	var owners []*seampb.Descriptor
 	for _, info := range n.Store().Replicas() {
+		if info.Halted != "" && c.config.Damage {
+			return fmt.Errorf("%s has halted at %s", Describe(info.Route.Range), info.Halted)
+		}
 		if holdsData(info) {
 			owners = append(owners, info.Route.Range)
 		}

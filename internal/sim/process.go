@@ -182,7 +182,7 @@ func (p *process) stop() {
 			p.runTask(id)
 		}
 	}
-	if err := p.store.Close(); err != nil && p.failure.Load() == nil {
+	if err := p.store.Close(); err != nil && p.failure.Load() == nil && !p.node.damaged {
 		p.c.Failf("closing %s: %w", p.node.Name, err)
 	}
 }

@@ -52,7 +52,8 @@ func Run(seed uint64, log Log) Result {
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
-	if c.err == nil && c.chance(0.5) {
+	// Damage that is found during an ordeal could take the majority that it demands.
+	if c.err == nil && !config.Damage && c.chance(0.5) {
 		c.endure()
 	}
 	counts := c.Close()

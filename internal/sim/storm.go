@@ -94,6 +94,7 @@ func (s *storm) blow() {
 // random times seldom land there.
 func (s *storm) ambush(p Packet) {
 	c := s.c
+	s.aimDamage(p)
 	if c.now < s.nextAmbush || !eventful(p.Batch) || !c.chance(0.1) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/internal/mvcc"
 	"github.com/seamkv/seam/internal/peers"
+	"github.com/seamkv/seam/internal/placement"
 	"github.com/seamkv/seam/internal/replica"
 	"github.com/seamkv/seam/internal/transfer"
 	"github.com/seamkv/seam/internal/wire"
@@ -120,9 +121,29 @@ func (c *control) tick() {
 // forgot them along with their last replica, they would pass for live and be given new ones.
 func (c *control) watchUnusable() {
 	env := &c.store.env
-	for _, id := range env.Peers.Missed() {
+	missed := env.Peers.Missed()
+	for _, id := range missed {
 		if store, _ := env.Cluster().Store(id); store.Unusable {
 			env.Peers.Health(id)
+		}
+	}
+	if len(missed) > 0 {
+		c.watchRelay(missed)
+	}
+}
+
+// watchRelay keeps in touch with one live store that could relay to those that are missed.
+// The third store of their ranges may be gone, and its successor shares none with this one yet.
+func (c *control) watchRelay(missed []uint64) {
+	env := &c.store.env
+	cluster := env.Cluster()
+	ids := cluster.IDs()
+	own, _ := slices.BinarySearch(ids, env.Store)
+	for i := range ids {
+		id := ids[(own+i)%len(ids)]
+		if store, _ := cluster.Store(id); id != env.Store && store.Status == placement.Live && !slices.Contains(missed, id) {
+			env.Peers.Health(id)
+			return
 		}
 	}
 }

@@ -259,7 +259,10 @@ func (s *Store) Close() error {
 	}
 	s.abandonRounds()
 	s.control.close()
-	return s.closeFiles()
+	if err := s.closeFiles(); s.failure.Load() == nil { // or it would only repeat what Fail was told
+		return err
+	}
+	return nil
 }
 
 func (s *Store) closeFiles() (err error) {

@@ -27,7 +27,8 @@ func (h Harm) String() string {
 
 // Damage harms a file under dir, and says how; or returns "" if there is none. Every kind
 // of file is as likely as any other, however small or few, and so is every byte of it
-// before any trailing zeros, but for a leaning toward the last.
+// before any trailing zeros, but for a leaning toward the last. Half of the time it is one
+// of the latest writes instead, as when a disk's cache fails.
 func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -43,6 +44,14 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	}
 	names := kinds[slices.Sorted(maps.Keys(kinds))[rnd.IntN(len(kinds))]]
 	name := names[rnd.IntN(len(names))]
+	recent := slices.DeleteFunc(slices.Clone(d.recent), func(w written) bool {
+		return !strings.HasPrefix(w.path, dir) || d.find(w.path) == nil || len(d.find(w.path).data) <= w.offset
+	})
+	if harm != Lose && len(recent) > 0 && rnd.IntN(2) == 0 {
+		w := recent[rnd.IntN(len(recent))]
+		d.find(w.path).harm(harm, w.offset)
+		return fmt.Sprintf("%s has %v at %d, lately written", w.path, harm, w.offset)
+	}
 	n := d.find(name)
 	if harm == Lose {
 		parent := d.find(path.Dir(name))
@@ -85,8 +94,26 @@ func (n *inode) harm(harm Harm, at int) {
 			*data = b[:at]
 		}
 	}
+	if harm == Cut {
+		n.writes = slices.DeleteFunc(n.writes, func(w write) bool { return w.offset+len(w.data) > at })
+	}
 }
 
 func (n *inode) unreadable(offset, length int) bool {
 	return slices.ContainsFunc(n.bad, func(block int) bool { return offset < block+sectorSize && block < offset+length })
+}
+
+// recentWrites is how many writes count as the latest.
+const recentWrites = 32
+
+// written is where a write began.
+type written struct {
+	path   string
+	offset int
+}
+
+func (d *Disk) noteWrite(path string, offset int) {
+	if d.faithful {
+		d.recent = append(d.recent[max(0, len(d.recent)+1-recentWrites):], written{path, offset})
+	}
 }

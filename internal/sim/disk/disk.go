@@ -30,6 +30,7 @@ type Disk struct {
 	deferred []func()
 	// faithful is set by Faithful.
 	faithful bool
+	recent   []written
 
 	trap    *Trap
 	wreck   atomic.Pointer[Disk]
@@ -120,7 +121,7 @@ func (d *Disk) Crash(loss Loss) *Disk {
 func (d *Disk) crash(loss Loss) *Disk {
 	d.passBarriers()
 	c := copier{disk: d, copies: make(map[*inode]*inode)}
-	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed, faithful: d.faithful}
+	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed, faithful: d.faithful, recent: slices.Clone(d.recent)}
 }
 
 // A Trap springs at one operation. The operations that count are those that

@@ -50,6 +50,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	f.inode.write(int(offset), p)
+	f.disk.noteWrite(f.path, int(offset))
 	return len(p), nil
 }
 
