@@ -60,7 +60,8 @@ type follower struct {
 	// flowing is set while its appends are being accepted.
 	flowing bool
 	// pressed is set while its disk is unwell, and nothing commits without it.
-	pressed bool
+	pressed   bool
+	handOvers failedHandOvers
 	// asked is set from a heartbeat's answer until Raft's reaction is sent.
 	asked bool
 	// It is stalled if it matches no more than at the last check, and less than

@@ -48,7 +48,7 @@ func (r *Replica) nextPlacement() placement.Step {
 		if f := l.follower(m.Replica); f != nil {
 			health := r.env.Peers.Health(m.Store)
 			member.Reachable, member.Exhausted = health > peers.Sick, health == peers.Exhausted
-			member.CaughtUp = member.Reachable && r.caughtUp(f)
+			member.CaughtUp = member.Reachable && r.caughtUp(f) && now >= f.handOvers.retryAt
 			member.Lagging = r.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {
 				member.StalledFor = r.stalledFor(f)
@@ -250,6 +250,18 @@ func (r *Replica) handOver(replica uint64) bool {
 	return true
 }
 
+// failedHandOvers spaces out the attempts on a follower that is too slow to take over.
+// Each pauses writes, so one after another would stop the range.
+type failedHandOvers struct {
+	count   int
+	retryAt time.Duration
+}
+
+func (h *failedHandOvers) note(now time.Duration) {
+	const longestShift = 7
+	h.count, h.retryAt = h.count+1, now+handOverTimeout<<min(h.count, longestShift)
+}
+
 func (r *Replica) checkHandOver() {
 	l := r.raft.leader
 	switch {
@@ -258,6 +270,9 @@ func (r *Replica) checkHandOver() {
 		r.tendIn(l.handOverBy - r.host.Now())
 	default:
 		r.logger().Info("the hand-over timed out", "replica", l.handingOver)
+		if f := l.follower(l.handingOver); f != nil {
+			f.handOvers.note(r.host.Now())
+		}
 		l.handingOver = 0
 		r.raft.node.TransferLeader(r.id) // this calls it off
 		r.unpark()
