@@ -62,6 +62,9 @@ answer alone was not made enough.
 
 A move takes four entries where it took three.
 
+Three machines with 8,001 ranges and 2 million accounts all lost power under load, and lost their sync counters. Every range had
+recorded all three restarts 2.2 s after the processes started, on 8 cores each, and 3.0 s on 2 cores (one run of each).
+
 ## Mistakes on the way
 
 - Only merges and changes of members named the entry that made their generation. A survey would then have failed for ever on a split
