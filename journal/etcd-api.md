@@ -28,6 +28,9 @@ shared and badly overloaded (load average 60 for the first two pairs, over 100 f
 
 In the first two pairs Seam's write p99.9 was about 1 s against etcd's 0.4-0.5 s, and in the last three it was no worse. I did not find the cause.
 
+The API is tested against a model of etcd, and `make test-bench` sends the model's requests to etcd itself. That test keeps to one range, whose
+revisions rise as etcd's do. A direct comparison with etcd while ranges split, over 3,400 requests that Seam accepts, found no difference but the order of ties, and is not kept.
+
 ## A gRPC server of our own
 **The problem.** An operation cost the servers 87-107 µs through this API, and 28-45 natively. grpc-go gives each call a goroutine, a
 context and a map of headers. Worse, each call then reached the store alone, so each current read asked both peers for its own confirmation.

@@ -67,7 +67,8 @@ disk the writers' p99 was 9 to 21 ms with no scans at all, so those runs show no
 
 With ranges of 8 KiB under the ledger at 1,500 operations a second, about 1,800 ranges merged up to 45 times a second. Scans of the whole
 keyspace, by `seam scan` and `etcdctl` in turn, all succeeded (28 of 28), most in 0.4 to 1.4 s. The ledger's write p99 was then 109 ms.
-That run was before the seals were spread out.
+That run was before the seals were spread out. In two later ones it was 76 and 51 ms, and again no scan failed. The slowest took 8 s, while loading split
+1,800 ranges; apart from loading, the first attempt succeeded in all seven scans that were traced.
 
 ## What went wrong on the way
 
@@ -89,7 +90,8 @@ Given each key's versions in order, a read must follow the versions that it saw 
 decides whether every operation can be given an instant between its call and its return (`internal/checker/precedence`). The simulator's oracle
 and the outside checker both use it, and both workloads now write keys in turn, behind a read ahead of the clock, while they scan.
 
-With the fix taken out (the mutant `scan-fixed`), 44 of the first 100 seeds fail, and the first is seed 5.
+With the fix taken out (the mutant `scan-fixed`), 44 of the first 100 seeds fail, and the first is seed 5. A storm of 25 s on real processes, with
+pauses as its only fault, failed the check `across-keys` at the first try.
 
 ## What is left
 
