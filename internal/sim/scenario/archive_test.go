@@ -47,14 +47,15 @@ func TestArchivalWhileAFollowerIsAway(t *testing.T) {
 	s := start(t, config)
 	a, c := s.Nodes[0], s.Nodes[2]
 	do(t, s, "fill a - 500", "mark before", "run 2s", "crash C kill")
-	ranges := live(a)
+	splits := func() uint64 { return a.Store().Stats().Splits + s.Nodes[1].Store().Stats().Splits }
+	ranges, splitsBefore := live(a), splits()
 	archiveAll(t, s)
 	deleted := s.Now()
 
 	// The emptied ranges merge at once, but only as far as their history allows.
 	s.RunFor(archiveKeep / 3)
-	if live(a) > ranges*2/3 || largest(a) > placement.MaxStored(&config.Settings) {
-		t.Errorf("%d ranges became %d, of up to %d bytes", ranges, live(a), largest(a))
+	if live(a) > ranges*2/3 || largest(a) > placement.MaxStored(&config.Settings) || splits() > splitsBefore {
+		t.Errorf("%d ranges became %d, of up to %d bytes, with %d splits", ranges, live(a), largest(a), splits()-splitsBefore)
 	}
 	do(t, s, "start C", "run 3s", "settle")
 	if c.Store().Stats().ReplicasSubsumed == 0 {
