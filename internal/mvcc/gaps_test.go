@@ -164,6 +164,16 @@ func TestAddingATombstoneCopiesLittle(t *testing.T) {
 	for i := range 20_000 {
 		set = set.Add(keys.Span{Start: []byte("q"), End: numbered("q", i)}, int64(i+1))
 	}
+	for i := range int64(500) {
+		set = set.DropThrough(i*7).Add(keys.Span{Start: []byte("q"), End: []byte("r")}, 30_000+i)
+	}
+	var height func(*tombstoneNode) int
+	height = func(n *tombstoneNode) int {
+		if n == nil {
+			return 0
+		}
+		return 1 + max(height(n.left), height(n.right))
+	}
 	var covers func(*tombstoneNode) int
 	covers = func(n *tombstoneNode) int {
 		if n.left == nil {
@@ -171,8 +181,8 @@ func TestAddingATombstoneCopiesLittle(t *testing.T) {
 		}
 		return len(n.cover) + covers(n.left) + covers(n.right)
 	}
-	if len(set.trees) > 15 || covers(set.trees[0]) > 2*set.trees[0].count {
-		t.Errorf("%d trees, and the first has %d spans", len(set.trees), covers(set.trees[0]))
+	if len(set.trees) > 15 || covers(set.trees[0]) > 2*set.trees[0].count || height(set.trees[0]) > 30 {
+		t.Errorf("%d trees, and the first has %d spans and %d levels", len(set.trees), covers(set.trees[0]), height(set.trees[0]))
 	}
 }
 

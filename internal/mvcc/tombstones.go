@@ -172,7 +172,20 @@ func (t Tombstones) DropThrough(ts int64) Tombstones {
 	if t.oldest > ts {
 		return t
 	}
-	return newTombstones(t.between(ts, never))
+	var rest Tombstones
+	var keep func(*tombstoneNode)
+	keep = func(n *tombstoneNode) {
+		if n.oldest > ts {
+			rest.push(n)
+		} else if n.newest > ts {
+			keep(n.left)
+			keep(n.right)
+		}
+	}
+	for _, n := range t.trees {
+		keep(n)
+	}
+	return rest
 }
 
 // covers reports whether any tombstone has key in its span.

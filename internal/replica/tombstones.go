@@ -36,3 +36,9 @@ func (t *tombstoneRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombst
 	t.update(w, rangeID, mvcc.Tombstones{})
 	t.update(w, rangeID, now)
 }
+
+// tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
+func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
+	const each = 512 // besides its keys
+	return t.Bytes()+each*int64(t.Len()) >= max(nodeMemory/16, 8<<20)
+}

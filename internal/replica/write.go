@@ -14,8 +14,6 @@ const (
 	proposalTimeout = 5 * time.Second
 	// entryBytes is the size at which an entry takes no more writes.
 	entryBytes = 256 << 10
-	// maxTombstones bounds a range's span deletes that are awaiting collection.
-	maxTombstones = 8 << 10
 )
 
 // proposal is an entry of writes that this replica put in the log as leader.
@@ -32,7 +30,7 @@ func (r *Replica) handleWrite(c Call) {
 	switch {
 	case len(r.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		r.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case kind == seampb.Mutation_DELETE_SPAN && r.data.Tombstones.Len() >= maxTombstones:
+	case kind == seampb.Mutation_DELETE_SPAN && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
 		r.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (r.env.Space() != Ample || r.raft.leader.full) && addsData(w):
 		r.refuse(c, seampb.Error_OVERLOADED, "the disk is full")

@@ -217,3 +217,12 @@ func TestNoSnapshotIsTakenThatTheDiskCannotHold(t *testing.T) {
 		t.Errorf("with room, %v were installed", l.installed)
 	}
 }
+
+func TestSnapshotKeepsItsPlaceInLine(t *testing.T) {
+	l := newLink(t, 500<<10, 5<<20)
+	l.offer(1, 4000, ForVoter, nil)
+	l.offer(2, 4000, ForVoter, nil)
+	if !l.run(time.Minute, func() bool { return len(l.installed) == 2 }) || l.receiver.Refused.Load() > 0 {
+		t.Errorf("%v were installed, and %d given up", l.installed, l.receiver.Refused.Load())
+	}
+}
