@@ -9,8 +9,8 @@ a pure package, `inquiry`, which the simulator runs too.
 The commands believed the directory of the one node that they asked. That is kept in memory, so after a power cut a range whose nodes
 were all still down was in nobody's directory. Its nodes "had no replicas" and could be declared gone, after which the range stayed dead
 with every disk back. A node that had just restarted said the same of a voter. The client also asked the next endpoint when one refused,
-dead nodes counted toward the minimum of three, and `drain` said "can be stopped" of the second node of three. Nine tests on real
-processes showed these.
+dead nodes counted toward the minimum of three, and `drain` said "can be stopped" of the second node of three. Each was reproduced on real
+processes.
 
 ## The options
 

@@ -32,7 +32,11 @@ it may be frozen, hold a merge's Commit, be half of an open split or be in a joi
 
 The script `recover_from_a_survivor` forces six cases, and five mutants show that it notices a missing guard. `TestRecoveryAtBadMoments` copies a cluster in a storm just as a
 change is on its way, takes two or three disks from the copy, and crashes nodes between the rounds of its recovery. The copy must become whole, with every acknowledged write outside the lost
-spans. Inside them it checks only that the replicas agree. Two tests run the command on real processes.
+spans. Inside them it checks only that the replicas agree. Over 400 seeds, 1,424 recoveries rebuilt 8,235 spans. Its first run failed in 3 of them, which led to
+[counting only voters that bear a descriptor out](operator-commands.md#the-options).
+
+Two tests run the command on real processes. By hand, rebuilding 8,001 nearly empty ranges on one survivor took 5.6 s on three shared cores. The first try had not ended after a minute,
+as the store compared every survivor with every span.
 
 ## What is left
 

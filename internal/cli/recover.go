@@ -142,5 +142,6 @@ func (r recoveryJSON) write(w io.Writer) {
 		t.row(span.Start, span.End, span.From, until, span.Warning)
 	}
 	t.Flush()
+	fmt.Fprintf(w, "That is %s. ", plural(len(r.Spans), "span"))
 	fmt.Fprintln(w, "Writes that were never acknowledged may appear, and reads at earlier timestamps will be refused.")
 }

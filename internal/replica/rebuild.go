@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/eval"
@@ -22,9 +21,13 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		return all, nil
 	}
 	b := env.Engine.NewBatch()
+	heirs := map[*Replica][]*seampb.Rebuild{}
+	for i, rebuild := range req.Rebuilds {
+		heirs[survivors[i]] = append(heirs[survivors[i]], rebuild)
+	}
 	for _, old := range all {
-		if slices.Contains(survivors, old) {
-			if err := old.bequeath(b, req.Rebuilds); err != nil {
+		if heirs[old] != nil {
+			if err := old.bequeath(b, heirs[old]); err != nil {
 				return nil, err
 			}
 		}
@@ -66,11 +69,19 @@ func (r *Replica) bequeath(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
 
 // findSurvivors returns the replica for each rebuild, which is nil for one that starts empty.
 func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, error) {
-	survivors := make([]*Replica, len(req.Rebuilds))
+	holders := keys.NewMap[*Replica]()
+	for _, r := range all {
+		if r.layout != nil {
+			holders = holders.Assign(r.desc().Span(), r)
+		}
+	}
+	survivors, replaced := make([]*Replica, len(req.Rebuilds)), map[uint64]bool{}
 	for i, rebuild := range req.Rebuilds {
 		span := rebuild.Range.Span()
-		if at := slices.IndexFunc(all, func(r *Replica) bool { return r.layout != nil && r.desc().Span().Overlaps(span) }); at >= 0 {
-			survivors[i] = all[at]
+		for p := range holders.Overlapping(span) {
+			if p.Value != nil {
+				survivors[i], replaced[p.Value.rangeID] = p.Value, true
+			}
 		}
 		switch r := survivors[i]; {
 		case r == nil && rebuild.From == nil:
@@ -80,8 +91,7 @@ func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, erro
 	}
 	for _, left := range all {
 		for _, c := range left.changes {
-			pins := func(r *Replica) bool { return r != nil && r.rangeID == c.Commit.GetRight().GetId() }
-			if !slices.Contains(survivors, left) && slices.ContainsFunc(survivors, pins) {
+			if !replaced[left.rangeID] && replaced[c.Commit.GetRight().GetId()] {
 				return nil, fmt.Errorf("range %d may yet merge with a survivor (R9)", left.rangeID)
 			}
 		}
