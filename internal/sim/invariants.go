@@ -99,6 +99,11 @@ func (c *Cluster) checkStore(n *Node) error {
 		}
 	}
 	sortByStart(owners)
+	if p := n.process; p.member != nil {
+		if err := p.checkDirectory(); err != nil {
+			return err
+		}
+	}
 	for i, d := range owners {
 		if err := c.watch.checkDescriptor(d); err != nil {
 			return err

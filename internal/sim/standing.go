@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/keys"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/placement"
@@ -226,6 +227,16 @@ func (p *process) judge(rumored *placement.Cluster) *placement.Cluster {
 		stores = append(stores, s)
 	}
 	return placement.NewCluster(stores)
+}
+
+// checkDirectory holds R7: all that a process might take as proof is this cluster's.
+func (p *process) checkDirectory() error {
+	for _, route := range p.directory.Span(keys.Span{}, 0) {
+		if slices.ContainsFunc(route.Range.Members, func(m *seampb.Member) bool { return p.c.byID[m.Store] == nil }) {
+			return fmt.Errorf("its directory holds another cluster's %s", Describe(route.Range))
+		}
+	}
+	return nil
 }
 
 func (n *Node) memberFolder() membership.Folder { return membership.Folder{FS: n.disk} }
