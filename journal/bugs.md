@@ -463,3 +463,30 @@ Once because [its retry outlived its record](request-ids.md), and once because [
 ## An unknown kind of entry was skipped (`TestReplicaHaltsAtAnEntryThatItCannotApply`)
 
 Replicas of two versions would have differed in silence. See [halting.md](halting.md).
+## One node from another cluster erased a healthy one (`TestStoreFromAnotherClusterIsRefused`, `TestStormOfMistakes`)
+
+A store did not know its cluster, and any descriptor with a higher generation counted as proof. This and the next six are in [identity.md](identity.md).
+
+## A reused address made a stopped store count as gone (`TestStormsWithAnOperatorWhoMakesMistakes`)
+
+A restored node then did not wait for it, and a write that it held was lost.
+
+## A founder with one other node in `--join` took itself to be alone (`TestFounderThatWasToldOfOneOtherNodeDoesNotServeAlone`)
+
+The list was assumed to include the node itself. What the old copy then did could replace the majority's data (`TestHistoryOfAFounderThatServedAloneReplacesNothing`).
+
+## A cluster captured new nodes at a dead node's address (`TestEmptyNodeThatIsSought`)
+
+An empty node joined whoever greeted it first.
+
+## A cloned machine forked a range (`TestOneOfTwoCopiesCountsForGood`)
+
+Peers took whichever process had spoken last.
+
+## `init` on two wiped seeds founded a second cluster (`TestWipedSeedsRejoinThoughInitIsRun`)
+
+A founder waited to be found only if it had no company.
+
+## A `--join` name that once led to the node itself was never dialed again (`TestJoinNameThatLedToTheNodeItselfIsDialedAgain`)
+
+A name was assumed to mean one node for ever.

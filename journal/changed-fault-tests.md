@@ -338,3 +338,12 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` | It waited for one directory to count no replicas, and now waits for the node to be retired. |
 | `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | Their cases moved, with the code, to `health.TestJudge` and `inquiry.TestDecisions`. A node that is leaving and down now stays listed until it is retired. |
 | `TestTeamsAreFewAndGiveEachStoreItsShare` | Its machines have names of their own in each zone, since one name in two zones now means one machine. |
+## When a wiped store stopped counting as gone
+
+| change | why |
+| --- | --- |
+| In a storm, the operator runs `seam node remove --force` on wiped stores when a reboot follows. | That a new store has the address is no longer proof, so a rebooted voter rightly waits for the operator. No limit or demand changed, but `wipe` and `forgetful` now first ask `seam status` for the store's ID. |
+| `TestWipedNodeAndItsOldDisk` and `TestOnlyANewStoreDisplacesAnother` expect dead where they expected gone. | They asserted the bug. |
+| `TestRacingFoundersMakeOneCluster` runs its ten rounds in parallel. | Each founding now takes a second. |
+| The default storm has six more faults. | They are the operator's mistakes, and change the order that a seed deals. |
+| The simulator's new seeds with mistakes start with three nodes or more. | One that started with a single node restored a sole voter while the nodes that knew better were down, which [cannot be decided](../docs/irreversible-steps.md#what-cannot-be-decided). |

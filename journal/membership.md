@@ -70,6 +70,8 @@ was talking to shows as silent 2 s later; `node.dead-after` counts from the same
 them in that zone, and the cut fell there. The 3 ranges that were unavailable at 300 servers were probably the same. Raft's joint consensus would close that gap, but R8, R12 and R19 all count a plain majority.
 
 ## Gone is derived, except when an operator says it
+This was wrong, and lost writes. [identity.md](identity.md) tells what replaced it.
+
 R19 stops waiting for a store that is gone, so a wrong "gone" matters. If "a new store took its address" were recorded
 and gossiped, putting an old disk back would leave the running store condemned. It is worked out afresh in each view
 instead: of the stores at one address the highest version holds it, and only a running store raises its version. A store
