@@ -346,4 +346,5 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | `TestWipedNodeAndItsOldDisk` and `TestOnlyANewStoreDisplacesAnother` expect dead where they expected gone. | They asserted the bug. |
 | `TestRacingFoundersMakeOneCluster` runs its ten rounds in parallel. | Each founding now takes a second. |
 | The default storm has six more faults. | They are the operator's mistakes, and change the order that a seed deals. |
+| During the new fault `new-cluster-at-old-address`, the etcd client of that one address sends nothing. | Seed 7 failed because that client read from the new, empty cluster, which answered rightly. etcd's client cannot tell clusters apart. The Go clients, which can, still call there. |
 | The simulator's new seeds with mistakes start with three nodes or more. | One that started with a single node restored a sole voter while the nodes that knew better were down, which [cannot be decided](../docs/irreversible-steps.md#what-cannot-be-decided). |

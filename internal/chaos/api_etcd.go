@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,6 +27,8 @@ type etcdAPI struct {
 	*grpc.ClientConn
 	kv   clientv3.KV
 	addr string
+	// withdrawn is held while the address is another cluster's, which etcd's client cannot tell.
+	withdrawn sync.RWMutex
 }
 
 func dialEtcd(addr string, secure *tls.Config) (*etcdAPI, error) {
@@ -41,12 +44,17 @@ func dialEtcd(addr string, secure *tls.Config) (*etcdAPI, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &etcdAPI{conn, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil), addr}, nil
+	return &etcdAPI{ClientConn: conn, kv: clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil), addr: addr}, nil
 }
 
 func (e *etcdAPI) name() string { return e.addr }
 
 func (e *etcdAPI) send(ctx context.Context, op *checker.Op) error {
+	if !e.withdrawn.TryRLock() {
+		op.Outcome = checker.Failed
+		return fmt.Errorf("not sent: %s is not this cluster's", e.addr)
+	}
+	defer e.withdrawn.RUnlock()
 	if e.GetState() == connectivity.TransientFailure {
 		op.Outcome = checker.Failed
 		return fmt.Errorf("not sent: no connection to %s", e.addr)

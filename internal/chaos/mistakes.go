@@ -170,7 +170,8 @@ func (s strike) reuseAddress() error {
 	return errors.Join(s.wait(), s.wait(), s.lose(heir), s.start(b))
 }
 
-// neighbor founds another cluster at the address of a node that is down, and empties it.
+// neighbor founds another cluster at the address of a node that is down. The Go
+// clients go on calling there, and must notice.
 func (s strike) neighbor() error {
 	n := s.nodes[0]
 	dir, err := s.scratch("neighbor")
@@ -178,6 +179,8 @@ func (s strike) neighbor() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	s.etcd[n.Index].withdrawn.Lock()
+	defer s.etcd[n.Index].withdrawn.Unlock()
 	s.kill(n)
 	s.note("start a node of a new cluster at the address of %v", n)
 	stray, err := s.stray(n, dir, true, n.Addr, "127.0.0.1:1")

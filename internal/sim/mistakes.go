@@ -24,6 +24,7 @@ var mistakes = []fault{
 	{"foreign folder", 2, (*storm).foreignFolder},
 	{"the founder's first backup", 1, (*storm).firstBackup},
 	{"reused address", 3, (*storm).reuseAddress},
+	{"rewind", 3, (*storm).rewind},
 	{"all addresses change", 1, (*storm).shuffleAddresses},
 	{"another cluster at an old address", 1, (*storm).neighbors},
 	{"odd --join", 2, (*storm).oddSeeds},

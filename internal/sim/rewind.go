@@ -116,6 +116,9 @@ func (w *rewind) reassemble(bystander *Node) {
 			w.after(lasts, func() { w.restart(n) })
 		}
 	}
+	if c.config.Mistakes && c.chance(0.5) && len(c.running()) < len(w.members()) {
+		w.reuseAddress(w.restored)
+	}
 	w.after(lasts, c.Drop(func(p Packet) bool { return p.Batch.Transfer != nil }).Release)
 }
 
