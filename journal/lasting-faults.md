@@ -65,9 +65,12 @@ would refuse writes during every rolling restart of a cluster with one such disk
 The simulator's ordeals and the checker's `lasting-` faults do not heal until the cluster has served. With relaying in place and the full disk not yet mended, 6 of
 the first 56 seeds stopped on a delete or a write that got no answer, the first at seed 26.
 
-They found the ring of cuts above, and two more bugs. A leader whose round trips took over 500 ms was still trusted by its followers, whose
+They found the ring of cuts above, and three more bugs. A leader whose round trips took over 500 ms was still trusted by its followers, whose
 patience stretches with late echoes. But a current read gave up on its confirmation after 500 ms, so the range took writes and answered no current read (one seed in 1,000).
 Reads now get the same slack.
 
 A later run found a leader that wanted to hand over to a follower behind slow links. Each attempt paused the range for 400 ms, timed out, and was followed at once by
 the next, for as long as the links were slow. The pause between attempts on one follower now doubles, up to 51 s.
+
+The third was a moving target. A current read of an idle range first has `last` raised to within half of `history.keep`. When a commit took longer than that, `last`
+was too old again by the time it applied. The read now judges it as of its own arrival, and waits for that entry as long as a write would.

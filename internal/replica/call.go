@@ -37,6 +37,17 @@ type Call struct {
 	// A current read waits for index, which was the commit index of the range
 	// ofRange in term at some moment after the read arrived.
 	ofRange, term, index uint64
+	// arrived is the cluster's clock when a current read first had to wait, or 0.
+	arrived int64
+}
+
+// arrival returns the moment by which a current read judges last to be too old. If that
+// moved on while the read waited, a range with slow commits would never catch up with it.
+func (c *Call) arrival(now int64) int64 {
+	if c.arrived == 0 || now < c.arrived {
+		c.arrived = now
+	}
+	return c.arrived
 }
 
 // Respond answers the call.
@@ -117,6 +128,8 @@ func (r *Replica) park(c Call, why string) {
 		limit = followerPatience
 	} else if r.cutOff() {
 		limit = cutOffPatience
+	} else if c.arrived != 0 && r.data.Last < r.oldestCurrent(c.arrived) && r.leads() && r.healthy() && r.state == Live {
+		limit = proposalTimeout // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {
 	case r.due(c.since + limit):

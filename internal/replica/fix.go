@@ -36,7 +36,7 @@ func (r *Replica) handleFix(c Call) {
 // handleLook needs no majority to confirm it: if it is out of date, the seal fails.
 func (r *Replica) handleLook(c Call) {
 	f := &r.raft.leader.fences
-	if oldest := r.oldestCurrent(r.env.Peers.Now()); r.data.Last < oldest {
+	if oldest := r.oldestCurrent(c.arrival(r.env.Peers.Now())); r.data.Last < oldest {
 		r.advanceTo(oldest)
 		r.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn

@@ -42,7 +42,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	committed := r.gate.committed.Load()
 	v := r.View()
 	if c.ofRange == r.rangeID && c.term == v.Term {
-		committed = c.index
+		committed, now = c.index, c.arrival(now)
 	}
 	if read.Fix != nil && !v.sealed(read) {
 		return Reading{}, true, nil
@@ -149,7 +149,7 @@ func (r *Replica) handleCurrentRead(c Call) {
 	if c.ofRange != r.rangeID || c.term != r.meta.Term {
 		c.ofRange, c.term, c.index = r.rangeID, r.meta.Term, r.meta.Commit
 	}
-	now := r.env.Peers.Now()
+	now := c.arrival(r.env.Peers.Now())
 	if _, ok := r.timestampFor(r.View(), c.Request.Read, c.index, now); ok {
 		r.host.Resubmit(c)
 		return
