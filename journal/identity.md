@@ -59,7 +59,7 @@ Each fix was taken out, and random runs were left to find it. The seeds are thos
 | A store's check of its cluster | 30 of 60 seeds, beginning with the first, find a foreign descriptor in a directory. Without that check the same number fail, 20 of them with a cluster that never settles. | The one run of `foreign-folder` failed because the node was not refused. It lost no write. |
 | An address is no proof | 41 of 60 seeds, beginning with the second, find a store counted as gone on nobody's word. Without that check, none of 300 lost a write. | The one run of `reuse-address` lost acknowledged writes. |
 
-With the fixes in, 700 seeds gave no wrong answer and lost no write. One made no progress while most of its nodes stayed slow.
+With the fixes in, 1,300 seeds gave no wrong answer and lost no write. One made no progress while most of its nodes stayed slow.
 
 ## Wrong guesses
 
