@@ -51,6 +51,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | --- | --- |
 | [membership](membership.md) | How does every node learn who is alive, and where the ranges are? |
 | [placement](placement.md) | How do thousands of leaders balance a cluster without stampeding? |
+| [archival](archival.md) | What happens when ten gigabytes are deleted at once? |
 | [seeing-a-moving-cluster](seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
 | [operator-commands](operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
 | [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |

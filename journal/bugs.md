@@ -490,3 +490,15 @@ A founder waited to be found only if it had no company.
 ## A `--join` name that once led to the node itself was never dialed again (`TestJoinNameThatLedToTheNodeItselfIsDialedAgain`)
 
 A name was assumed to mean one node for ever.
+
+## Archival made one huge range, and filled a follower's disk (`TestArchivalWhileAFollowerIsAway`, `TestDeletedDataIsNotMoved`, `TestRequestRecordsSplitARange`)
+
+Sizes counted only live data, though snapshots carry history and request records too. See [archival.md](archival.md).
+
+## Snapshots refused each other, or never finished on a slow link (`TestSmallSnapshotsDoNotStarveALargeOne`, `TestSnapshotsFinishOnASlowLink`)
+
+They outgrew their estimates together, and more chunks were on their way than could arrive before their timeout.
+
+## Span deletes, and scans of a trimmed queue, grew ever slower (`TestEachSpanDeleteWritesOneRecord`, `TestScanFromTheHeadOfAQueueCostsTheSame`)
+
+Each delete rewrote all the earlier ones, and each scan stepped over all that they had deleted.
