@@ -100,7 +100,7 @@ func (n *inode) harm(harm Harm, at int) {
 }
 
 func (n *inode) unreadable(offset, length int) bool {
-	return slices.ContainsFunc(n.bad, func(block int) bool { return offset < block+sectorSize && block < offset+length })
+	return slices.ContainsFunc(n.bad, func(block int) bool { return offset < block+sectorSize && block < min(offset+length, len(n.data)) })
 }
 
 // recentWrites is how many writes count as the latest.
