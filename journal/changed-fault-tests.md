@@ -348,3 +348,11 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | The default storm has six more faults. | They are the operator's mistakes, and change the order that a seed deals. |
 | During the new fault `new-cluster-at-old-address`, the etcd client of that one address sends nothing. | Seed 7 failed because that client read from the new, empty cluster, which answered rightly. etcd's client cannot tell clusters apart. The Go clients, which can, still call there. |
 | The simulator's new seeds with mistakes start with three nodes or more. | One that started with a single node restored a sole voter while the nodes that knew better were down, which [cannot be decided](../docs/irreversible-steps.md#what-cannot-be-decided). |
+
+## When the simulator gained a bad disk
+
+| test | change |
+| --- | --- |
+| the seeds with a bad disk | They are new, and were changed three times after they had failed. They need three nodes, since one disk of two is a majority. They have no lasting fault, since damage found during one takes the majority that it demands. And whoever hears of the bad node's new store hears that its last is gone, as a real node publishes both. |
+| the simulated network | A batch that a node relays to its own earlier store is dropped. It used to go round for ever, which no real connection allows. |
+| the scripts' `corrupt` | It changes a value's first byte, where it appended one. The longer value broke the check of a snapshot's size. |

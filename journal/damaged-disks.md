@@ -98,6 +98,31 @@ On three nodes an outvoted replica is rebuilt where it was, so its data must go 
 before the leader may remove it. That file, and a store that was set aside, stay for a day if there is room. They are never deleted
 without the ranges' confirmation, even when the disk is full.
 
+## What finds these
+
+The simulator's seeds from 1,000,000,000 on give one node a bad disk. 700 of them passed, with 22,801 merges and 3,136 stores set aside.
+
+| guard taken out | seeds that failed | the first | how |
+|---|---|---|---|
+| the check for a hole | 3 of 400 | the 9th | a wrong answer, or replicas that disagree |
+| the log's note of the engine's last synced step | 9 of 150 | the 8th | a merge whose right range is no longer frozen |
+
+At first 800 seeds did not find the second. Damage was so frequent that stores were always young, and a lost tail took so much
+with it that older checks noticed. And a replica that could not apply the merge halted, and the run passed all the same. Now some storms damage
+seldom, some damage is aimed at what a merge has just written, and a halted replica fails the run.
+
+The storms also found these, each now mended.
+
+- A disk that was damaged twice left ranges with four voters, two of them gone. Changing voters jointly cured that.
+- A repair could drop a sound voter that was leaving or briefly out of reach, and keep the new store's predecessor, so that two of three voters
+  were on the bad disk. A gone store now goes first, and next a silent one on the new store's machine.
+- Two stores with a cut link relayed through their third, and found no other once that was replaced.
+
+**A wrong guess.** One seed could not open a store after a read error, and the suspicion was that Pebble takes such an error for the
+end of a log. A mutant showed that it does not. The simulated disk had been failing reads beyond a file's end.
+
+One node with 8,034 ranges and 2.0 GiB on disk answered 0.77 and 0.74 s after it was started, following a kill, on four cores with its files cached.
+
 ## What is left
 
 - Damage on two nodes at once sets both aside, though they may have lost different blocks. Refilling reads all of the

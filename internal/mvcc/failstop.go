@@ -114,9 +114,8 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 	return storedFile{f, name, fs.e}, nil
 }
 
-// storedFile fails the Engine if it cannot be read. Pebble may take an error in a log for
-// its end, and would then make that loss final. It repeats a compaction for ever whose
-// table was cut short while open.
+// storedFile fails the Engine if it cannot be read, so that nothing is built on a part of
+// it. Pebble would repeat for ever a compaction whose table was cut short while open.
 type storedFile struct {
 	vfs.File
 	name string
