@@ -74,3 +74,7 @@ the next, for as long as the links were slow. The pause between attempts on one 
 
 The third was a moving target. A current read of an idle range first has `last` raised to within half of `history.keep`. When a commit took longer than that, `last`
 was too old again by the time it applied. The read now judges it as of its own arrival, and waits for that entry as long as a write would.
+
+With only slow nodes as the ordeal, 2 of 198 still failed: a read took longer than the simulated caller's 2 s, because a node a second away from all the others kept
+its leaders. A store whose nearest peer is late now adds that to the delay that it gossips, and placement moves leaders off it as it does off a slow disk.
+The same seeds and 100 more then passed, with 254 such ordeals.

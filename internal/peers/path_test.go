@@ -124,3 +124,30 @@ func TestUselessPeerIsMissedForAsLongAsItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheStoreBehindSlowLinksIsRemote(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	var late [3][]*wire.Batch
+	hold := func(b *wire.Batch) bool {
+		slow := b.From == 1 || b.To == 1 || b.Via == 1
+		if slow {
+			late[len(late)-1] = append(late[len(late)-1], b)
+		}
+		return slow
+	}
+	for range 50 {
+		due := late[0]
+		late = [3][]*wire.Batch{late[1], late[2]}
+		w.cut()
+		for _, b := range due {
+			w.send(b)
+		}
+		w.lost = hold
+		w.run(Interval)
+	}
+	for i, s := range w.stores {
+		if remote := s.Remoteness() > 0; remote != (i == 0) {
+			t.Errorf("store %d is remote by %v", i+1, s.Remoteness())
+		}
+	}
+}

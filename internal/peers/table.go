@@ -79,6 +79,8 @@ type peer struct {
 	echo  time.Duration
 	// delay is the worse of what it reports, and of how late its echoes are.
 	delay peak
+	// roundTrip is how old the latest echo was when it came.
+	roundTrip time.Duration
 	// Only an echo from after refusedAt shows it to be alive.
 	refusedAt time.Duration
 	// doubtedEcho is what echo was when another store last gave up on it.
@@ -219,6 +221,9 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.heardDirectly = 0
 	}
 	p.notePath(b)
+	if echo > p.echo {
+		p.roundTrip = now - echo
+	}
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
 	}

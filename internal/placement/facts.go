@@ -44,7 +44,7 @@ type Store struct {
 	Replicas, Leaders int
 	// Load is the requests a second served by the ranges that it leads.
 	Load float64
-	// Delay is how long it has lately taken to get a write onto its disk.
+	// Delay is how long it has lately taken to get a write onto its disk, and over its links if they are all slow.
 	Delay time.Duration
 	// Bytes is the data of its replicas. DiskBytes is 0 if the disk's size is not known.
 	Bytes, DiskBytes, FreeBytes int64

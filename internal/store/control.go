@@ -86,7 +86,7 @@ func (c *control) run() (next time.Duration) {
 func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
-	s.delay.tick(s.Pressure())
+	s.delay.tick(s.Pressure() + s.env.Peers.Remoteness())
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
 	heartbeats, changes := s.env.Peers.Tick(c.health())
 	for _, b := range heartbeats {

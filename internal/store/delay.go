@@ -12,16 +12,16 @@ const (
 	longestDelay = 200 * time.Millisecond
 )
 
-// delay is how long the store keeps a write waiting, for a worker and for the disk.
+// delay is how long the store keeps a write waiting, for a worker, the disk and slow links.
 // Stores compare it with each other's, to keep leaders off the slow ones.
 type delay struct {
 	lastSync, mean atomic.Int64
 }
 
-func (d *delay) tick(pressure time.Duration) {
-	latest := min(int64(pressure)+d.lastSync.Swap(0), int64(longestDelay))
+func (d *delay) tick(wait time.Duration) {
+	latest := min(int64(wait)+d.lastSync.Swap(0), int64(longestDelay))
 	d.mean.Add((latest - d.mean.Load()) / delayTicks)
 }
 
-// Delay is the recent mean wait of a write on this store alone.
+// Delay is the recent mean wait of a write that is this store's own fault.
 func (s *Store) Delay() time.Duration { return time.Duration(s.delay.mean.Load()) }
