@@ -179,3 +179,26 @@ func TestOperatorDeclaresANodeGone(t *testing.T) {
 	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
 	s.prints("kept\n", "get", "k")
 }
+
+// The removed node is switched off as soon as the command allows, and another dies with it.
+// If the news had died with them, the survey would wait for the removed one.
+func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("put", "k", "kept")
+	spare, err := c.Add(t.Context())
+	must(t, err)
+	eventually(t, "the new node was known", func() bool { return len(s.status().Nodes) == 4 })
+	first := slices.IndexFunc(s.status().Nodes, func(n listedNode) bool { return n.Addr != spare.Addr })
+	a := c.Node(slices.Index(c.Endpoints(), s.status().Nodes[first].Addr))
+	b := c.Node((a.Index + 1) % 3)
+
+	s.mentions("can be shut down for good", "node", "remove", spare.Addr)
+	spare.Kill()
+	a.Kill()
+	b.Kill()
+	must(t, b.ForgetWitness())
+	must(t, b.Start(t.Context()))
+	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
+	s.prints("kept\n", "get", "k")
+}

@@ -19,6 +19,8 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// missedWithin is how long gossip may take to miss a node that has just stopped.
 	missedWithin = 10 * time.Second
+	// retirementCopies is how many other nodes record a retirement: as many as hold a range.
+	retirementCopies = 3
 )
 
 var brief = &seampb.InspectRequest{Brief: true}
@@ -171,17 +173,21 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	return true, nil
 }
 
-// spreadRetirement has another node record it too, since the retired one may be shut down
-// before it has told any.
-func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (err error) {
+// spreadRetirement has other nodes record it too. The retired one may be shut down before
+// it has told any, and if the news were lost, surveys would wait for it.
+func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (failure error) {
+	told := 0
 	for _, n := range status.Nodes {
-		if n.State == seampb.NodeStatus_LIVE && !n.Leaving && n.Store != store {
-			if err = c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: store, Retire: true}); err == nil {
-				break
-			}
+		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == store {
+			continue
+		}
+		if err := c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: store, Retire: true}); err != nil {
+			failure = err
+		} else if told++; told == retirementCopies {
+			return nil
 		}
 	}
-	return err
+	return failure
 }
 
 // DeclareGone records that a node which is down will never return, unless a range needs it.
