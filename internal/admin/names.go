@@ -26,6 +26,16 @@ func Addr(status *seampb.StatusResponse, store uint64) string {
 	return strconv.FormatUint(store, 10)
 }
 
+// Name is Addr for a message. It tells a wiped store from the one that has its address.
+func Name(status *seampb.StatusResponse, store uint64) string {
+	for _, n := range slices.Concat(status.GetNodes(), status.GetDeparted()) {
+		if n.Store == store {
+			return n.Name()
+		}
+	}
+	return strconv.FormatUint(store, 10)
+}
+
 // State is the one word that an operator most needs to hear about a node.
 func State(n *seampb.NodeStatus) string {
 	switch {

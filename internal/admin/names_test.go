@@ -36,3 +36,15 @@ func TestFind(t *testing.T) {
 		}
 	}
 }
+
+func TestNameTellsAWipedStoreFromItsSuccessor(t *testing.T) {
+	status := &seampb.StatusResponse{
+		Nodes:    []*seampb.NodeStatus{{Store: 2, Addr: "a:1"}},
+		Departed: []*seampb.NodeStatus{{Store: 1, Addr: "a:1", Displaced: true}},
+	}
+	for store, want := range map[uint64]string{1: "1 (the store that was at a:1)", 2: "a:1", 3: "3"} {
+		if got := Name(status, store); got != want {
+			t.Errorf("store %d is named %q, want %q", store, got, want)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func describeCluster(r *seampb.StatusResponse) statusJSON {
 	for _, n := range r.Nodes {
 		node := describeNode(n)
 		for _, store := range n.WaitingFor {
-			node.WaitingFor = append(node.WaitingFor, admin.Addr(r, store))
+			node.WaitingFor = append(node.WaitingFor, admin.Name(r, store))
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
@@ -136,7 +136,7 @@ func (c statusJSON) write(w io.Writer) error {
 			fmt.Fprintf(t, "%s keeps %s of damaged or outvoted data in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
-			fmt.Fprintf(t, "%s has restarted and cannot prove that its disk is current. It keeps %s out of service until it hears from %s.\n",
+			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",
 				n.Addr, plural(n.Waiting, "replica"), strings.Join(n.WaitingFor, ", "))
 			waiting = true
 		}
