@@ -502,3 +502,12 @@ They outgrew their estimates together, and more chunks were on their way than co
 ## Span deletes, and scans of a trimmed queue, grew ever slower (`TestEachSpanDeleteWritesOneRecord`, `TestScanFromTheHeadOfAQueueCostsTheSame`)
 
 Each delete rewrote all the earlier ones, and each scan stepped over all that they had deleted.
+## A rebooted node was ready too soon (`unrecorded_words`)
+
+`/readyz` waited only for the replicas that took themselves for voters. A power cut can lose the applied promotion, and a node may be given its vote while it is down.
+A node that had just joined was then ready at once, and the next reboot stopped its ranges. Now every replica that had data at the start must have applied its record.
+
+## A removal died with one other node (`TestRemovalIsKnownThoughAnotherNodeDies`)
+
+`seam node remove` returned once the removed node and one other had recorded it. If both stopped before gossip spread it, a later survey waited for the removed node.
+Three others now record it.

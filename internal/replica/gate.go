@@ -49,7 +49,7 @@ type View struct {
 	// Members is the configuration by which the replica counts words.
 	Members *quorum.Config
 	// Unrecorded is set on a voter that has yet to apply the record of its store's
-	// incarnation (R19).
+	// incarnation (R19). A learner from before the restart may have become one unawares.
 	Unrecorded bool
 	// Halted says why the replica has stopped, if it has.
 	Halted string
@@ -138,7 +138,7 @@ func (r *Replica) newView() *View {
 	}
 	v.Members, v.Halted = r.members(), r.halted
 	recorded := r.recorded()
-	v.Unrecorded = !recorded && r.votes()
+	v.Unrecorded = !recorded && (r.votes() || r.reloaded)
 	if g := r.raft; g != nil {
 		v.Leader = r.storeOf(g.lead)
 		v.trusted = recorded && !r.outvoted()

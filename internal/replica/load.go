@@ -58,7 +58,7 @@ func loadInitialized(env *Env, host Host, layout *wire.Layout) (*Replica, error)
 		r.meta = raftlog.Meta{Replica: m.Replica, Start: desc.Start, Generation: desc.Generation}
 		host.LogBatch().Reset(r.log, 0, 0)
 	}
-	r.id, r.layout = r.meta.Replica, layout
+	r.id, r.layout, r.reloaded = r.meta.Replica, layout, true
 
 	if err := r.lineage.load(env, desc.Id); err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ type Replica struct {
 
 	// The rest belongs to the worker.
 	state State
+	// reloaded is set if the replica had data when the store started.
+	reloaded bool
 	// layout is nil until the replica is initialized.
 	layout *wire.Layout
 	// config is what members returns, for as long as configOf is the layout.
