@@ -40,6 +40,7 @@ Other ranges with deleted keys are swept in a queue of their own. Nothing is wri
 
 Replicas are still spread by number, since that diffusion is known to come to rest. A disk that an even share would fill gets a smaller share, and a store with a quarter more
 than its share of the bytes gives away large ranges. In the model of nine stores, one store that began with three times the mean came to rest below 1.4 times it, after 1,114 moves among 2,700 replicas.
+On five real nodes, one with a disk of 300 MiB, a load that left about 280 MiB on each of the others left 206 on that one. No request failed, though while the load ran it rose to 257 and was reported as nearly full.
 The first draft compared how full the disks were, in percent. That would let a small disk fill up beside large ones that were nearly full, so it compares free bytes.
 
 ## The receiver decides
