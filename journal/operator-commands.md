@@ -49,7 +49,7 @@ in three zones or more is taken for a pattern of naming.
 ## How it is tested
 
 The simulator's storms have an operator who restarts the cluster and declares gone whichever nodes are slow to return, whenever `inquiry`
-allows it. With the check for gaps and the need for answers taken out, 4 of the first 300 seeds lost a range for good, the first being seed 76.
+allows it. With the check for gaps and the need for answers taken out, 4 of the first 300 seeds lost a range for good, the first being seed 25.
 Another removes a leaving node at the first moment allowed. The storms on real processes have the first of them as the fault `impatient`.
 
 ## What is left
