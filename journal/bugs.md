@@ -511,3 +511,8 @@ A node that had just joined was then ready at once, and the next reboot stopped 
 
 `seam node remove` returned once the removed node and one other had recorded it. If both stopped before gossip spread it, a later survey waited for the removed node.
 Three others now record it.
+
+## A survey began again for ever (`survey`)
+
+A survey starts over when it hears of a new incarnation, and it remembered only one for each replica. A learner that came back without its replica had one in its
+last acknowledgement and another in its store's heartbeats. The two took turns, and the range stayed stopped with a majority up. A survey now remembers all that it has heard.

@@ -46,8 +46,8 @@ func (r *Replica) surveyed(words []quorum.Word) bool {
 	for _, w := range words {
 		w.Index = 0
 		if w.Incarnation != 0 && !slices.Contains(s.heard, w) {
-			heard := append(slices.DeleteFunc(s.heard, func(o quorum.Word) bool { return o.Replica == w.Replica }), w)
-			*s = survey{nonce: r.host.Rand().Uint64(), generation: generation, heard: heard, since: r.host.Now(), clear: map[uint64]bool{}}
+			// Earlier incarnations stay: a replica's last word may be older than its store's heartbeat.
+			*s = survey{nonce: r.host.Rand().Uint64(), generation: generation, heard: append(s.heard, w), since: r.host.Now(), clear: map[uint64]bool{}}
 			r.wakeIn(0)
 		}
 	}

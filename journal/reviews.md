@@ -1,0 +1,27 @@
+# Reviews
+
+What was attacked after it was built, how, and with what result.
+
+## The rule for returning disks, and joint changes
+
+A reviewer who had not written the code attacked what [the model](recovery-model.md) leaves out: how words are held back from the Raft
+library, timers, readiness, and real processes.
+
+**Found, and fixed.** None lost data or gave a wrong answer. [bugs.md](bugs.md) has the first three.
+
+- A survey could begin again for ever, which stopped a range that had a majority.
+- A rebooted node that took itself for a learner was ready at once, so the next reboot stopped its ranges. Two of about 550 simulated runs found it.
+- A finished removal was forgotten if one other node died at that moment, and a later survey waited for the removed node.
+- `seam status` said that a node had restarted when only its peer had, and named a wiped store by the address of its live successor.
+
+**What held, on real processes**, all sharing three cores. A reboot here is `kill -9` and the loss of the sync counter.
+
+| Attack | Result |
+|---|---|
+| Four nodes under the ledger's load, with 16 KiB ranges and logs of 8 entries. They reboot in turn for 70 s, each as soon as `/readyz` passes on the last, and then lose power together four times. | No error or wrong answer, 245 merges. The slowest write took 0.9 s. |
+| Six nodes in three zones, under that load. Again and again a zone is lost while a node is leaving, and a node is restored from a copy taken before. | No error or wrong answer, 194 merges. Built with the race detector, it reported nothing. |
+| Three nodes with 8,001 idle ranges lose power, three times. | All are ready after 3.6 to 4.0 s. |
+| Of those, one dies, another reboots, and the first is declared gone. | Every range answers 4.3 s later. |
+
+**What remains.** A survey waits for a wiped store until it is declared gone, however long ago its replicas were rebuilt. A rebooted node is not
+ready while it has an obsolete replica that only a snapshot can replace. A node that was restored to before it had any replica is ready at once. A reboot stops a range whose third voter is behind and has no disk space at all, until it has room.
