@@ -516,3 +516,7 @@ Three others now record it.
 
 A survey starts over when it hears of a new incarnation, and it remembered only one for each replica. A learner that came back without its replica had one in its
 last acknowledgement and another in its store's heartbeats. The two took turns, and the range stayed stopped with a majority up. A survey now remembers all that it has heard.
+## Backups that were started beside a cluster replaced it (`TestCopyIsRefusedThoughItsOriginalHasMoved`)
+
+A copy looked for its original only at the address that it remembered. Once the nodes had moved, as pods do, copies of all three ousted
+the running originals, and the cluster went back to the time of the backup. A copy now asks the peers where its store is.

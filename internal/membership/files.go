@@ -84,9 +84,6 @@ func (s *Saved) Peers() (addrs []string) {
 	return addrs
 }
 
-// LastAddr returns where a store last ran, as far as the folder knows, or "".
-func (s *Saved) LastAddr(store uint64) string { return s.record(store).GetFacts().GetAddr() }
-
 func (s *Saved) record(store uint64) *Record {
 	for _, r := range s.records.Records {
 		if r.Store == store {

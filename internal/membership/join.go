@@ -119,6 +119,13 @@ func (m *Membership) welcome(c *transport.Conn) {
 	if c.Receive(g, maxGreeting) != nil {
 		return
 	}
+	if g.Locate {
+		m.mu.Lock()
+		w := &Welcome{Yours: m.standing.record(peer.Store)}
+		m.mu.Unlock()
+		c.Send(w)
+		return
+	}
 	m.checkOutlived(peer)
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
@@ -178,23 +185,6 @@ func (m *Membership) checkOutlived(p Peer) {
 		m.saveVital()
 		m.fence.Do(func() { m.fenced <- ErrOutlived })
 	}
-}
-
-// checkOriginal fails if the folder has moved, and its store still runs where it was.
-// Taking the tenure would oust a process that is well, in favor of an older copy.
-func (m *Membership) checkOriginal() error {
-	last := m.cfg.Saved.LastAddr(m.self.store)
-	if last == "" || last == m.self.addr {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, briefly)
-	defer cancel()
-	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, m.self.store, last)
-	if err != nil {
-		return nil // and so it is if the address leads here, where nothing answers yet
-	}
-	c.Close()
-	return fmt.Errorf("it is a copy of the folder of store %d, which is running at %s: start a new node with an empty folder", m.self.store, last)
 }
 
 // awaitCluster keeps a greeting waiting at one seed, until the node is in a cluster. It

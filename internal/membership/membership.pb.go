@@ -778,7 +778,9 @@ type Greeting struct {
 	Addrs  []string `protobuf:"bytes,5,rep,name=addrs,proto3" json:"addrs,omitempty"`
 	Dialed string   `protobuf:"bytes,6,opt,name=dialed,proto3" json:"dialed,omitempty"`
 	// What the dialer knows of the listener's store, if they are in one cluster.
-	Yours         *Record `protobuf:"bytes,7,opt,name=yours,proto3" json:"yours,omitempty"`
+	Yours *Record `protobuf:"bytes,7,opt,name=yours,proto3" json:"yours,omitempty"`
+	// Only say what is known of the dialer's store, which has yet to enter its cluster.
+	Locate        bool `protobuf:"varint,8,opt,name=locate,proto3" json:"locate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *Greeting) GetYours() *Record {
 		return x.Yours
 	}
 	return nil
+}
+
+func (x *Greeting) GetLocate() bool {
+	if x != nil {
+		return x.Locate
+	}
+	return false
 }
 
 type Welcome struct {
@@ -1153,7 +1162,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\x04R\x05store\"\xe4\x01\n" +
+	"\x05store\x18\x03 \x01(\x04R\x05store\"\xfc\x01\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
@@ -1161,7 +1170,8 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\x12\x14\n" +
 	"\x05addrs\x18\x05 \x03(\tR\x05addrs\x12\x16\n" +
 	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
-	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\"\xe7\x01\n" +
+	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x16\n" +
+	"\x06locate\x18\b \x01(\bR\x06locate\"\xe7\x01\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +

@@ -246,6 +246,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r.Claim = m.Claim
 	r.Dialed = m.Dialed
 	r.Yours = m.Yours.CloneVT()
+	r.Locate = m.Locate
 	if rhs := m.Seeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -713,6 +714,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 		return false
 	}
 	if !this.Yours.EqualVT(that.Yours) {
+		return false
+	}
+	if this.Locate != that.Locate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1533,6 +1537,16 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Locate {
+		i--
+		if m.Locate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Yours != nil {
 		size, err := m.Yours.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2110,6 +2124,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.Yours != nil {
 		l = m.Yours.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Locate {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4083,6 +4100,26 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Locate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Locate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6511,6 +6548,26 @@ func (m *Greeting) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Locate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Locate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/admin"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/store"
 	"github.com/seamkv/seam/internal/testcluster"
@@ -88,5 +91,33 @@ func TestHistoryOfAFounderThatServedAloneReplacesNothing(t *testing.T) {
 		if got, err := connect(t, c.Endpoints()[i:i+1], nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
 			t.Errorf("node %d: got %q, %v", i, got.Value, err)
 		}
+	}
+}
+
+func TestCopyIsRefusedThoughItsOriginalHasMoved(t *testing.T) {
+	t.Parallel()
+	var moved bool
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) {
+		if moved {
+			cfg.Listen = "127.0.0.1:0"
+		}
+	}})
+	c.Kill(0)
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	moved = true
+	c.Restart(0)
+	for i := range 3 {
+		eventually(t, "the move to be known", func() bool {
+			s, err := c.Admin(i).Status(t.Context(), &seampb.StatusRequest{})
+			return err == nil && admin.Addr(s, c.Node(0).StoreID()) == c.Node(0).Addr()
+		})
+	}
+	n, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		n.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "is a copy") {
+		t.Errorf("got %v", err)
 	}
 }
