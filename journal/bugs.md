@@ -520,3 +520,9 @@ last acknowledgement and another in its store's heartbeats. The two took turns, 
 
 A copy looked for its original only at the address that it remembered. Once the nodes had moved, as pods do, copies of all three ousted
 the running originals, and the cluster went back to the time of the backup. A copy now asks the peers where its store is.
+
+## The last copy of acknowledged writes was deleted as "fully replicated" (`TestDisownedStoreIsTheOperatorsToDelete`)
+
+Healthy ranges were taken as proof about any store that had been set aside. That deleted originals which older copies had ousted, disks that turned up
+after `seam range recover`, and all three stores of a cluster whose `CLUSTER` files were lost and whose nodes founded another. On a disk
+that is three quarters full it took three seconds.

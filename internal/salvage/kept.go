@@ -85,6 +85,9 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
+	if !strings.HasSuffix(k.Path, store.OutvotedSuffix) && f.held(k.Path, ranges[0].Route.Range.Cluster) {
+		return errHeld
+	}
 	return f.FS.RemoveAll(k.Path)
 }
 

@@ -27,13 +27,16 @@ type Folder struct {
 }
 
 // Verdict is the proof that a store must never run again.
-type Verdict struct{ cause error }
+type Verdict struct {
+	cause    error
+	disowned bool
+}
 
 // Cause is the error that the verdict rests on.
 func (v *Verdict) Cause() error { return v.cause }
 
 // Disowned is the verdict on a store, sound or not, that its cluster will not take back.
-func Disowned(cause error) *Verdict { return &Verdict{cause} }
+func Disowned(cause error) *Verdict { return &Verdict{cause, true} }
 
 // Diagnose returns nil unless an error of a store, which has stopped, shows that this
 // disk does not hold what it was given. A disk that merely refuses is no such proof,
@@ -46,7 +49,7 @@ func (f Folder) Diagnose(cause error) *Verdict {
 	} else if !errors.Is(cause, store.ErrCorrupt) {
 		return nil
 	}
-	return &Verdict{cause}
+	return &Verdict{cause: cause}
 }
 
 // lost reports whether a place cannot be read though the disk works. A volume that is
@@ -103,6 +106,9 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
+	if err := f.hold(v); err != nil {
+		return "", err
+	}
 	path = f.Store + asideSuffix
 	if len(earlier) > 0 {
 		path = fmt.Sprintf("%s.%d", path, earlier[len(earlier)-1].number+1)
@@ -114,7 +120,7 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	} else {
 		f.explain(path, v)
 	}
-	return path, f.syncParent()
+	return path, f.syncDir(f.FS.PathDir(f.Store))
 }
 
 // explain leaves the cause in the folder if the disk allows, which also dates it.
@@ -125,8 +131,8 @@ func (f Folder) explain(path string, v *Verdict) {
 	}
 }
 
-func (f Folder) syncParent() error {
-	dir, err := f.FS.OpenDir(f.FS.PathDir(f.Store))
+func (f Folder) syncDir(path string) error {
+	dir, err := f.FS.OpenDir(path)
 	if err != nil {
 		return err
 	}

@@ -122,3 +122,32 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 		}
 	}
 }
+
+func TestDisownedStoreIsTheOperatorsToDelete(t *testing.T) {
+	tiling := inquiry.NewTiling()
+	tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
+		Cluster: "ours", Id: 1, Generation: 1,
+		Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
+	}}}})
+	for name, test := range map[string]struct {
+		verdict *Verdict
+		left    int
+	}{
+		"damaged":                       {Folder{}.Diagnose(store.ErrCorrupt), 0},
+		"gone, ousted or outlived":      {Disowned(syscall.EPERM), 1},
+		"of another history":            {Disowned(store.ErrOrphaned), 1},
+		"unbound, of another cluster":   {Disowned(&store.UnboundError{Cluster: "theirs"}), 1},
+		"unbound, and back in this one": {Disowned(&store.UnboundError{Cluster: "ours"}), 0},
+	} {
+		f := Folder{vfs.NewMem(), "data/store"}
+		create(t, f.FS, "data/store/table", "content")
+		if _, err := f.SetAside(test.verdict); err != nil {
+			t.Fatal(err)
+		}
+		all, _ := f.Kept()
+		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
+		if left, _ := f.Kept(); len(left) != test.left {
+			t.Errorf("%s: %v are left: %v", name, left, err)
+		}
+	}
+}

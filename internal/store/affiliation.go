@@ -14,6 +14,18 @@ var (
 	ErrOrphaned = errors.New("the store cannot be matched to its cluster")
 )
 
+// UnboundError is the ErrOrphaned of a store whose folder names no cluster.
+type UnboundError struct {
+	// Cluster is the store's own.
+	Cluster string
+}
+
+func (e *UnboundError) Error() string {
+	return fmt.Sprintf("%v, %s: the file that names the cluster is damaged or missing", ErrOrphaned, e.Cluster)
+}
+
+func (e *UnboundError) Unwrap() error { return ErrOrphaned }
+
 // Affiliation is whose data a store holds.
 type Affiliation struct {
 	// Cluster is empty for a store that has joined none.
@@ -29,7 +41,7 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 	switch {
 	case identity.Cluster == "":
 	case want.Cluster == "":
-		return fmt.Errorf("%w: the file that names the cluster is damaged or missing", ErrOrphaned)
+		return &UnboundError{identity.Cluster}
 	case identity.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to %s, and the folder around it to %s", ErrForeign, identity.Cluster, want.Cluster)
 	case want.History != 0 && identity.History != want.History:
