@@ -526,3 +526,8 @@ the running originals, and the cluster went back to the time of the backup. A co
 Healthy ranges were taken as proof about any store that had been set aside. That deleted originals which older copies had ousted, disks that turned up
 after `seam range recover`, and all three stores of a cluster whose `CLUSTER` files were lost and whose nodes founded another. On a disk
 that is three quarters full it took three seconds.
+
+## A recovery erased a replica on a store that nobody had called lost (`TestRangeThatNoLiveNodeKnows`)
+
+It asked the stores that `seam status` lists. After a power cut, a store whose node had started without its volume was not among them, so its range
+was started empty, and the replica was cleared when the volume returned.

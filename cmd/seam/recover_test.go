@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -77,6 +78,17 @@ func TestRangeThatNoLiveNodeKnows(t *testing.T) {
 	s.mentions("UNAVAILABLE: no node that is up is known to hold", "status")
 	s.fails(1, "no node that answers knows where", "node", "remove", "--force", holders[0])
 	s.fails(1, "no range has confirmed", "node", "remove", holders[0])
+
+	// One starts without its volume, which may yet be found.
+	empty := c.Node(slices.Index(c.Endpoints(), holders[0]))
+	must(t, os.RemoveAll(empty.Dir))
+	must(t, empty.Start(t.Context()))
+	eventually(t, "the empty node joined", func() bool {
+		out, _, _ := s.run("status")
+		return strings.Contains(out, "2 of 4 nodes live")
+	})
+	s.fails(1, "may hold newer data", "range", "recover", "--yes", "--allow-empty", holders[1], holders[2])
+
 	s.fails(1, "--allow-empty", append([]string{"range", "recover", "--yes"}, holders...)...)
 	s.mentions("ALL ITS DATA IS LOST", append([]string{"range", "recover", "--yes", "--allow-empty"}, holders...)...)
 	s.prints("", "scan", "", "")

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +94,9 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 
 // canvass puts a request to every store that is not gone, whatever gossip says of it.
 func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req *seampb.InspectRequest) (*inquiry.Canvass, error) {
-	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: status.Nodes, Answers: map[uint64]*seampb.InspectResponse{}}
+	// Status leaves out a displaced store that the directory knows no replica of, and both are hints.
+	nodes := slices.Concat(status.Nodes, status.Departed)
+	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
 	if !req.Brief {
 		hints, err := c.routes(ctx)
 		if err != nil {
@@ -107,7 +110,7 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 		mu sync.Mutex
 		wg sync.WaitGroup
 	)
-	for _, n := range status.Nodes {
+	for _, n := range nodes {
 		if n.State == seampb.NodeStatus_GONE || n.Addr == "" {
 			continue
 		}
