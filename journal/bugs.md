@@ -531,3 +531,8 @@ that is three quarters full it took three seconds.
 
 It asked the stores that `seam status` lists. After a power cut, a store whose node had started without its volume was not among them, so its range
 was started empty, and the replica was cleared when the volume returned.
+
+## Nodes from one machine image destroyed their new cluster (`TestCopiesOfAFolderThatNeverJoinedAreDifferentStores`)
+
+The image had been started once, so all three had one store's ID. They ousted each other, the founder took itself for an old copy, and the only range
+was set aside with an acknowledged write in it. A store that has joined nothing is now replaced unless its sync counter shows that it is no copy.

@@ -133,7 +133,7 @@ func (c statusJSON) write(w io.Writer) error {
 	waiting := false
 	for _, n := range c.Nodes {
 		if len(n.Kept) > 0 {
-			fmt.Fprintf(t, "%s keeps %s of damaged or outvoted data in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
+			fmt.Fprintf(t, "%s keeps %s of data that was set aside or outvoted in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",

@@ -2,10 +2,34 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"time"
 )
+
+// errUnused is for a store that has never been in a cluster, and may be a copy. A machine
+// image that was made after a first start would give every node one store's ID.
+var errUnused = errors.New("the store has never been in a cluster, and may be a copy")
+
+// discardUnused makes way for a new store. It renames first, since half of one would count as damaged.
+func (n *Node) discardUnused() error {
+	disk, path, trash := n.cfg.FS, n.path(storeFolder), n.path(storeFolder+".unused")
+	if err := disk.RemoveAll(trash); err != nil {
+		return err
+	}
+	if err := disk.Rename(path, trash); err != nil {
+		return err
+	}
+	dir, err := disk.OpenDir(n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		return err
+	}
+	return disk.RemoveAll(trash)
+}
 
 // accompanied reports whether --join names any node but this one.
 func (n *Node) accompanied() bool {

@@ -121,3 +121,18 @@ func TestCopyIsRefusedThoughItsOriginalHasMoved(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestCopiesOfAFolderThatNeverJoinedAreDifferentStores(t *testing.T) {
+	t.Parallel()
+	image := testcluster.Start(t, testcluster.Config{Nodes: 1, NoInit: true})
+	image.Kill(0)
+	c := testcluster.Start(t, testcluster.Config{NoInit: true, Prepare: func(_ int, cfg *node.Config) {
+		must(t, os.CopyFS(cfg.Dir, os.DirFS(image.Dir(0))))
+	}})
+	if a, b := c.Node(0).StoreID(), c.Node(1).StoreID(); a == b {
+		t.Fatalf("both are store %d", a)
+	}
+	_, err := c.Admin(2).Init(t.Context(), &seampb.InitRequest{})
+	must(t, err)
+	c.WaitHealthy()
+}

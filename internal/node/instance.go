@@ -80,6 +80,9 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, err
 	}
 	in.id = in.store.ID()
+	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
+		return nil, errUnused
+	}
 	in.checkSpace()
 
 	endpoint := n.port.Attach(in.id, n.addr)

@@ -53,6 +53,11 @@ func refused(err error) bool {
 // open starts an instance, on a new store if the old one cannot be trusted.
 func (n *Node) open() error {
 	in, err := n.startInstance()
+	if errors.Is(err, errUnused) {
+		if err = n.discardUnused(); err == nil {
+			in, err = n.startInstance()
+		}
+	}
 	if verdict := n.condemn(err); verdict != nil {
 		if err = n.setAside(verdict); err == nil {
 			in, err = n.startInstance()

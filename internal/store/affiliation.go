@@ -80,3 +80,6 @@ func (s *Store) Affiliate(a Affiliation) error {
 
 // Boot is a random ID for this opening of the store.
 func (s *Store) Boot() uint64 { return s.env.Boot }
+
+// Restarted reports whether the store is past its first incarnation, as every copy is.
+func (s *Store) Restarted() bool { return s.env.Life != s.env.Store }
