@@ -536,3 +536,7 @@ was started empty, and the replica was cleared when the volume returned.
 
 The image had been started once, so all three had one store's ID. They ousted each other, the founder took itself for an old copy, and the only range
 was set aside with an acknowledged write in it. A store that has joined nothing is now replaced unless its sync counter shows that it is no copy.
+
+## A node that had lost its list of peers split the cluster (`TestOnlyTheFounderBeginsAHistory`)
+
+With no replicas it knew of no other store, took itself for a lone founder, and began a history. A new node that joined it then kept both out for good.

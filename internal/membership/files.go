@@ -71,8 +71,11 @@ func (s *Saved) Affiliation() store.Affiliation {
 	return a
 }
 
-// alone reports whether the folder is that of a founder who has let nobody in.
-func (s *Saved) alone() bool { return len(s.records.Records) == 1 }
+// alone reports whether the folder is that of a founder who has let nobody in. Any node
+// knows only itself for a while, if its list of peers was lost.
+func (s *Saved) alone() bool {
+	return len(s.records.Records) == 1 && s.records.Store == s.identity.GetFounder()
+}
 
 // Peers returns the addresses of the known stores that were not declared gone.
 func (s *Saved) Peers() (addrs []string) {

@@ -89,7 +89,9 @@ type Identity struct {
 	Founding bool `protobuf:"varint,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The incarnation in which the founder let the second node in. An old copy of its
 	// disk, from before that, can only begin another history.
-	History       uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	// The store that founded the cluster, and so the only one that can begin a history.
+	Founder       uint64 `protobuf:"varint,5,opt,name=founder,proto3" json:"founder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Identity) GetFounding() bool {
 func (x *Identity) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Identity) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
 	}
 	return 0
 }
@@ -1095,12 +1104,13 @@ var File_internal_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"l\n" +
+	"$internal/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\x86\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
-	"\ahistory\x18\x04 \x01(\x06R\ahistory\"\x82\x02\n" +
+	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
+	"\afounder\x18\x05 \x01(\x04R\afounder\"\x82\x02\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +

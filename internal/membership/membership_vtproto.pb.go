@@ -30,6 +30,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Cluster = m.Cluster
 	r.Founding = m.Founding
 	r.History = m.History
+	r.Founder = m.Founder
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -365,6 +366,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		return false
 	}
 	if this.History != that.History {
+		return false
+	}
+	if this.Founder != that.Founder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -883,6 +887,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Founder))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.History != 0 {
 		i -= 8
@@ -1856,6 +1865,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.History != 0 {
 		n += 9
 	}
+	if m.Founder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Founder))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2345,6 +2357,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founder", wireType)
+			}
+			m.Founder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Founder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4757,6 +4788,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founder", wireType)
+			}
+			m.Founder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Founder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

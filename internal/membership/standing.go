@@ -82,7 +82,7 @@ func (s *Standing) Prepare(id *Identity, from uint64) *Identity {
 	s.meetStore(from)
 	if id.Founding || from == 0 && s.saved.alone() {
 		id = id.CloneVT()
-		id.History = s.self.Incarnation
+		id.History, id.Founder = s.self.Incarnation, s.self.Store
 	}
 	return id
 }

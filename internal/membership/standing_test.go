@@ -184,3 +184,15 @@ func TestEmptyNodeJoinsWhereMostSeedsAre(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFounderBeginsAHistory(t *testing.T) {
+	for self, want := range map[uint64]uint64{1: 100, 2: 1} {
+		id := identityOf("c")
+		id.Founder = 1
+		folder := &Saved{id, &Records{Cluster: "c", Store: self, Records: []*Record{{Store: self}}}}
+		s := NewStanding(Self{Store: self, Incarnation: 100, Boot: 1}, folder, time.Minute, time.Time{})
+		if got := s.Prepare(id, 0).History; got != want {
+			t.Errorf("store %d, which knows no other, is in history %d, not %d", self, got, want)
+		}
+	}
+}
