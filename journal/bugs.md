@@ -540,3 +540,7 @@ was set aside with an acknowledged write in it. A store that has joined nothing 
 ## A node that had lost its list of peers split the cluster (`TestOnlyTheFounderBeginsAHistory`)
 
 With no replicas it knew of no other store, took itself for a lone founder, and began a history. A new node that joined it then kept both out for good.
+
+## `drain` said that a node could be stopped, though a majority needed it (`TestDrainOfAStoreWhoseAddressHasPassedOn`)
+
+Given the ID of a wiped store, it asked the ranges about that store, and then drained and released the new one at its address.

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"net/http"
 	"slices"
 	"strings"
@@ -201,4 +202,15 @@ func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {
 	must(t, b.Start(t.Context()))
 	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
 	s.prints("kept\n", "get", "k")
+}
+
+func TestDrainOfAStoreWhoseAddressHasPassedOn(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	n := c.Node(2)
+	old := fmt.Sprint(s.status().node(n.Addr).ID)
+	n.Kill()
+	must(t, os.RemoveAll(n.Dir))
+	must(t, n.Start(t.Context()))
+	s.fails(1, "now runs store", "node", "drain", old)
 }

@@ -42,6 +42,10 @@ func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass
 // MayStop returns nil if every range would go on serving without a node. It waits a
 // few seconds for other replicas to catch up.
 func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
+	// It is the address that gets drained and stopped, so the answer must be about its store.
+	if other := c.inspectNode(ctx, node, brief).GetStore(); other != 0 && other != node.Store {
+		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
+	}
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
 		tiling, canvass, err := c.inquire(ctx)
 		if err != nil {
