@@ -25,3 +25,25 @@ library, timers, readiness, and real processes.
 
 **What remains.** A survey waits for a wiped store until it is declared gone, however long ago its replicas were rebuilt. A rebooted node is not
 ready while it has an obsolete replica that only a snapshot can replace. A node that was restored to before it had any replica is ready at once. A reboot stops a range whose third voter is behind and has no disk space at all, until it has room.
+
+## Identity, joining and operators' commands
+
+A reviewer who had not written the code read [Steps that cannot be undone](../docs/irreversible-steps.md) against it, and tried each suspicion on real processes.
+
+Six things were found and fixed. Each is in [bugs.md](bugs.md).
+
+| what happened | harm |
+|---|---|
+| Backups of all three nodes, started beside a cluster whose addresses had changed since, ousted the originals. | lost data |
+| Stores that were ousted, given up by a recovery, or from another cluster were deleted as fully replicated. | lost data |
+| A recovery did not wait for a store whose address had passed to another, and cleared its replica later. | lost data |
+| Nodes from an image that had been started once shared a store's ID, and set their only range aside. | lost data |
+| A node that had lost its list of peers began a history of its own. | nodes shut out |
+| `drain` of a wiped store's ID released the new store at its address. | wrong advice |
+
+One was left. A founder that is still alone remembers the first node that it tells of the cluster, even if that node then declines to join, as it does with a
+wrong `--cluster`. After its next reboot the founder waits for that store. `seam status` gives the ID, for `seam node remove --force`.
+
+These held: the earlier reproducers for foreign folders, reused addresses, clones, founding and removals; four clusters grown from one node under writes, with 144
+kills each during start-up and joining, reboots, and all addresses shuffled; stores swapped between folders or deleted from them; `PEERS` deleted on all nodes; a changed `--advertise`.
+Relayed batches were only read, and nothing ran with certificates.
