@@ -43,13 +43,13 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	if err != nil {
 		return err
 	}
-	witnessDir, err := os.MkdirTemp("/dev/shm", "seam-bench-")
+	syncCounterDir, err := os.MkdirTemp("/dev/shm", "seam-bench-")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(witnessDir)
+	defer os.RemoveAll(syncCounterDir)
 
-	r, err := o.newRun(ctx, res, dir, witnessDir)
+	r, err := o.newRun(ctx, res, dir, syncCounterDir)
 	if err != nil {
 		return err
 	}
@@ -84,11 +84,11 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	return r.conclude(ctx)
 }
 
-func (o *options) newRun(ctx context.Context, res *result, dir, witnessDir string) (r *run, err error) {
+func (o *options) newRun(ctx context.Context, res *result, dir, syncCounterDir string) (r *run, err error) {
 	r = &run{options: o, result: res, program: filepath.Join(o.bin, "seam"), security: "--insecure"}
 	var secure *tls.Config
 	if res.system == "seam-tls" {
-		certs := filepath.Join(witnessDir, "certs") // which is not kept with the logs
+		certs := filepath.Join(syncCounterDir, "certs") // which is not kept with the logs
 		if secure, err = makeCerts(ctx, r.program, certs); err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (o *options) newRun(ctx context.Context, res *result, dir, witnessDir strin
 	if res.system == "baseline" {
 		r.program = o.baseline
 	}
-	r.system, r.counters = seam{r.program, witnessDir, r.security, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
+	r.system, r.counters = seam{r.program, syncCounterDir, r.security, slices.Concat(seamSettings, o.settings)}, newCounters(r.nodes)
 	return r, nil
 }
 

@@ -31,9 +31,9 @@ type system interface {
 }
 
 type seam struct {
-	program, witnessDir string
-	security            string // the flag
-	settings            []string
+	program, syncCounterDir string
+	security                string // the flag
+	settings                []string
 }
 
 // seamSettings let a run of a minute show the hard part: emptied ranges merge in
@@ -56,7 +56,7 @@ func makeCerts(ctx context.Context, program, dir string) (*tls.Config, error) {
 func (s seam) command(n *node, all []*node) []string {
 	args := []string{
 		s.program, "start", s.security, "--data", n.dir, "--listen", n.addr, "--http", n.otherAddr,
-		"--join", endpoints(all), "--machine", n.name, "--witness-dir", s.witnessDir,
+		"--join", endpoints(all), "--machine", n.name, "--witness-dir", s.syncCounterDir,
 	}
 	for _, setting := range s.settings {
 		args = append(args, "--set", setting)

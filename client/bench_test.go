@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/net/frame"
 )
 
 // echo answers every request at once, for as little as it can, so that a benchmark

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/retry"
+	"github.com/seamkv/seam/internal/clientlogic/retry"
 )
 
 // A call is one request, through all its attempts.

@@ -27,9 +27,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/directory"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/socket"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/socket"
 )
 
 // The longest key and the longest value, in bytes.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/settings"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func check(t *testing.T, err error) {

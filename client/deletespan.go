@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/scan"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
 // Piece is a part of a span that was deleted atomically, at Timestamp.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/hedge"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/hedge"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 const (

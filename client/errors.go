@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/scan"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
 // The kinds of failure. When a context ends a request, the error is also the

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/frame"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/frame"
 )
 
 // A fake is a cluster whose nodes speak the real protocol over loopback, share

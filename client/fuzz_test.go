@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/frame"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/frame"
 )
 
 // FuzzLink checks that no frame from a node can crash or block the reader.

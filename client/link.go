@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/frame"
+	"github.com/seamkv/seam/internal/net/frame"
 )
 
 const (

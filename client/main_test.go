@@ -13,8 +13,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/settings"
 )
 
 // The examples share a cluster of one node, which starts when first needed.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/directory"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
 )
 
 // Range is a range as its leader describes it.
@@ -22,9 +22,9 @@ type Range struct {
 	Replicas   []Replica
 	// State is the leader's lifecycle state.
 	State string
-	// Last is the timestamp of the last change, and Horizon the oldest readable.
-	Last, Horizon int64
-	LiveBytes     int64
+	// Closed is the timestamp of the last change, and GCThreshold the oldest readable.
+	Closed, GCThreshold int64
+	LiveBytes           int64
 	// StoredBytes also counts history, span deletes and request records.
 	StoredBytes int64
 	// Load is in requests a second.
@@ -181,7 +181,7 @@ func (c *Client) rangeOf(info *seampb.ReplicaInfo) Range {
 	d := info.Route.Range
 	r := Range{
 		ID: d.Id, Start: slices.Clone(d.Start), End: slices.Clone(d.End), Generation: d.Generation,
-		State: info.State, Last: info.Last, Horizon: info.Horizon,
+		State: info.State, Closed: info.Closed, GCThreshold: info.GcThreshold,
 		LiveBytes: info.LiveBytes, StoredBytes: info.StoredBytes, Load: info.Load, MergeStatus: info.MergeStatus,
 	}
 	stores := c.nodes.stores()

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // relaying returns a cluster that is large enough for relays, with a range for each key.

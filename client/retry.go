@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/retry"
+	"github.com/seamkv/seam/internal/clientlogic/retry"
 )
 
 const (

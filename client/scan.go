@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/scan"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
 // Page is the result of a scan: the state of its keys at one timestamp.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/scan"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
 // A scanner carries the requests of one scan. It is a [scan.Cluster].

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 const fakeKeys = 200

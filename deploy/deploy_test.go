@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/local/localtest"
-	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
 
 const guide = "../docs/operations.md"

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/local/localtest"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
 
 func promtool(t *testing.T, stdin io.Reader, args ...string) {

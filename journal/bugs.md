@@ -5,8 +5,8 @@ By what found them: [the simulator](#found-by-the-simulator), [using the command
 
 ## Found by the simulator
 
-A seed tells the same story only on the same code. Each is kept in `internal/sim/testdata/regressions.txt`, but what holds a
-bug down is its script in `internal/sim/scenario/testdata` (where one is named), which was seen to fail with the fix taken out. None of these
+A seed tells the same story only on the same code. Each is kept in `internal/testing/sim/testdata/regressions.txt`, but what holds a
+bug down is its script in `internal/testing/sim/scenario/testdata` (where one is named), which was seen to fail with the fix taken out. None of these
 lost data or gave a wrong answer, but two could have: the old disk's, and the unsynced folder.
 
 ### A removed voter left before the others knew (seeds 6, 22151, 22393, 23313, `bug_removed_voter*`)

@@ -7,7 +7,7 @@ passes a store that is seconds stale.
 
 **The idea.** Every answer carries timestamps, so the store itself names the order that it claims, and nothing needs to be
 searched for. Each answer is a fact about one key: it took value v at time m, and still had it at time t. The oracle
-(`internal/workload/oracle`) keeps these facts sorted for each recently written key. An answer is wrong if it cannot be
+(`internal/ledger/oracle`) keeps these facts sorted for each recently written key. An answer is wrong if it cannot be
 fitted in. etcd's revisions serve as well as Seam's timestamps.
 
 | answer | what must hold |

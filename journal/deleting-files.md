@@ -39,7 +39,7 @@ segments when the load falls.
 3. **Free a megabyte at a time.** The name goes at once, and a goroutine keeps the file open, truncating and syncing it. A crash
    frees the rest, so there is no folder of rubbish to sweep.
 
-Seam does the third (`internal/shred`). Truncating, unlike unlinking, is seen by whoever else has the file: Pebble ingests
+Seam does the third (`internal/storage/pacedelete`). Truncating, unlike unlinking, is seen by whoever else has the file: Pebble ingests
 a snapshot by a hard link, and the engine keeps tables open for a moment after Pebble is done with them. So a file is shrunk only
 if it has no name left and the kernel grants a write lease on it, which it does only to a file's sole opener.
 

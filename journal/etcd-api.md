@@ -35,7 +35,7 @@ revisions rise as etcd's do. A direct comparison with etcd while ranges split, o
 **The problem.** An operation cost the servers 87-107 µs through this API, and 28-45 natively. grpc-go gives each call a goroutine, a
 context and a map of headers. Worse, each call then reached the store alone, so each current read asked both peers for its own confirmation.
 
-**What was built.** `internal/rpc`, on `x/net`'s framer and HPACK. The connection's reader decodes a call on one key and starts it through a
+**What was built.** `internal/net/rpc`, on `x/net`'s framer and HPACK. The connection's reader decodes a call on one key and starts it through a
 `client.Batch`, and when the socket is empty the local ones go to the store together. Whoever has a result encodes it into the connection's
 output. Spans, large values and all other services get a goroutine and their generated handlers, so grpc-go's server is gone altogether; passing
 those on to it would have needed a second HTTP/2 hop. The last commit with grpc-go, tuned with fixed windows, 512 stream workers and a buffer pool, is `87d2c7a`.

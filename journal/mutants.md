@@ -1,7 +1,7 @@
 # Do the tests have teeth?
 
 A passing storm says little about a guard that matters in one schedule out of millions. So each guard of R1 to R19, and the
-sync before an acknowledgement, is taken out in turn, and a named test must fail. [table.txt](../internal/mutants/table.txt) has the table.
+sync before an acknowledgement, is taken out in turn, and a named test must fail. [table.txt](../internal/testing/mutants/table.txt) has the table.
 
 **Named tests, not a search.** Storms would need no names, but which seed reaches a schedule changes with every edit to the
 core, and a miss shows only after thousands. A script reaches its schedule in milliseconds, so a mutant costs little more than

@@ -6,14 +6,14 @@ over 8,000 ranges, nearly all of them dead within seconds; a quiet one should co
 next to nothing, since hundreds may share a machine.
 
 ## Options
-1. **A Pebble database of its own** (`internal/raftlog/pebblelog` in 9c186d3, removed
+1. **A Pebble database of its own** (`internal/storage/raftlog/pebblelog` in 9c186d3, removed
    in 93ff262): 64 MiB memtables, no compression, unsynced commits by the writers and
    one shared sync of its WAL, point deletes for short truncations and range deletes
    for long ones. About 300 lines, and it was tested only by the benchmark.
 2. **Segment files, appended to**: option 3 with filling and reuse turned off.
 3. **Segment files, filled in advance and reused.**
 
-`go test -run - -bench Store -benchtime 15x ./internal/raftlog` offers an open-loop
+`go test -run - -bench Store -benchtime 15x ./internal/storage/raftlog` offers an open-loop
 load of new random values of 100-250 bytes to skewed ranges, truncates each range
 once a second, then reopens the log and checks what it holds. CPU is the whole
 process's, making the load included. The options ran in turn, on a virtual machine

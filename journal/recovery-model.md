@@ -1,7 +1,7 @@
 # A model of the rule for returning disks
 
 The rule for a store that comes back with an old disk (R19 in [the architecture](../docs/architecture.md)) is kept as an
-executable model, in `internal/model/recovery`. A search visits every state of a few small clusters that split, merge and change
+executable model, in `internal/testing/model/recovery`. A search visits every state of a few small clusters that split, merge and change
 members while disks are restored, cloned and lost. Each guard is also taken out in turn, and a test requires the search to break then.
 
 ## The problem
@@ -32,7 +32,7 @@ In every state:
   switched off, and with any one store away once the others' restarts are recorded. The check builds such a run from the model's
   own steps, and assumes that leaders have truncated all that they have applied.
 
-`go test ./internal/model/recovery` takes about 10 s on two cores, and prints every schedule below with `-v`. `make model` adds
+`go test ./internal/testing/model/recovery` takes about 10 s on two cores, and prints every schedule below with `-v`. `make model` adds
 the long searches.
 
 ## Bounds and results

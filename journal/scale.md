@@ -37,7 +37,7 @@ On four machines, p99 jumped from 8 ms to 200-240 ms in the seconds when snapsho
 thousands of retransmission timeouts each, and one had dropped 11,376 packets at its tunnel. Linux waits at least 200 ms
 before it resends the last packet of a burst, and nearly every packet of a request is the last of its burst.
 
-Since Linux 6.15 a socket may choose a lower minimum, and `internal/socket` asks for 20 ms. **The gain is not shown.** I
+Since Linux 6.15 a socket may choose a lower minimum, and `internal/net/socket` asks for 20 ms. **The gain is not shown.** I
 ran three clusters of 12 with it and three without, at once, at 66,000 requests a second. Write p99 was 75, 143 and 214 ms
 with, and 87, 2,232 and 42 ms without. Those machines lost almost no packets, and differed sevenfold in speed, which drowned
 everything else. It stays on the kernel's arithmetic alone. Older kernels ignore it.

@@ -87,7 +87,7 @@ That run was before the seals were spread out. In two later ones it was 76 and 5
 ## How it is tested
 
 Given each key's versions in order, a read must follow the versions that it saw and precede those that replaced them. One pass over that graph
-decides whether every operation can be given an instant between its call and its return (`internal/checker/precedence`). The simulator's oracle
+decides whether every operation can be given an instant between its call and its return (`internal/testing/checker/precedence`). The simulator's oracle
 and the outside checker both use it, and both workloads now write keys in turn, behind a read ahead of the clock, while they scan.
 
 With the fix taken out (the mutant `scan-fixed`), 44 of the first 100 seeds fail, and the first is seed 5. A storm of 25 s on real processes, with

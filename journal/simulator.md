@@ -3,7 +3,7 @@
 ## The problem
 
 Seam's bugs live in schedules: a power loss in the two milliseconds between one store learning that a change committed
-and the next. Real processes reach such a schedule seldom and never twice. `internal/sim` runs the production `store` and
+and the next. Real processes reach such a schedule seldom and never twice. `internal/testing/sim` runs the production `store` and
 `replica` code, on the real Pebble and the real log, in a world made from a seed. `make sim` runs it.
 
 ## What is real and what is a model

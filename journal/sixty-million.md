@@ -38,7 +38,7 @@ One run each, and the first had a busy host. My guesses had been gradual deletio
 In a run that raised the rate step by step, the nodes' own log of slow writes showed under 0.1% over 9 ms at 100,000 ops/s, while the driver
 reported seconds with a p99 of 13 to 19 ms, for reads as much as for writes. The driver listed the ranges every second to count merges, and built a
 table of all 8,000 to do so, which copies on each insert. That fed its garbage collector, whose pauses counted as the cluster's latency. It now sorts the list,
-and collects by time as the nodes do (`internal/gcpace`). **This changes the measurement and not the store**, and applies to etcd's runs too.
+and collects by time as the nodes do (`internal/base/gcpace`). **This changes the measurement and not the store**, and applies to etcd's runs too.
 
 ## The nodes' collector
 

@@ -2,11 +2,11 @@
 
 ## How it was measured
 
-Short runs over a million accounts hide nearly all of the engine's cost. `BenchmarkLedger` in `internal/eval` is now a scale
+Short runs over a million accounts hide nearly all of the engine's cost. `BenchmarkLedger` in `internal/kv/eval` is now a scale
 model of a node with 60 million: accounts, ranges, traffic, caches and memtables are all divided by `-ledger.scale`, so the
 tree has the same shape. It has progress records, syncs, sweeps and scans, is paced, and checks every answer.
 
-    go test ./internal/eval -run - -bench Ledger -benchtime 160x -ledger.scale 5 -ledger.rate 45000
+    go test ./internal/kv/eval -run - -bench Ledger -benchtime 160x -ledger.scale 5 -ledger.rate 45000
 
 The machine was shared, with load averages near 100 on 32 cores, and the same binary moved by a quarter between runs.
 Nothing here ran with 60 million accounts, or for more than 4 simulated minutes, so most ranges were never swept.

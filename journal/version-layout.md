@@ -9,10 +9,10 @@ quarters of that in lookups.
 
 ## How it was measured
 
-`BenchmarkLedger` in `internal/eval` is that traffic without Raft or the network: Zipf keys, 40% inserts, a new seed each
+`BenchmarkLedger` in `internal/kv/eval` is that traffic without Raft or the network: Zipf keys, 40% inserts, a new seed each
 run, every answer checked, a real disk, and a sweep of all history at the end. It counts the CPU of the whole process.
 
-    GOMAXPROCS=1 go test ./internal/eval -run - -bench Ledger -benchtime 80000x
+    GOMAXPROCS=1 go test ./internal/kv/eval -run - -bench Ledger -benchtime 80000x
 
 That is the benchmark as of `63e8855`. [steady-state.md](steady-state.md) has the present one, and what it led to.
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // Span returns the keys that the range holds.

@@ -1870,11 +1870,11 @@ type ReplicaInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The lifecycle state.
-	State     string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Applied   uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	Last      int64  `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
-	Horizon   int64  `protobuf:"fixed64,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	LiveBytes int64  `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	State       string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Applied     uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Closed      int64  `protobuf:"fixed64,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	GcThreshold int64  `protobuf:"fixed64,5,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+	LiveBytes   int64  `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// Requests a second.
 	Load float64 `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`
 	// From the leader: why the range is not absorbing its right neighbor.
@@ -1896,7 +1896,7 @@ type ReplicaInfo struct {
 	// From the leader: most voters' disks are full, so it refuses to add data.
 	Full bool `protobuf:"varint,33,opt,name=full,proto3" json:"full,omitempty"`
 	// The replica's data was found to differ from the others'.
-	Outvoted bool `protobuf:"varint,34,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Diverged bool `protobuf:"varint,34,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The range's replicas hold different data, and nothing shows which is right.
 	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1954,16 +1954,16 @@ func (x *ReplicaInfo) GetApplied() uint64 {
 	return 0
 }
 
-func (x *ReplicaInfo) GetLast() int64 {
+func (x *ReplicaInfo) GetClosed() int64 {
 	if x != nil {
-		return x.Last
+		return x.Closed
 	}
 	return 0
 }
 
-func (x *ReplicaInfo) GetHorizon() int64 {
+func (x *ReplicaInfo) GetGcThreshold() int64 {
 	if x != nil {
-		return x.Horizon
+		return x.GcThreshold
 	}
 	return 0
 }
@@ -2038,9 +2038,9 @@ func (x *ReplicaInfo) GetFull() bool {
 	return false
 }
 
-func (x *ReplicaInfo) GetOutvoted() bool {
+func (x *ReplicaInfo) GetDiverged() bool {
 	if x != nil {
-		return x.Outvoted
+		return x.Diverged
 	}
 	return false
 }
@@ -2430,13 +2430,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe1\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xee\x03\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x10R\x04last\x12\x18\n" +
-	"\ahorizon\x18\x05 \x01(\x10R\ahorizon\x12\x1d\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\x10R\x06closed\x12!\n" +
+	"\fgc_threshold\x18\x05 \x01(\x10R\vgcThreshold\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x06 \x01(\x03R\tliveBytes\x12\x12\n" +
 	"\x04load\x18\a \x01(\x01R\x04load\x12!\n" +
@@ -2450,7 +2450,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bproposed\x18\x1f \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06halted\x182 \x01(\tR\x06halted\x12\x12\n" +
 	"\x04full\x18! \x01(\bR\x04full\x12\x1a\n" +
-	"\boutvoted\x18\" \x01(\bR\boutvoted\x12\x1a\n" +
+	"\bdiverged\x18\" \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

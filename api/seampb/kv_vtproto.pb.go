@@ -456,8 +456,8 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Route = m.Route.CloneVT()
 	r.State = m.State
 	r.Applied = m.Applied
-	r.Last = m.Last
-	r.Horizon = m.Horizon
+	r.Closed = m.Closed
+	r.GcThreshold = m.GcThreshold
 	r.LiveBytes = m.LiveBytes
 	r.Load = m.Load
 	r.MergeStatus = m.MergeStatus
@@ -466,7 +466,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Proposed = m.Proposed
 	r.Halted = m.Halted
 	r.Full = m.Full
-	r.Outvoted = m.Outvoted
+	r.Diverged = m.Diverged
 	r.Disputed = m.Disputed
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1178,10 +1178,10 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 	if this.Applied != that.Applied {
 		return false
 	}
-	if this.Last != that.Last {
+	if this.Closed != that.Closed {
 		return false
 	}
-	if this.Horizon != that.Horizon {
+	if this.GcThreshold != that.GcThreshold {
 		return false
 	}
 	if this.LiveBytes != that.LiveBytes {
@@ -1220,7 +1220,7 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 	if this.Full != that.Full {
 		return false
 	}
-	if this.Outvoted != that.Outvoted {
+	if this.Diverged != that.Diverged {
 		return false
 	}
 	if this.StoredBytes != that.StoredBytes {
@@ -2610,9 +2610,9 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Outvoted {
+	if m.Diverged {
 		i--
-		if m.Outvoted {
+		if m.Diverged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2706,15 +2706,15 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Horizon != 0 {
+	if m.GcThreshold != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Horizon))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GcThreshold))
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.Last != 0 {
+	if m.Closed != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Last))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Closed))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -3419,10 +3419,10 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	if m.Applied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
-	if m.Last != 0 {
+	if m.Closed != 0 {
 		n += 9
 	}
-	if m.Horizon != 0 {
+	if m.GcThreshold != 0 {
 		n += 9
 	}
 	if m.LiveBytes != 0 {
@@ -3458,7 +3458,7 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	if m.Full {
 		n += 3
 	}
-	if m.Outvoted {
+	if m.Diverged {
 		n += 3
 	}
 	if m.StoredBytes != 0 {
@@ -6690,23 +6690,23 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
 			}
-			m.Last = 0
+			m.Closed = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Last = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Closed = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
 			}
-			m.Horizon = 0
+			m.GcThreshold = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Horizon = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.GcThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {
@@ -6982,7 +6982,7 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			m.Full = bool(v != 0)
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6999,7 +6999,7 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Outvoted = bool(v != 0)
+			m.Diverged = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)
@@ -10670,23 +10670,23 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
 			}
-			m.Last = 0
+			m.Closed = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Last = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Closed = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
 			}
-			m.Horizon = 0
+			m.GcThreshold = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Horizon = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.GcThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {
@@ -10966,7 +10966,7 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Full = bool(v != 0)
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10983,7 +10983,7 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Outvoted = bool(v != 0)
+			m.Diverged = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)

@@ -17,8 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seamkv/seam/internal/chaos"
-	"github.com/seamkv/seam/internal/checker"
+	"github.com/seamkv/seam/internal/testing/chaos"
+	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 func main() {

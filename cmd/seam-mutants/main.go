@@ -3,7 +3,7 @@
 //
 //	seam-mutants                                        # all of them
 //	seam-mutants -only '^R8 '                           # those of one rule
-//	seam-mutants -only floor -search internal/sim       # find the tests that catch them
+//	seam-mutants -only floor -search internal/testing/sim       # find the tests that catch them
 package main
 
 import (
@@ -16,7 +16,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/seamkv/seam/internal/mutants"
+	"github.com/seamkv/seam/internal/testing/mutants"
 )
 
 var (

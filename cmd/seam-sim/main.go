@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/seamkv/seam/internal/sim"
+	"github.com/seamkv/seam/internal/testing/sim"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 func TestBenchLedger(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/local"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 func TestDataCommands(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/local/localtest"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
 
 // These tests run the real program, as a script would.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 func TestRanges(t *testing.T) {
@@ -170,7 +170,7 @@ func TestOperatorDeclaresANodeGone(t *testing.T) {
 	a, b := c.Node(0), c.Node(1)
 	a.Kill()
 	b.Kill()
-	must(t, b.ForgetWitness())
+	must(t, b.ForgetSyncCounter())
 	must(t, b.Start(t.Context()))
 	eventually(t, "status said whom the node waits for", func() bool {
 		out, _, _ := s.run("status")
@@ -198,7 +198,7 @@ func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {
 	spare.Kill()
 	a.Kill()
 	b.Kill()
-	must(t, b.ForgetWitness())
+	must(t, b.ForgetSyncCounter())
 	must(t, b.Start(t.Context()))
 	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
 	s.prints("kept\n", "get", "k")

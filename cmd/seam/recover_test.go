@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 func TestRecoverFromOneSurvivor(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/local/localtest"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
 
 func must(t *testing.T, err error) {

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/seamkv/seam/internal/gcpace"
-	"github.com/seamkv/seam/internal/workload"
+	"github.com/seamkv/seam/internal/base/gcpace"
+	"github.com/seamkv/seam/internal/ledger"
 )
 
 const ledgerHelp = `Load a payments ledger, send it traffic, and check every answer.
@@ -46,7 +46,7 @@ func newBench() *cobra.Command {
 }
 
 func newLedger() *cobra.Command {
-	cfg, api, clients := workload.Default(), "native", 0
+	cfg, api, clients := ledger.Default(), "native", 0
 	cmd := clientCommand(&cobra.Command{
 		Use:     "ledger",
 		Short:   "Run a payments ledger's traffic, and check every answer",
@@ -65,7 +65,7 @@ func newLedger() *cobra.Command {
 		}
 		defer relaxCollector()()
 		cfg.Progress = showProgress(s.err)
-		report, err := workload.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd", Clients: clients}.Run(ctx, cfg)
+		report, err := ledger.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd", Clients: clients}.Run(ctx, cfg)
 		if isTerminal(s.err) {
 			fmt.Fprint(s.err, "\r\x1b[K")
 		}
@@ -81,7 +81,7 @@ func newLedger() *cobra.Command {
 	return cmd
 }
 
-func addLedgerFlags(f *pflag.FlagSet, c *workload.Config) {
+func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.SortFlags = false
 	f.Int64Var(&c.Accounts, "accounts", c.Accounts, "how many accounts to load")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "split the accounts into this many ranges while loading")
@@ -120,18 +120,18 @@ func newBenchMerge() *cobra.Command {
 		Short: "Combine the JSON reports of a run's shards, and check the house account",
 		Args:  usageArgs,
 		RunE: func(cmd *cobra.Command, files []string) error {
-			reports := make([]*workload.Report, len(files))
+			reports := make([]*ledger.Report, len(files))
 			for i, file := range files {
 				text, err := os.ReadFile(file)
 				if err != nil {
 					return invalid(err)
 				}
-				reports[i] = new(workload.Report)
+				reports[i] = new(ledger.Report)
 				if err := json.Unmarshal(text, reports[i]); err != nil {
 					return invalid(fmt.Errorf("%s is no report: %w", file, err))
 				}
 			}
-			sum, err := workload.Merge(reports)
+			sum, err := ledger.Merge(reports)
 			if err != nil {
 				return invalid(err)
 			}
@@ -145,12 +145,12 @@ func newBenchMerge() *cobra.Command {
 // showProgress redraws one line on a terminal. Elsewhere it prints a line as each
 // phase begins and every five seconds, which starts with the name of the phase
 // and has the latencies of the worst second since the last.
-func showProgress(w io.Writer) func(workload.Progress) {
+func showProgress(w io.Writer) func(ledger.Progress) {
 	var (
-		last        workload.Progress
+		last        ledger.Progress
 		write, read time.Duration
 	)
-	return func(p workload.Progress) {
+	return func(p ledger.Progress) {
 		write, read = max(write, p.WriteP99), max(read, p.ReadP99)
 		switch {
 		case isTerminal(w):
@@ -168,11 +168,11 @@ func bar(fraction float64, width int) string {
 	return strings.Repeat("█", full) + strings.Repeat("░", width-full)
 }
 
-func describeProgress(p workload.Progress) string {
+func describeProgress(p ledger.Progress) string {
 	text := p.Elapsed.Round(time.Second).String()
 	switch {
-	case p.Phase == workload.Waiting || p.Elapsed < 100*time.Millisecond:
-	case p.Phase != workload.Running:
+	case p.Phase == ledger.Waiting || p.Elapsed < 100*time.Millisecond:
+	case p.Phase != ledger.Running:
 		text += fmt.Sprintf("  %s keys/s", whole(p.PerSecond))
 	default:
 		text += fmt.Sprintf("  %s ops/s  p99 write %.1f read %.1f ms  %d failed  %d wrong",
@@ -189,7 +189,7 @@ func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
 func whole[N int64 | float64](n N) string { return humanize.Comma(int64(n)) }
 
 // printReport fails if the report has wrong answers.
-func printReport(w io.Writer, r *workload.Report, asJSON bool) (err error) {
+func printReport(w io.Writer, r *ledger.Report, asJSON bool) (err error) {
 	if asJSON {
 		err = printJSON(w, r)
 	} else {
@@ -201,9 +201,9 @@ func printReport(w io.Writer, r *workload.Report, asJSON bool) (err error) {
 	return err
 }
 
-func describeReport(w io.Writer, r *workload.Report) {
+func describeReport(w io.Writer, r *ledger.Report) {
 	t := newTable(w, "LATENCY (ms)", "P50", "P99", "P99.9", "MAX", "REQUESTS", "FAILED")
-	row := func(name string, l workload.Latency) {
+	row := func(name string, l ledger.Latency) {
 		ms := func(v float64) string { return fmt.Sprintf("%.2f", v) }
 		t.row(name, ms(l.P50), ms(l.P99), ms(l.P999), ms(l.Max), whole(l.Count), whole(l.Errors))
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // dataCommand is a client command that uses the data client, and whose arguments

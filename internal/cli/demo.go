@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/audit"
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/sleep"
-	"github.com/seamkv/seam/internal/workload"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ledger"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/audit"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 // demoSettings make merges and snapshots happen in seconds, not minutes. An old
@@ -26,10 +26,10 @@ var demoSettings = []string{"range.min-bytes=8KiB", "range.merge-after=2s", "log
 // demo is one showing of the main job.
 type demo struct {
 	cluster *local.Cluster
-	cfg     workload.Config
+	cfg     ledger.Config
 	out     io.Writer
 
-	phase  workload.Phase
+	phase  ledger.Phase
 	ranges int // the most seen
 	// The last row of the table, and the worst latencies since.
 	seconds     int
@@ -37,7 +37,7 @@ type demo struct {
 }
 
 func newDemo() *cobra.Command {
-	d := &demo{cfg: workload.Default()}
+	d := &demo{cfg: ledger.Default()}
 	d.cfg.Ranges, d.cfg.Rate, d.cfg.Duration = 12, float64(min(20_000, 1500*runtime.NumCPU())), 40*time.Second
 	d.cfg.Archive, d.cfg.ArchiveRate, d.cfg.SpanEntries, d.cfg.MergeAfter = true, 6, 100, 0
 	var keep bool
@@ -83,9 +83,9 @@ func (d *demo) show(ctx context.Context) error {
 	victim := d.cluster.Node(2)
 	cfg, killed, revived := d.cfg, false, false
 	cfg.Seed = newSeed()
-	cfg.Progress = func(p workload.Progress) {
+	cfg.Progress = func(p ledger.Progress) {
 		d.narrate(p)
-		switch running := p.Phase == workload.Running; {
+		switch running := p.Phase == ledger.Running; {
 		case running && !killed && p.Fraction >= 0.25:
 			killed = true
 			fmt.Fprintf(d.out, "\nKilling %s without warning. Ranges go on merging without it.\n\n", victim)
@@ -98,7 +98,7 @@ func (d *demo) show(ctx context.Context) error {
 			}
 		}
 	}
-	report, err := workload.Target{Endpoints: d.cluster.Endpoints()}.Run(ctx, cfg)
+	report, err := ledger.Target{Endpoints: d.cluster.Endpoints()}.Run(ctx, cfg)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if report == nil {
@@ -115,20 +115,20 @@ func (d *demo) show(ctx context.Context) error {
 	return d.inspect(ctx, victim)
 }
 
-func (d *demo) narrate(p workload.Progress) {
+func (d *demo) narrate(p ledger.Progress) {
 	if p.Phase != d.phase {
 		switch d.phase = p.Phase; p.Phase {
-		case workload.Loading:
+		case ledger.Loading:
 			fmt.Fprintf(d.out, "\nLoading %s accounts, and an old journal with a range for each span.\n", whole(d.cfg.Accounts))
-		case workload.Running:
+		case ledger.Running:
 			fmt.Fprintf(d.out, "Sending traffic and checking every answer, while archival empties %.0f spans a second.\n\n", d.cfg.ArchiveRate)
 			fmt.Fprintln(d.out, "TIME   OPS/S  WRITE P99  READ P99  FAILED  WRONG  RANGES")
-		case workload.Verifying:
+		case ledger.Verifying:
 			fmt.Fprintln(d.out, "\nReading back every key, to find every acknowledged write.")
 		}
 	}
 	d.write, d.read = max(d.write, p.WriteP99), max(d.read, p.ReadP99)
-	if seconds := int(p.Elapsed.Seconds() + 0.5); p.Phase == workload.Running && seconds >= d.seconds+2 {
+	if seconds := int(p.Elapsed.Seconds() + 0.5); p.Phase == ledger.Running && seconds >= d.seconds+2 {
 		d.seconds, d.ranges = seconds, max(d.ranges, p.Ranges, 1)
 		fmt.Fprintf(d.out, "%3ds %7s %7.1f ms %6.1f ms %7d %6d %7d %s\n", seconds, whole(p.PerSecond),
 			millis(d.write), millis(d.read), p.Errors, p.Wrong, p.Ranges, bar(float64(p.Ranges)/float64(d.ranges), 20))
@@ -175,9 +175,9 @@ In another terminal:
 	defer c.Close()
 	for cfg := d.cfg; ; {
 		cfg.Seed = newSeed()
-		var report *workload.Report
+		var report *ledger.Report
 		if _, err = c.DeleteSpan(ctx, []byte("ledger/"), []byte("ledger0")); err == nil {
-			report, err = workload.Target{Endpoints: endpoints}.Run(ctx, cfg)
+			report, err = ledger.Target{Endpoints: endpoints}.Run(ctx, cfg)
 		}
 		switch {
 		case ctx.Err() != nil:

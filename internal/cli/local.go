@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seamkv/seam/internal/local"
-	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/ops/local"
 )
 
 const localVerbs = "kill N, stop N, start N, pause N, resume N, wipe N, add, status, quit"

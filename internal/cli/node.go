@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/inquiry"
-	"github.com/seamkv/seam/internal/sleep"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 func newNode() *cobra.Command {

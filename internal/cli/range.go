@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 func newRange() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 type itemJSON struct {

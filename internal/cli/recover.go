@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/inquiry"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 type recoveryJSON struct {
@@ -108,11 +108,11 @@ func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, los
 	}
 	r.Spans = []lossJSON{}
 	for _, loss := range plan.Losses {
-		span := lossJSON{Start: keys.Escape(loss.Start), End: keys.Escape(loss.End), Until: loss.Survivor.GetLast(), LiveBytes: loss.Survivor.GetLiveBytes()}
+		span := lossJSON{Start: keys.Escape(loss.Start), End: keys.Escape(loss.End), Until: loss.Survivor.GetClosed(), LiveBytes: loss.Survivor.GetLiveBytes()}
 		switch {
 		case loss.Survivor == nil:
 			span.Warning, empty = "ALL ITS DATA IS LOST", append(empty, loss.Span)
-		case loss.Survivor.Outvoted:
+		case loss.Survivor.Diverged:
 			span.Warning = "this replica's data was found to be wrong"
 		case loss.Survivor.Disputed:
 			span.Warning = "this replica's data differed from the others'"

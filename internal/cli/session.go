@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/certs"
-	"github.com/seamkv/seam/internal/sleep"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 func newInit() *cobra.Command {

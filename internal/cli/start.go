@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/settings"
 )
 
 func newStart() *cobra.Command {
@@ -57,7 +57,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f.StringVar(&cfg.CertsDir, "certs", "", "the `DIR` that holds ca.crt, node.crt and node.key")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "run without encryption or authentication")
 	addSetFlag(cmd, &set)
-	f.StringVar(&cfg.WitnessDir, "witness-dir", sharedMemory(), "a `DIR` in memory, by which a restarted node proves that its disk is current")
+	f.StringVar(&cfg.SyncCounterDir, "witness-dir", sharedMemory(), "a `DIR` in memory, by which a restarted node proves that its disk is current")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("listen"),

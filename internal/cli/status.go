@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/audit"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/audit"
 )
 
 type statusJSON struct {

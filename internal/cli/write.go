@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/keys"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // addRequestIDFlag returns what the flags say, once they are parsed.

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/seamkv/seam/internal/sleep"
+	"github.com/seamkv/seam/internal/base/sleep"
 )
 
 const (

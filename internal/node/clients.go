@@ -7,9 +7,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/etcdapi"
-	"github.com/seamkv/seam/internal/placement"
-	"github.com/seamkv/seam/internal/server"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/node/etcdapi"
+	"github.com/seamkv/seam/internal/node/server"
 )
 
 // local is the way from the etcd API's client to this node's own store.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/certs"
-	"github.com/seamkv/seam/internal/settings"
-	"github.com/seamkv/seam/internal/shred"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/storage/pacedelete"
 )
 
 // Config is the command line of "seam start".
@@ -41,9 +41,9 @@ type Config struct {
 	CertsDir string
 	Insecure bool
 
-	// WitnessDir is a folder in memory, such as /dev/shm, that lets a restarted
+	// SyncCounterDir is a folder in memory, such as /dev/shm, that lets a restarted
 	// store prove that its disk is current (R19). If empty, it never can.
-	WitnessDir string
+	SyncCounterDir string
 	// Settings default to settings.Default().
 	Settings settings.Settings
 	// Workers is the number of the store's loops; 0 suits the machine.
@@ -102,7 +102,7 @@ func (c *Config) complete() error {
 		c.Workers = min(max(cores/2, 1), 8)
 	}
 	if c.FS == nil {
-		c.FS = shred.New()
+		c.FS = pacedelete.New()
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()

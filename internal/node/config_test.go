@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/seamkv/seam/internal/certs"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 func TestAdvertisedHostIsOneThatTheCertificateNames(t *testing.T) {

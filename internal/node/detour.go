@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/placement"
-	"github.com/seamkv/seam/internal/sleep"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // tunnelCheck is how often a tunnel is checked against the way that the store's batches go.

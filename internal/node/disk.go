@@ -8,15 +8,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/sleep"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/replica"
 )
 
 // The data folder holds these, and membership's two small files.
 const (
-	lockFile    = "LOCK"
-	witnessFile = "WITNESS"
-	storeFolder = "store"
+	lockFile        = "LOCK"
+	syncCounterFile = "WITNESS"
+	storeFolder     = "store"
 )
 
 const (

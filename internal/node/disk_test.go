@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/replica"
+	"github.com/seamkv/seam/internal/kv/replica"
 )
 
 func TestSpaceLeftDoesNotFlap(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func TestHealthCanBeWatched(t *testing.T) {

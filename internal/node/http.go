@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/certs"
-	"github.com/seamkv/seam/internal/console"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node/console"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // serveHTTP opens --http. With certificates, probes need none, profiles need an

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/admin"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/store"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func TestStoreFromAnotherClusterIsRefused(t *testing.T) {

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/membership"
-	"github.com/seamkv/seam/internal/placement"
-	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/server"
-	"github.com/seamkv/seam/internal/sleep"
-	"github.com/seamkv/seam/internal/store"
-	"github.com/seamkv/seam/internal/transport"
-	"github.com/seamkv/seam/internal/wire"
-	"github.com/seamkv/seam/internal/witness"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
 const (
@@ -34,7 +34,7 @@ type instance struct {
 	n        *Node
 	id       uint64
 	store    *store.Running
-	witness  *witness.File
+	witness  *synccounter.File
 	space    spaceVerdict
 	troubles troubles
 	// links is nil for the store's first moments, as it needs the store's ID.
@@ -72,7 +72,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	}
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
-		Network: in, Cluster: in.cluster, Directory: n.directory, Witness: in.openWitness, Logger: cfg.Logger,
+		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Rebuild:   n.rebuilding,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Accompanied: n.accompanied(),
 	})
@@ -89,7 +89,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
-		Self:      membership.Self{Incarnation: in.store.Life(), Boot: in.store.Boot(), Seeds: cfg.Join, Cluster: cfg.Cluster},
+		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Seeds: cfg.Join, Cluster: cfg.Cluster},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -185,7 +185,7 @@ func (in *instance) facts() *membership.Facts {
 		usage.WaitingFor = slices.Clone(distinct[:min(len(distinct), maxWaitingFor)])
 	}
 	return &membership.Facts{
-		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Life: in.store.Life(),
+		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining(), Full: in.store.Space() != replica.Ample, Usage: usage,
 	}
 }

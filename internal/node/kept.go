@@ -3,12 +3,12 @@ package node
 import (
 	"time"
 
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/inquiry"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/placement"
-	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/salvage"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 type sizedDisk struct {

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/mvcc"
-	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/server"
-	"github.com/seamkv/seam/internal/store"
-	"github.com/seamkv/seam/internal/transport"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 func (n *Node) metricsHandler() http.Handler {
@@ -99,10 +99,10 @@ func (s scrape) store(st store.Stats) {
 	s.counter("stuck_followers_total", "Followers that could not take a merge from the log.", st.StuckFollowers)
 	s.counter("elections_total", "Elections won here, leaders handed over included.", st.Elections)
 	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
-	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.Comparisons)
-	s.counter("disagreements_total", "Comparisons that found a difference.", st.Disagreements)
-	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Outvoted)
-	s.gauge("replicas_wrong", "Outvoted replicas on this store that are not yet replaced.", float64(st.Wrong))
+	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.ConsistencyChecks)
+	s.counter("disagreements_total", "ConsistencyChecks that found a difference.", st.Disagreements)
+	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Diverged)
+	s.gauge("replicas_wrong", "Diverged replicas on this store that are not yet replaced.", float64(st.Wrong))
 	s.gauge("replicas_disputed", "Replicas of ranges whose copies differ, with nothing to show which is right.", float64(st.Disputed))
 	s.counter("reads_total", "Reads answered.", st.Reads)
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)

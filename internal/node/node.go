@@ -19,13 +19,13 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/certs"
-	"github.com/seamkv/seam/internal/directory"
-	"github.com/seamkv/seam/internal/preauth"
-	"github.com/seamkv/seam/internal/server"
-	"github.com/seamkv/seam/internal/socket"
-	"github.com/seamkv/seam/internal/transport"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/net/preauth"
+	"github.com/seamkv/seam/internal/net/socket"
+	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 const (

@@ -20,10 +20,10 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/settings"
-	"github.com/seamkv/seam/internal/testcluster"
-	"github.com/seamkv/seam/internal/transport/proxytest"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func must(t *testing.T, err error) {
@@ -223,7 +223,7 @@ func TestDeadNodeIsReplacedAndALiveOneRemoved(t *testing.T) {
 
 func TestOperatorDecidesWhatRestartedReplicasCannot(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.WitnessDir = "" }})
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = "" }})
 	check := write(t, c)
 	away := c.Node(0).StoreID()
 	c.Kill(0)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func isReady(n *node.Node) bool {
@@ -20,7 +20,7 @@ func isReady(n *node.Node) bool {
 
 // With no sync counter, every restart is as a reboot.
 func startWithoutSyncCounters(t *testing.T) *testcluster.Cluster {
-	return testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.WitnessDir, cfg.HTTP = "", "127.0.0.1:0" }})
+	return testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir, cfg.HTTP = "", "127.0.0.1:0" }})
 }
 
 func TestRebootedNodeIsReadyOnlyOnceItsRestartIsRecorded(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/seamkv/seam/internal/membership"
-	"github.com/seamkv/seam/internal/replica"
-	"github.com/seamkv/seam/internal/salvage"
-	"github.com/seamkv/seam/internal/sleep"
-	"github.com/seamkv/seam/internal/store"
-	"github.com/seamkv/seam/internal/witness"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
 // A store that has failed never answers again. What comes next depends on why:
@@ -63,7 +63,7 @@ func (n *Node) open() error {
 			in, err = n.startInstance()
 		}
 	}
-	if errors.Is(err, store.ErrSenseless) {
+	if errors.Is(err, store.ErrUndecodable) {
 		err = fmt.Errorf("%w; %w", err, errLeft)
 	}
 	if err != nil {
@@ -99,8 +99,8 @@ func (n *Node) setAside(verdict *salvage.Verdict) error {
 	if err != nil {
 		return err
 	}
-	if old := n.instance.Load(); old != nil && n.cfg.WitnessDir != "" {
-		witness.Remove(n.cfg.WitnessDir, old.id) // if it stays, it is only litter
+	if old := n.instance.Load(); old != nil && n.cfg.SyncCounterDir != "" {
+		synccounter.Remove(n.cfg.SyncCounterDir, old.id) // if it stays, it is only litter
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
 	}
-	if errors.Is(cause, store.ErrSenseless) {
+	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {

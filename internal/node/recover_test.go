@@ -21,10 +21,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/mvcc"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/store"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 // scribble overwrites the start of each file under path.
@@ -116,7 +116,7 @@ func TestCommandThatNoReplicaCanApplySetsNoStoreAside(t *testing.T) {
 	case err = <-c.Node(2).Failed():
 	case <-ctx.Done():
 	}
-	if !errors.Is(err, store.ErrSenseless) {
+	if !errors.Is(err, store.ErrUndecodable) {
 		t.Errorf("got %v", err)
 	}
 	for i := range 3 {

@@ -3,11 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/seamkv/seam/internal/admin"
-	"github.com/seamkv/seam/internal/inquiry"
-	"github.com/seamkv/seam/internal/keys"
-	"github.com/seamkv/seam/internal/membership"
-	"github.com/seamkv/seam/internal/placement"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 const retireEvery = 2 * time.Second

@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"github.com/seamkv/seam/internal/gcpace"
-	"github.com/seamkv/seam/internal/settings"
+	"github.com/seamkv/seam/internal/base/gcpace"
+	"github.com/seamkv/seam/internal/base/settings"
 )
 
 // cores is how many the process may use, before TuneRuntime adds processors.

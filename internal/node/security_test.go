@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/certs"
-	"github.com/seamkv/seam/internal/testcluster"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func dial(t *testing.T, addr string, creds credentials.TransportCredentials) *grpc.ClientConn {

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/health"
-	"github.com/seamkv/seam/internal/store"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/ops/health"
 )
 
 // troubles watches a store's replicas for gossip's sake. A store with many is looked

@@ -1,0 +1,62 @@
+// Package gcpace paces Go's garbage collector by time.
+//
+// A busy node's live heap is tiny beside what it allocates, so no fixed percentage
+// suits both it and an idle one. The same goes for the driver of a benchmark, whose
+// collections would count as the cluster's latency.
+package gcpace
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+)
+
+// every is the usual time between collections. One slows requests for tens of
+// milliseconds, so this keeps them out of the p99.
+const every = 10 * time.Second
+
+// Run collects by time, or before the garbage passes most bytes, until ctx ends. It
+// affects the whole process, and does nothing if GOGC is set.
+//
+// It starts the collections itself, and keeps the runtime's own goal beyond them as a
+// backstop. The nearer the heap is to that goal, the more of the marking falls on
+// whoever allocates, which would be the requests.
+func Run(ctx context.Context, most uint64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	var lastAllocated uint64
+	for due := nextDue(); ; {
+		debug.SetGCPercent(int(max(100, 125*most/readHeap().live)))
+		if !sleep.For(ctx, time.Second) {
+			return
+		}
+		heap := readHeap()
+		nextSecond := heap.allocated - lastAllocated
+		lastAllocated = heap.allocated
+		if heap.garbage >= heap.live && (heap.garbage+nextSecond > most || time.Now().After(due)) {
+			runtime.GC()
+			due = nextDue()
+		}
+	}
+}
+
+// nextDue varies, so that the replicas of a range do not collect together.
+func nextDue() time.Time { return time.Now().Add(every*3/4 + rand.N(every/2)) }
+
+// heap is in bytes. All that was allocated since the last collection counts as garbage.
+type heap struct{ live, garbage, allocated uint64 }
+
+func readHeap() heap {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	live := max(samples[0].Value.Uint64(), 4<<20) // the runtime counts no less
+	return heap{live, max(samples[1].Value.Uint64(), live) - live, samples[2].Value.Uint64()}
+}

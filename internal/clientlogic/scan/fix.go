@@ -1,0 +1,174 @@
+package scan
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	maxAttempts = 16
+	// A range is busy if it was written to this lately.
+	busyFor = 5 * time.Second
+	// If one range in busyShare is busy, the rest are unlikely to stay quiet.
+	busyShare = 4
+	// A fence lifts by itself after a time that grows with the number of fences, and
+	// doubles with each attempt. Only a caller that stalls keeps writers that long.
+	firstHold   = 25 * time.Millisecond
+	holdPerSpan = 100 * time.Microsecond
+	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
+	promptSeals = 16
+	sealGap     = 100 * time.Microsecond
+)
+
+// A piece is a part of a span that one range has answered for.
+type piece struct {
+	keys.Span
+	// last is the range's timestamp when it answered.
+	last  int64
+	busy  bool
+	fence uint64
+}
+
+// Fix returns a timestamp that describes the spans as they all were at one instant
+// during the call (R23). None may be empty.
+//
+// It visits every range twice. The first visit notes the range's timestamp, and the
+// second raises it to the largest of them, and finds whether it has been written to
+// between the two. If none has, all stood still at the instant between the rounds.
+// That proof needs no fence. Fences only keep busy ranges still, so that it succeeds.
+func Fix(c Cluster, spans ...keys.Span) (int64, error) {
+	for attempt := range maxAttempts {
+		timestamp, ok, err := try(c, spans, attempt)
+		if ok || err != nil {
+			return timestamp, err
+		}
+	}
+	return 0, ErrTooBusy
+}
+
+func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, err error) {
+	pieces, rest, err := look(c, spans)
+	if err != nil {
+		return 0, false, err
+	}
+	if len(pieces) == 1 { // one current read is enough, unless the range has just split
+		resp, err := askOne(c, bounds(pieces[0].Span))
+		return resp.GetTimestamp(), resp.GetWhole(), err
+	}
+	busy, quiet := divide(pieces, attempt > 0)
+	if len(busy) > 0 && rest > 0 {
+		if err := c.Pause(rest); err != nil {
+			return 0, false, err
+		}
+	}
+	if busy, err = fence(c, busy, (firstHold+holdPerSpan*time.Duration(len(busy)))<<attempt); err != nil {
+		return 0, false, err
+	}
+	pieces = append(busy, quiet...) // so that the fences are lifted first
+	for _, p := range pieces {
+		timestamp = max(timestamp, p.last)
+	}
+	ok, err = seal(c, pieces, timestamp)
+	return timestamp, ok, err
+}
+
+// look finds the ranges, and waits for any that cannot serve, while nothing is
+// fenced. It also returns how long their writers should be left alone.
+func look(c Cluster, spans []keys.Span) (pieces []piece, rest time.Duration, err error) {
+	lately := c.Now() - int64(busyFor)
+	w := Walk{Width: MaxWidth}
+	w.Read = func(span keys.Span) *seampb.Read { return step(span, &seampb.Fix{Step: seampb.Fix_LOOK}) }
+	w.Take = func(span keys.Span, resp *seampb.Response) bool {
+		span = span.Intersect(keys.Span{End: resp.Resume})
+		pieces = append(pieces, piece{Span: span, last: resp.Timestamp, busy: resp.Written > lately})
+		rest = max(rest, time.Duration(resp.Rest))
+		return true
+	}
+	for _, w.Span = range spans {
+		if err := c.Walk(w); err != nil {
+			return nil, 0, err
+		}
+	}
+	return pieces, rest, nil
+}
+
+// divide says which pieces to fence.
+func divide(pieces []piece, all bool) (busy, quiet []piece) {
+	for _, p := range pieces {
+		if p.busy {
+			busy = append(busy, p)
+		} else {
+			quiet = append(quiet, p)
+		}
+	}
+	if all || len(busy)*busyShare >= len(pieces) {
+		return pieces, nil
+	}
+	return busy, quiet
+}
+
+// fence stops the writes to some pieces, and returns them as they then stand. Each
+// has a fence of its own, as two may be in one range.
+func fence(c Cluster, pieces []piece, hold time.Duration) (fenced []piece, err error) {
+	err = visit(c, pieces, func(p *piece) *seampb.Read {
+		p.fence = max(c.Random(), 1)
+		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold)})
+	}, func(p piece, resp *seampb.Response) {
+		p.last = resp.Timestamp
+		fenced = append(fenced, p)
+	})
+	return fenced, err
+}
+
+// seal raises the pieces to the timestamp, and reports whether all were unchanged.
+func seal(c Cluster, pieces []piece, timestamp int64) (ok bool, err error) {
+	ok = true
+	sent := 0
+	err = visit(c, pieces, func(p *piece) *seampb.Read {
+		read := step(p.Span, &seampb.Fix{Step: seampb.Fix_SEAL, Fence: p.fence, Since: p.last})
+		read.Timestamp, read.Confirmed = timestamp, true
+		sent++
+		read.Fix.Hold = int64(max(sent-promptSeals, 0)) * int64(sealGap)
+		return read
+	}, func(_ piece, resp *seampb.Response) {
+		ok = ok && !resp.Changed
+	})
+	return ok, err
+}
+
+// visit asks about all the pieces at once, and then about whatever has split off them.
+// take is given the part of a piece that a response is for.
+func visit(c Cluster, pieces []piece, ask func(*piece) *seampb.Read, take func(piece, *seampb.Response)) error {
+	for len(pieces) > 0 {
+		reads := make([]*seampb.Read, len(pieces))
+		for i := range pieces {
+			reads[i] = ask(&pieces[i])
+		}
+		responses, err := c.Ask(reads...)
+		if err != nil {
+			return err
+		}
+		var left []piece
+		for i, p := range pieces {
+			rest, more, err := Remainder(p.Span, responses[i])
+			if err != nil {
+				return err
+			}
+			if more {
+				left = append(left, piece{Span: rest, last: p.last, fence: p.fence})
+				p.End = rest.Start
+			}
+			take(p, responses[i])
+		}
+		pieces = left
+	}
+	return nil
+}
+
+func step(span keys.Span, fix *seampb.Fix) *seampb.Read {
+	read := bounds(span)
+	read.Fix = fix
+	return read
+}

@@ -1,0 +1,178 @@
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	chunkBytes = 512 << 10
+	// How many ranges a scan with no limit begins by reading at once.
+	firstWidth = 8
+	// How often a scan picks a new timestamp because a range cannot be read at the last,
+	// as when the history has run out under it.
+	maxRestarts = 3
+)
+
+// A Scan reads a span at one timestamp.
+//
+// A current scan within one range is one current read. Over several it first finds
+// its timestamp, with [Fix] or as a snapshot scan, and then reads them all at that.
+type Scan struct {
+	Cluster Cluster
+	Span    keys.Span
+	Shape   seampb.Read_Shape
+	Mode    seampb.Read_Mode
+	// Timestamp is given if Mode is AT. Otherwise it is set before each Take.
+	Timestamp int64
+	Confirmed bool
+	// Snapshot makes a current scan settle for a timestamp that is no earlier than
+	// any write that was acknowledged before it began.
+	Snapshot bool
+	// Want is the number of items after which to stop; 0 for all.
+	Want int
+	// Partial says that the timestamp need only be current for the keys that are read.
+	Partial bool
+	// Streaming says that what was taken cannot be taken back.
+	Streaming bool
+	// Begin forgets all that was taken.
+	Begin func()
+	Take  func(*seampb.Response) (more bool)
+
+	rest  keys.Span // still to be read at Timestamp
+	taken atomic.Int64
+	done  bool
+}
+
+// Run does the scan.
+func (s *Scan) Run() error {
+	if s.Span.Empty() {
+		// There is nothing to read, but the timestamp must still be a real one.
+		s.Shape = seampb.Read_BOUNDS
+		resp, err := askOne(s.Cluster, s.request(keys.Span{Start: s.Span.Start}))
+		s.Timestamp = resp.GetTimestamp()
+		return err
+	}
+	if s.Mode == seampb.Read_AT {
+		s.rest = s.Span
+		return s.read(s.Span.End)
+	}
+	for restarts := 0; ; restarts++ {
+		err := s.pickAndRead(restarts == 0)
+		switch {
+		case !errors.Is(err, ErrTooOld) && !errors.Is(err, ErrFuture), s.Streaming && s.taken.Load() > 0:
+			return err
+		case restarts == maxRestarts:
+			return fmt.Errorf("%w: a range could not be read at the timestamp of the scan (%v)", ErrUnavailable, err)
+		}
+	}
+}
+
+// pickAndRead is one attempt at a current or recent scan.
+func (s *Scan) pickAndRead(first bool) error {
+	s.restart(0)
+	recent := s.Mode == seampb.Read_RECENT
+	if first && (recent || s.Partial || len(s.Cluster.Routes(s.Span, 2)) < 2) {
+		resp, err := askOne(s.Cluster, s.request(s.Span))
+		if err != nil {
+			return err
+		}
+		rest, more, err := Remainder(s.Span, resp)
+		if err != nil {
+			return err
+		}
+		// One range's timestamp is current for its own keys alone.
+		if enough := s.Partial && len(resp.Items) >= s.Want; recent || resp.Whole || enough {
+			if s.Timestamp, s.rest = resp.Timestamp, rest; !s.absorb(resp) || !more {
+				return nil
+			}
+			return s.read(s.Span.End)
+		}
+	}
+	// A partial scan takes in ever more ranges, and starts over, until it has read enough.
+	for ranges := 2; !s.done; ranges *= 4 {
+		part := s.Span
+		if routes := s.Cluster.Routes(part, ranges); s.Partial && len(routes) == ranges {
+			part = part.Intersect(keys.Span{End: routes[ranges-1].Range.End})
+		}
+		timestamp, err := s.pick(part)
+		if err != nil {
+			return err
+		}
+		s.restart(timestamp)
+		if err := s.read(part.End); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pick finds the timestamp for a part of the span. A snapshot scan's is the largest
+// of its ranges', which misses no write that any of them had acknowledged (R2).
+func (s *Scan) pick(part keys.Span) (latest int64, err error) {
+	if s.Mode == seampb.Read_CURRENT && !s.Snapshot {
+		return Fix(s.Cluster, part)
+	}
+	w := Walk{Span: part, Width: MaxWidth, Relay: true}
+	w.Read = func(piece keys.Span) *seampb.Read {
+		read := bounds(piece)
+		read.Mode = s.Mode
+		return read
+	}
+	w.Take = func(_ keys.Span, resp *seampb.Response) bool {
+		latest = max(latest, resp.Timestamp)
+		return true
+	}
+	err = s.Cluster.Walk(w)
+	return latest, err
+}
+
+func (s *Scan) restart(timestamp int64) {
+	s.Timestamp, s.rest, s.done = timestamp, s.Span, false
+	s.taken.Store(0)
+	s.Begin()
+}
+
+// read goes on at the timestamp, up to end.
+func (s *Scan) read(end []byte) error {
+	w := Walk{Span: keys.Span{Start: s.rest.Start, End: end}, Width: firstWidth}
+	if s.Want > 0 {
+		w.Width = 1
+	} else if s.Shape == seampb.Read_COUNT {
+		w.Width, w.Relay = MaxWidth, true
+	}
+	at, confirmed := s.Timestamp, s.Confirmed || s.Mode != seampb.Read_AT
+	w.Read = func(piece keys.Span) *seampb.Read {
+		read := s.request(piece)
+		read.Mode, read.Timestamp, read.Confirmed = seampb.Read_AT, at, confirmed
+		return read
+	}
+	w.Take = func(_ keys.Span, resp *seampb.Response) bool { return s.absorb(resp) }
+	err := s.Cluster.Walk(w)
+	s.done = s.done || bytes.Equal(end, s.Span.End)
+	return err
+}
+
+// request makes a read of as much of a piece as the range of its start will give.
+func (s *Scan) request(piece keys.Span) *seampb.Read {
+	read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: s.Shape, Mode: s.Mode, MaxBytes: chunkBytes}
+	if s.Mode == seampb.Read_AT {
+		read.Timestamp, read.Confirmed = s.Timestamp, s.Confirmed
+	}
+	if s.Want > 0 {
+		read.Limit = uint32(max(s.Want-int(s.taken.Load()), 1))
+	}
+	return read
+}
+
+// absorb takes the next response, and reports whether more are wanted.
+func (s *Scan) absorb(resp *seampb.Response) bool {
+	taken := int(s.taken.Add(int64(len(resp.Items))))
+	s.done = !s.Take(resp) || s.Want > 0 && taken >= s.Want
+	return !s.done
+}

@@ -1,0 +1,238 @@
+// Package directory keeps a copy of "which range is where".
+//
+// A Table is a hint made only of committed descriptors: it may be stale or
+// have gaps, but all that it says was once true. Learning is commutative and
+// idempotent, so tables that exchange routes in any order end up equal.
+package directory
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// Table maps each key to the newest route known to cover it. It is safe for
+// concurrent use, and lookups take no lock. Routes passed to it or returned by
+// it must not be changed.
+type Table struct {
+	index atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
+
+	mu      sync.Mutex
+	entries map[*seampb.Route]*entry // the routes in the index
+	bySeq   *btree.BTreeG[*entry]
+	seq     uint64
+	changed chan struct{} // nil until someone waits
+	cluster *string       // nil if routes of any cluster are taken
+}
+
+// An entry is a route, when it was learned, and how many pieces it still has.
+type entry struct {
+	route  *seampb.Route
+	seq    uint64
+	pieces int
+}
+
+// New returns an empty table.
+func New() *Table {
+	t := &Table{
+		entries: make(map[*seampb.Route]*entry),
+		bySeq:   btree.NewG(16, func(a, b *entry) bool { return a.seq < b.seq }),
+	}
+	t.index.Store(keys.NewMap[*seampb.Route]())
+	return t
+}
+
+// Confine makes the table take only one cluster's routes, and forgets all that it
+// knew. Generations mean nothing across clusters, or across a cluster's histories.
+func (t *Table) Confine(cluster string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cluster = &cluster
+	t.forget()
+}
+
+// Forget empties the table.
+func (t *Table) Forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forget()
+}
+
+func (t *Table) forget() {
+	clear(t.entries)
+	t.bySeq.Clear(false)
+	t.index.Store(keys.NewMap[*seampb.Route]())
+}
+
+// Newer reports whether a supersedes b on the keys that both cover: by
+// generation, then by term, then by knowing the leader.
+func Newer(a, b *seampb.Route) bool {
+	switch {
+	case a.Range.Generation != b.Range.Generation:
+		return a.Range.Generation > b.Range.Generation
+	case a.Term != b.Term:
+		return a.Term > b.Term
+	}
+	return a.Leader != 0 && b.Leader == 0
+}
+
+// Learn records route for those of its keys for which it is the newest, and
+// reports whether there were any. It ignores a route that holds no keys, or
+// is from another cluster.
+func (t *Table) Learn(route *seampb.Route) bool {
+	if route.GetRange() == nil || route.Range.Span().Empty() {
+		return false
+	}
+	// Most news is old: find that out without the lock.
+	if !t.isNews(route) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.isNews(route) || t.cluster != nil && route.Range.Cluster != *t.cluster {
+		return false
+	}
+	t.seq++
+	t.entries[route] = &entry{route: route, seq: t.seq}
+	t.bySeq.ReplaceOrInsert(t.entries[route])
+
+	span, x := route.Range.Span(), t.index.Load()
+	old := slices.Collect(x.Overlapping(span))
+	replacement := overlay(old, route)
+	t.count(replacement, +1)
+	t.count(old, -1)
+	t.index.Store(x.With(span, replacement))
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+	return true
+}
+
+// A piece is a span and the newest route known for it, or nil.
+type piece = keys.Piece[*seampb.Route]
+
+func yields(p piece, route *seampb.Route) bool { return p.Value == nil || Newer(route, p.Value) }
+
+func (t *Table) isNews(route *seampb.Route) bool {
+	for p := range t.index.Load().Overlapping(route.Range.Span()) {
+		if yields(p, route) {
+			return true
+		}
+	}
+	return false
+}
+
+// overlay returns what becomes of the pieces that a route overlaps.
+func overlay(pieces []piece, route *seampb.Route) (result []piece) {
+	span := route.Range.Span()
+	for _, p := range pieces {
+		if !yields(p, route) {
+			result = append(result, p)
+			continue
+		}
+		if bytes.Compare(p.Start, span.Start) < 0 {
+			result = append(result, piece{Span: keys.Span{Start: p.Start, End: span.Start}, Value: p.Value})
+		}
+		won := p.Intersect(span)
+		if last := len(result) - 1; last >= 0 && result[last].Value == route {
+			result[last].End = won.End
+		} else {
+			result = append(result, piece{Span: won, Value: route})
+		}
+		if keys.CompareEnds(span.End, p.End) < 0 {
+			result = append(result, piece{Span: keys.Span{Start: span.End, End: p.End}, Value: p.Value})
+		}
+	}
+	return result
+}
+
+// count notes that pieces have come or gone, and forgets routes that have none left.
+func (t *Table) count(pieces []piece, delta int) {
+	for _, p := range pieces {
+		if e := t.entries[p.Value]; e != nil {
+			if e.pieces += delta; e.pieces == 0 {
+				delete(t.entries, p.Value)
+				t.bySeq.Delete(e)
+			}
+		}
+	}
+}
+
+// Lookup returns the newest known route that covers key, or nil.
+func (t *Table) Lookup(key []byte) *seampb.Route { return t.index.Load().At(key) }
+
+// Before returns the newest known route that covers the keys just before key,
+// or nil. Nothing comes before the empty key.
+func (t *Table) Before(key []byte) *seampb.Route {
+	if len(key) == 0 {
+		return nil
+	}
+	return t.index.Load().Before(key).Value
+}
+
+// Span returns the routes that are the newest for some key of span, each once,
+// in the order of the first such key. A limit of 0 is no limit. The routes
+// overlap where only a part of a change is known.
+func (t *Table) Span(span keys.Span, limit int) (routes []*seampb.Route) {
+	if span.Empty() {
+		return nil
+	}
+	cut := make(map[*seampb.Route]bool) // seen, and may have another piece further on
+	for p := range t.index.Load().Overlapping(span) {
+		if p.Value == nil || cut[p.Value] {
+			continue
+		}
+		if !bytes.Equal(p.End, p.Value.Range.End) {
+			cut[p.Value] = true
+		}
+		if routes = append(routes, p.Value); len(routes) == limit {
+			break
+		}
+	}
+	return routes
+}
+
+// Gaps returns the parts of a span that no known route covers, in order.
+func (t *Table) Gaps(span keys.Span) (gaps []keys.Span) {
+	for p := range t.index.Load().Overlapping(span) {
+		if p.Value == nil {
+			gaps = append(gaps, p.Intersect(span))
+		}
+	}
+	return gaps
+}
+
+// Changes returns the routes learned after the position since and not wholly
+// superseded by now, oldest first, and the position to go on from. Position 0
+// is the beginning, and a limit of 0 is no limit.
+func (t *Table) Changes(since uint64, limit int) (routes []*seampb.Route, next uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next = t.seq
+	t.bySeq.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
+		routes = append(routes, e.route)
+		if len(routes) == limit {
+			next = e.seq
+		}
+		return len(routes) != limit
+	})
+	return routes, next
+}
+
+// Changed returns a channel that is closed at the table's next change. To miss
+// none, call it before Changes.
+func (t *Table) Changed() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	return t.changed
+}

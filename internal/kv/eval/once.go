@@ -1,0 +1,180 @@
+package eval
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A write applies once, however often it arrives (R3), yet the common write
+// leaves no record and looks for none:
+//
+//   - A first attempt only marks its version with its nonce. If it changed
+//     nothing, it may as well not have happened.
+//   - A replay looks for that mark. The version is later than the write's birth,
+//     which is not before the horizon, so no sweep has touched it or what it
+//     replaced.
+//   - A replay that finds nothing is evaluated. Its first attempt may still be on
+//     the way, so it leaves a record even if it changed nothing, and raises
+//     RecordsUntil, which tells the first attempt to look.
+//
+// Span deletes, which have no one version, and writes with a request ID, which
+// outlast the history, always leave a record. Either way, a write that was born
+// before the oldest records that are left is refused: it may have applied already.
+
+// A record is its format, a fingerprint of the write, and the response.
+const (
+	recordFormat     = 1
+	recordHeaderSize = 1 + 8
+)
+
+func (a *attempt) byNonce(out *seampb.Response) error {
+	w, s := a.w, a.s
+	if w.Born < s.GCThreshold {
+		return a.refuseAsTooOld(out)
+	}
+	leavesRecord := w.Replay || a.deletesSpan()
+	if !leavesRecord && w.Born > s.RecordsUntil {
+		return a.evaluate(out)
+	}
+
+	var id mvcc.RecordID
+	binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born))
+	binary.BigEndian.PutUint64(id.ID[8:], w.Nonce)
+	if found, err := a.answerFromRecord(id, s.GCThreshold, 0, out); found || err != nil {
+		return err
+	}
+	if !leavesRecord {
+		return a.evaluate(out)
+	}
+	if !a.deletesSpan() {
+		if found, err := a.answerFromVersion(out); found || err != nil {
+			return err
+		}
+		s.RecordsUntil = max(s.RecordsUntil, w.Born)
+	}
+	return a.evaluateAndRecord(id, s.Closed, 0, out)
+}
+
+func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
+	w, s := a.w, a.s
+	// A merge takes the later horizon, so even a slow clock must not make a record look old.
+	id, horizon, stamp := mvcc.RecordID{Kind: mvcc.NamedRecord}, s.RequestThreshold, max(s.Closed, proposed.Latest)
+	name := sha256.Sum256(w.RequestId)
+	copy(id.ID[:], name[:])
+	if w.Dated {
+		id.Kind, horizon, stamp = mvcc.DatedRecord, s.DatedThreshold, s.Closed
+		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
+	}
+	fingerprint := fingerprintOf(w)
+	switch found, err := a.answerFromRecord(id, horizon, fingerprint, out); {
+	case found || err != nil:
+		return err
+	case w.Born < horizon && (w.Born != 0 || w.Replay):
+		return a.refuseAsTooOld(out)
+	case proposed.NamesFull && !w.Dated:
+		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
+	}
+	return a.evaluateAndRecord(id, stamp, fingerprint, out)
+}
+
+func (a *attempt) refuseAsTooOld(out *seampb.Response) error {
+	return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the write is older than the range's memory of writes", GoodBirth: a.s.Closed})
+}
+
+func refuse(out *seampb.Response, why *seampb.Error) error {
+	if out != nil {
+		out.Error = why
+	}
+	return nil
+}
+
+// fingerprintOf hashes what a write asks for. It is stored, so it does not rest
+// on a protobuf encoding, which may change.
+func fingerprintOf(w *seampb.Write) uint64 {
+	var h hasher
+	h.flag(w.WantPrevious)
+	for m := w.Mutation; m != nil; m = m.Otherwise {
+		h.numbers(int64(m.Kind), m.Delta, m.GetFloor(), int64(len(m.Conditions)))
+		h.flag(m.Floor != nil)
+		h.bytes(m.Value)
+		h.bytes(m.End)
+		for _, c := range m.Conditions {
+			h.numbers(int64(c.Target), int64(c.Relation), c.Number)
+			h.bytes(c.Value)
+		}
+	}
+	return h.sum
+}
+
+func (a *attempt) answerFromRecord(id mvcc.RecordID, horizon int64, fingerprint uint64, out *seampb.Response) (bool, error) {
+	record, found, err := a.b.Record(a.w.Key, id, horizon)
+	if !found || err != nil {
+		return false, err
+	}
+	a.s.Handled += int64(len(record) &^ 1023) // rounded, so that an error's wording cannot count
+	if out == nil {
+		return true, nil
+	}
+	return true, decodeRecord(record, fingerprint, out)
+}
+
+func decodeRecord(record []byte, fingerprint uint64, out *seampb.Response) error {
+	if len(record) < recordHeaderSize || record[0] != recordFormat {
+		return fmt.Errorf("%w: the header of a write's record", mvcc.ErrCorrupt)
+	}
+	if binary.LittleEndian.Uint64(record[1:]) != fingerprint {
+		out.Error = invalid("the request ID was already used for a different write to this key")
+		return nil
+	}
+	if err := out.UnmarshalVT(record[recordHeaderSize:]); err != nil {
+		return fmt.Errorf("%w: a write's record: %v", mvcc.ErrCorrupt, err)
+	}
+	return nil
+}
+
+// answerFromVersion repeats the answer of a first attempt that changed the key.
+func (a *attempt) answerFromVersion(out *seampb.Response) (bool, error) {
+	ts, err := a.b.FindNonce(a.w.Key, a.w.Nonce, a.w.Born)
+	if ts == 0 || err != nil {
+		return false, err
+	}
+	previous, err := a.b.Get(a.w.Key, ts-1, a.s.Tombstones)
+	if a.s.Handled += int64(len(previous.Value)); err != nil || out == nil {
+		return true, err
+	}
+	o := decide(a.w.Mutation, previous)
+	o.report(a.w, previous, ts, out)
+	return true, nil
+}
+
+func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint64, out *seampb.Response) error {
+	var response seampb.Response // without the tag, which belongs to one attempt
+	if err := a.evaluate(&response); err != nil {
+		return err
+	}
+	record := make([]byte, recordHeaderSize+response.SizeVT())
+	record[0] = recordFormat
+	binary.LittleEndian.PutUint64(record[1:], fingerprint)
+	if _, err := response.MarshalToSizedBufferVT(record[recordHeaderSize:]); err != nil {
+		return err
+	}
+	s, before := a.s, a.b.Grown()
+	a.b.PutRecord(a.w.Key, id, ts, record)
+	switch size := a.b.Grown() - before; id.Kind {
+	case mvcc.AttemptRecord:
+		s.addGarbage(mvcc.GarbageSize(a.w.Key, record), ts)
+	case mvcc.NamedRecord:
+		s.NamedBytes, s.RequestsSince = s.NamedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
+	case mvcc.DatedRecord:
+		s.DatedBytes, s.RequestsSince = s.DatedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
+		s.DatedSince = mvcc.Earliest(s.DatedSince, ts)
+	}
+	if out == nil {
+		return nil
+	}
+	return decodeRecord(record, fingerprint, out)
+}

@@ -1,0 +1,136 @@
+// Package eval says what a request means: which are valid, what a write does to
+// the versions of its key, and what a read returns.
+//
+// Every replica evaluates every write, so an outcome may depend only on what is
+// replicated. In particular it never depends on how far this replica's sweeps
+// have got: what lies behind a horizon is ignored, whether it is there or not.
+package eval
+
+import "github.com/seamkv/seam/internal/storage/mvcc"
+
+// State is what a range must remember between writes, besides its data.
+type State struct {
+	// The timestamps are replicated and only rise. A split copies them, and a
+	// merge takes the larger of each.
+
+	// Closed is the timestamp of the last command (R1).
+	Closed int64
+	// GCThreshold is the earliest time that can be read, or that a write can be born at.
+	GCThreshold int64
+	// RequestThreshold is the time at or before which request IDs are forgotten.
+	RequestThreshold int64
+	// DatedThreshold is the same for dated ones. It is later if they took too much room.
+	DatedThreshold int64
+	// RecordsUntil is the latest birth of a write that left a record as a replay.
+	RecordsUntil int64
+
+	// Tombstones go with this replica's data. Another replica may have swept
+	// some away, or deleted the same keys one by one.
+	Tombstones mvcc.Tombstones
+
+	// Handled grows by the bytes of stored values that a write copies or examines. Those
+	// can be far more than its own, and are the same on every replica. It is not saved.
+	Handled int64
+
+	// The rest are local estimates of what mvcc.Tally counts.
+	LiveBytes, GarbageBytes, GarbageSince             int64
+	RequestsSince, DatedSince, NamedBytes, DatedBytes int64
+	// SizeStale is set when only a sweep can tell how much is live.
+	SizeStale bool
+	// StoredBytes is never too small, since receivers of snapshots count on it. It
+	// is exact after a sweep; Divided is set until then in both halves of a split.
+	StoredBytes int64
+	Divided     bool
+	// DeletedBytes is less what new keys have brought since the last sweep.
+	DeletedBytes, DeletedSince int64
+	// VacantAt is no estimate: only a sweep sets it, and storing anything unsets it.
+	VacantAt int64
+}
+
+// SnapshotBytes is the most that a snapshot of the range would carry.
+func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() }
+
+// DataBytes is about how much is stored that is not history.
+func (s *State) DataBytes() int64 {
+	if s.Divided {
+		return s.LiveBytes
+	}
+	return max(s.StoredBytes-s.GarbageBytes, s.LiveBytes)
+}
+
+// Vacant reports whether nothing that is stored can be of use any more.
+func (s *State) Vacant() bool { return s.VacantAt != 0 && s.VacantAt <= s.GCThreshold }
+
+// grow counts what a write has stored.
+func (s *State) grow(size int64) {
+	if size > 0 {
+		s.StoredBytes, s.VacantAt = s.StoredBytes+size, 0
+	}
+}
+
+// A sweep reads the whole range, so it waits until garbage is a worthwhile share
+// of it, or is this many times as old as the history that is kept.
+const (
+	worthwhileShare = 4
+	overdueFactor   = 5
+	// deletedShare takes the place of worthwhileShare if keys were deleted.
+	deletedShare = 32
+)
+
+// OldestGarbage returns the earliest horizon at which a sweep has work, or 0.
+func (s *State) OldestGarbage() int64 { return mvcc.Earliest(s.GarbageSince, s.Tombstones.Oldest()) }
+
+// HasExpiredRequests reports whether a sweep would find records of forgotten request IDs.
+func (s *State) HasExpiredRequests() bool {
+	return s.RequestsSince != 0 && s.RequestsSince <= s.RequestThreshold || s.DatedSince != 0 && s.DatedSince <= s.DatedThreshold
+}
+
+// WorthCollecting reports whether it is time to raise the horizon to keep before now.
+func (s *State) WorthCollecting(horizon, keep int64) bool {
+	since := s.OldestGarbage()
+	worthwhile := s.GarbageBytes*worthwhileShare >= s.LiveBytes || since < horizon-(overdueFactor-1)*keep
+	return since != 0 && since <= horizon && worthwhile
+}
+
+// WorthReclaiming reports whether a horizon would free enough room of deleted keys to hurry for.
+func (s *State) WorthReclaiming(horizon int64) bool {
+	return s.DeletedSince != 0 && s.DeletedSince <= horizon && s.GarbageBytes*deletedShare >= s.LiveBytes
+}
+
+// addGarbage counts data that a horizon of ts will make garbage.
+func (s *State) addGarbage(size, ts int64) {
+	s.GarbageBytes += size
+	s.GarbageSince = mvcc.Earliest(s.GarbageSince, ts)
+}
+
+// retire counts a live version that is replaced or deleted at ts.
+func (s *State) retire(liveSize, ts int64) {
+	s.LiveBytes = max(s.LiveBytes-liveSize, 0)
+	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
+}
+
+// Recount takes what a sweep counted in the data as it was before, and adds what was written since.
+func (s *State) Recount(t mvcc.Tally, before *State) {
+	if s.Closed > before.Closed {
+		if s.GarbageBytes > before.GarbageBytes {
+			t.GarbageSince = mvcc.Earliest(t.GarbageSince, before.Closed)
+		}
+		if s.NamedBytes+s.DatedBytes > before.NamedBytes+before.DatedBytes {
+			t.RequestsSince = mvcc.Earliest(t.RequestsSince, before.Closed)
+		}
+		if s.DatedBytes > before.DatedBytes {
+			t.DatedSince = mvcc.Earliest(t.DatedSince, before.Closed)
+		}
+		if s.DeletedBytes > before.DeletedBytes {
+			t.DeletedSince = mvcc.Earliest(t.DeletedSince, before.Closed)
+		}
+	}
+	grown := s.StoredBytes - before.StoredBytes
+	s.StoredBytes, s.Divided, s.VacantAt = t.StoredBytes, false, t.VacantAt
+	s.grow(grown)
+	s.LiveBytes = max(0, t.LiveBytes+s.LiveBytes-before.LiveBytes)
+	s.GarbageBytes = max(0, t.GarbageBytes+s.GarbageBytes-before.GarbageBytes)
+	s.DeletedBytes = max(0, t.DeletedBytes+s.DeletedBytes-before.DeletedBytes)
+	s.NamedBytes, s.DatedBytes = t.NamedBytes+s.NamedBytes-before.NamedBytes, t.DatedBytes+s.DatedBytes-before.DatedBytes
+	s.GarbageSince, s.RequestsSince, s.DatedSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DatedSince, t.DeletedSince
+}

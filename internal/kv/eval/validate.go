@@ -1,0 +1,157 @@
+package eval
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	// maxChain is the most mutations in a write, and maxConditions the most
+	// conditions in all of them.
+	maxChain      = 128
+	maxConditions = 1024
+	// maxWriteBytes bounds the values and operands of a write: enough to swap
+	// the largest value for another.
+	maxWriteBytes    = 2 * keys.MaxValueSize
+	maxRequestIDSize = 256
+	// maxBound is the longest bound of a span, which may be just after a key.
+	maxBound = keys.MaxKeySize + 1
+	// maxBorn leaves room for timestamps to count on from any birth.
+	maxBorn = math.MaxInt64 - 1<<50
+)
+
+func invalid(format string, args ...any) *seampb.Error {
+	return &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: fmt.Sprintf(format, args...)}
+}
+
+// Validate returns what is wrong with a request, or nil. Nothing else in this
+// package may be given a request that it refused.
+func Validate(r *seampb.Request) *seampb.Error {
+	switch w, read, op := r.GetWrite(), r.GetRead(), r.GetRangeOp(); {
+	case w != nil && read == nil && op == nil:
+		return ValidateWrite(w)
+	case w == nil && read != nil && op == nil:
+		return validateRead(read)
+	case w == nil && read == nil && op != nil:
+		return validateRangeOp(op)
+	}
+	return invalid("a request must hold exactly one write, read or range operation")
+}
+
+func validateKey(key []byte) *seampb.Error {
+	switch {
+	case len(key) == 0:
+		return invalid("the key is empty")
+	case len(key) > keys.MaxKeySize:
+		return invalid("the key has %d bytes; the limit is %d", len(key), keys.MaxKeySize)
+	}
+	return nil
+}
+
+func validateSpan(start, end []byte) *seampb.Error {
+	switch size := max(len(start), len(end)); {
+	case size > maxBound:
+		return invalid("a bound of the span has %d bytes; the limit is %d", size, maxBound)
+	case len(end) > 0 && bytes.Compare(start, end) > 0:
+		return invalid("the span is reversed: its start %q is after its end %q", start, end)
+	}
+	return nil
+}
+
+// ValidateWrite is Validate for a write alone.
+func ValidateWrite(w *seampb.Write) *seampb.Error {
+	m := w.Mutation
+	switch {
+	case m == nil:
+		return invalid("the write has no mutation")
+	case w.HasUnknownFields():
+		return invalid("the write has fields that this version of Seam does not know")
+	case len(w.RequestId) > maxRequestIDSize:
+		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
+	case w.Born < 0 || w.Born > maxBorn:
+		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
+	case w.Dated && (len(w.RequestId) == 0 || w.Born == 0):
+		return invalid("a dated write needs a request ID and a date")
+	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
+		return invalid("a write needs a request ID, or a nonce and the time of its birth")
+	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:
+		return validateSpan(w.Key, m.End)
+	}
+	if err := validateKey(w.Key); err != nil {
+		return err
+	}
+	return validateChain(m)
+}
+
+func validateChain(m *seampb.Mutation) *seampb.Error {
+	var length, conditions, size int
+	for ; m != nil; m = m.Otherwise {
+		length, conditions, size = length+1, conditions+len(m.Conditions), size+len(m.Value)
+		switch {
+		case length > maxChain:
+			return invalid("the write has more than %d alternatives", maxChain)
+		case conditions > maxConditions:
+			return invalid("the write has more than %d conditions", maxConditions)
+		case m.Kind < seampb.Mutation_NONE || m.Kind > seampb.Mutation_TOUCH:
+			return invalid("unknown kind of mutation %d", m.Kind)
+		case m.Kind == seampb.Mutation_DELETE_SPAN:
+			return invalid("a span delete takes no value, conditions or alternatives")
+		case len(m.End) > 0:
+			return invalid("only a span delete has an end")
+		case len(m.Value) > keys.MaxValueSize:
+			return invalid("the value has %d bytes; the limit is %d", len(m.Value), keys.MaxValueSize)
+		}
+		for _, c := range m.Conditions {
+			if c == nil || c.Target < seampb.Condition_VALUE || c.Target > seampb.Condition_MODIFIED ||
+				c.Relation < seampb.Condition_EQUAL || c.Relation > seampb.Condition_GREATER {
+				return invalid("a condition is missing, or has an unknown target or relation")
+			}
+			size += len(c.Value)
+		}
+	}
+	if size > maxWriteBytes {
+		return invalid("the write's values have %d bytes in all; the limit is %d", size, maxWriteBytes)
+	}
+	return nil
+}
+
+func validateRead(r *seampb.Read) *seampb.Error {
+	switch {
+	case r.Mode < seampb.Read_CURRENT || r.Mode > seampb.Read_RECENT:
+		return invalid("unknown mode of read %d", r.Mode)
+	case r.Shape < seampb.Read_GET || r.Shape > seampb.Read_BOUNDS:
+		return invalid("unknown shape of read %d", r.Shape)
+	case r.Mode == seampb.Read_AT && r.Timestamp < 0:
+		return invalid("the timestamp %d is negative", r.Timestamp)
+	case r.Fix != nil && (r.Mode != seampb.Read_CURRENT || r.Shape != seampb.Read_BOUNDS || r.Relay):
+		return invalid("only a current read of bounds that is not relayed can fix a timestamp")
+	case r.Fix.GetStep() < seampb.Fix_LOOK || r.Fix.GetStep() > seampb.Fix_SEAL:
+		return invalid("unknown step of a scan %d", r.Fix.Step)
+	case r.Shape == seampb.Read_GET:
+		return validateKey(r.Key)
+	}
+	return validateSpan(r.Key, r.End)
+}
+
+func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
+	switch op.Kind {
+	case seampb.RangeOp_DESCRIBE:
+	case seampb.RangeOp_SPLIT:
+		return validateKey(op.Key)
+	case seampb.RangeOp_MERGE:
+		if len(op.Boundary) > keys.MaxKeySize {
+			return validateKey(op.Boundary)
+		}
+	case seampb.RangeOp_TRANSFER:
+		if op.Store == 0 {
+			return invalid("the transfer names no store")
+		}
+	default:
+		return invalid("unknown range operation %d", op.Kind)
+	}
+	return validateSpan(op.Key, nil)
+}

@@ -1,0 +1,134 @@
+package eval
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// maxPointDeletes is the most keys that a span delete visits while its range waits.
+const maxPointDeletes = 32
+
+// Proposal is what the leader knew when it put a write in the log.
+type Proposal struct {
+	// At is its clock. Latest is later if another clock was, and may have been right.
+	At, Latest int64
+	// NamesFull means that there is no room for more request IDs that are not dated.
+	NamesFull bool
+}
+
+// Write applies w, whose key is within bounds, at a timestamp no earlier than
+// it was proposed, to which it raises s.Closed. It fills in out unless that is nil. An
+// error is a failure of the disk; a refusal is in out.
+func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) error {
+	grown := b.Grown()
+	defer func() { s.grow(b.Grown() - grown) }()
+	s.Closed = max(proposed.At, s.Closed+1)
+	a := attempt{b: b, s: s, bounds: bounds, w: w}
+	s.Closed = max(s.Closed, w.Born+1)
+	if len(w.RequestId) > 0 {
+		return a.byRequestID(proposed, out)
+	}
+	a.nonce = w.Nonce
+	return a.byNonce(out)
+}
+
+// attempt is one arrival of a write. Its timestamp is s.Closed.
+type attempt struct {
+	b      *mvcc.Batch
+	s      *State
+	bounds keys.Span
+	w      *seampb.Write
+	nonce  uint64 // what its version is marked with
+}
+
+func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }
+
+// replacesUnseen reports whether the write does away with a value that it has no use for.
+func (a *attempt) replacesUnseen() bool {
+	m := a.w.Mutation
+	return (m.Kind == seampb.Mutation_PUT || m.Kind == seampb.Mutation_DELETE) && len(m.Conditions) == 0 && !a.w.WantPrevious
+}
+
+// evaluate applies a write that is known not to have been applied.
+func (a *attempt) evaluate(out *seampb.Response) error {
+	if a.deletesSpan() {
+		return a.deleteSpan(out)
+	}
+	key, ts := a.w.Key, a.s.Closed
+	present, err := a.b.Get(key, ts, a.s.Tombstones)
+	if err != nil {
+		return err
+	}
+	o := decide(a.w.Mutation, present)
+	if !a.replacesUnseen() {
+		a.s.Handled += int64(len(present.Value))
+	}
+	if out != nil {
+		o.report(a.w, present, ts, out)
+	}
+	switch o.change {
+	case seampb.Mutation_PUT:
+		a.put(present, o.value)
+	case seampb.Mutation_ADD:
+		var digits [20]byte
+		a.put(present, strconv.AppendInt(digits[:0], o.total, 10))
+	case seampb.Mutation_DELETE:
+		a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce)
+	}
+	return nil
+}
+
+func (a *attempt) put(present mvcc.Version, value []byte) {
+	key, ts := a.w.Key, a.s.Closed
+	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + 1, Nonce: a.nonce, Value: value}
+	if present.Live() {
+		v.Created = present.Created
+		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
+	} else {
+		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, value), 0)
+	}
+	a.s.LiveBytes += mvcc.LiveSize(key, value)
+	a.b.Put(key, v)
+}
+
+func (a *attempt) delete(key []byte, liveSize int64, nonce uint64) {
+	ts := a.s.Closed
+	a.s.retire(liveSize, ts)
+	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
+	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
+	a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
+}
+
+// deleteSpan deletes a few keys one by one, and more with a tombstone. Replicas
+// may choose differently, as garbage counts too, and no read can tell. That is
+// also why the response cannot say how many keys there were.
+func (a *attempt) deleteSpan(out *seampb.Response) error {
+	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
+	span, ts := asked.Intersect(a.bounds), a.s.Closed
+	live, few, err := a.b.LiveKeys(span, a.s.Tombstones, maxPointDeletes)
+	if err != nil {
+		return err
+	}
+	if few {
+		for _, k := range live {
+			a.delete(k.Key, k.Size, 0)
+		}
+	} else {
+		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
+		a.s.addGarbage(0, ts)
+	}
+	out.Timestamp, out.Resume = ts, resumeAfter(a.bounds, asked)
+	return nil
+}
+
+// resumeAfter returns where a span goes on after a range, or nil if it does not.
+func resumeAfter(bounds, span keys.Span) []byte {
+	if keys.CompareEnds(bounds.End, span.End) < 0 {
+		return bytes.Clone(bounds.End)
+	}
+	return nil
+}

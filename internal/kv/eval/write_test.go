@@ -1,0 +1,114 @@
+package eval
+
+import (
+	"math"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+func TestMutations(t *testing.T) {
+	const refused = `error {code: INVALID_ARGUMENT}`
+	for _, c := range []struct {
+		name, before, mutation string
+		response, after        string // without the timestamp and the previous item
+	}{
+		{"put", "", `kind: PUT value: "a"`, ``, "a"},
+		{"delete", "a", `kind: DELETE`, ``, ""},
+		{"delete of nothing", "", `kind: DELETE`, ``, ""},
+		{"touch", "a", `kind: TOUCH`, ``, "a"},
+		{"touch of nothing", "", `kind: TOUCH`, refused, ""},
+		{"add to nothing", "", `kind: ADD delta: -3`, `total: -3`, "-3"},
+		{"add down to the floor", "5", `kind: ADD delta: -5 floor: 0`, ``, "0"},
+		{"add below the floor", "5", `kind: ADD delta: -6 floor: 0`, `total: 5 below_floor: true`, "5"},
+		{"add to text", "5 ", `kind: ADD delta: 1`, refused, "5 "},
+		{"add overflows", "9223372036854775807", `kind: ADD delta: 1 floor: 0`, refused, "9223372036854775807"},
+		{"add underflows", "-2", `kind: ADD delta: -9223372036854775807`, refused, "-2"},
+		{"add underflows a floor", "-2", `kind: ADD delta: -9223372036854775807 floor: -9`, `total: -2 below_floor: true`, "-2"},
+		{"swap", "a", `kind: PUT value: "b" conditions {value: "a"}`, ``, "b"},
+		{"failed swap", "x", `kind: PUT value: "b" conditions {value: "a"}`, `skipped: 1`, "x"},
+		{"absent keys fail value comparisons", "", `kind: PUT conditions {relation: NOT_EQUAL value: "a"}`, `skipped: 1`, ""},
+		{"put if absent", "", `kind: PUT value: "b" conditions [{target: VERSION}, {target: CREATED}, {target: MODIFIED}]`, ``, "b"},
+		{"all conditions must hold", "a", `kind: DELETE conditions [{value: "a"}, {target: VERSION}]`, `skipped: 1`, "a"},
+		{"relations", "b", `kind: DELETE conditions [{relation: LESS value: "c"}, {relation: GREATER value: "a"},
+			{target: CREATED number: 2}, {target: MODIFIED relation: LESS number: 3}, {target: VERSION relation: NOT_EQUAL}]`, ``, ""},
+		{"otherwise", "1", `conditions {value: "0"} otherwise {conditions {value: "2"} otherwise {kind: ADD delta: 1}}`, `skipped: 2 total: 2`, "2"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newReplica(t)
+			r.do("k", put("old"))
+			r.do("k", mutation(t, `kind: DELETE`))
+			if c.before != "" {
+				r = newReplica(t)
+				r.do("k", put(c.before))
+			}
+			before := r.get("k")
+			got := r.do("k", mutation(t, c.mutation))
+			if got.Error == nil {
+				same(t, &seampb.Response{Timestamp: got.Timestamp, Item: got.Item}, &seampb.Response{Timestamp: r.Closed, Item: before})
+				got.Timestamp, got.Item = 0, nil
+			}
+			expect(t, got, c.response)
+			if after := r.get("k"); string(after.GetValue()) != c.after || (after == nil) != (c.after == "") {
+				t.Errorf("the key holds %v, want %q", after, c.after)
+			}
+		})
+	}
+}
+
+func TestTimestampsAndVersions(t *testing.T) {
+	r := newReplica(t)
+	write := func(proposed, born int64, m *seampb.Mutation) *seampb.Response {
+		out := &seampb.Response{Tag: 7}
+		check(t, Write(r.batch, &r.State, r.bounds, Proposal{At: proposed}, &seampb.Write{Key: []byte("k"), Mutation: m, Born: born, Nonce: 1}, out))
+		return out
+	}
+	expect(t, write(100, 1, put("a")), `tag: 7 timestamp: 100`)
+	expect(t, write(50, 1, put("b")), `tag: 7 timestamp: 101 item {modified: 100 created: 100 version: 1}`)
+	expect(t, write(50, 200, deleteUpTo("")), `tag: 7 timestamp: 201`)
+	expect(t, write(50, 1, put("")), `tag: 7 timestamp: 202`)
+
+	get := &seampb.Read{Key: []byte("k")}
+	expect(t, r.read(99, get), `timestamp: 99`)
+	expect(t, r.read(200, get), `timestamp: 200 item {value: "b" modified: 101 created: 100 version: 2}`)
+	expect(t, r.read(201, get), `timestamp: 201`)
+	expect(t, r.read(202, get), `timestamp: 202 item {modified: 202 created: 202 version: 1}`)
+}
+
+func TestSpanDeleteStopsAtTheRangeEnd(t *testing.T) {
+	for n, tombstones := range map[int]int{maxPointDeletes: 0, maxPointDeletes + 1: 1} {
+		r := newReplica(t)
+		r.do("z", put("another range's"))
+		r.bounds.End = []byte("m")
+		for i := range n {
+			r.do(numbered(i), put("v"))
+		}
+		deleted := r.do("", deleteUpTo(""))
+		r.do(numbered(1), put("later"))
+
+		count := &seampb.Read{Shape: seampb.Read_COUNT}
+		if before, after := r.read(deleted.Timestamp-1, count).Count, r.read(deleted.Timestamp, count).Count; before != uint64(n) || after != 0 {
+			t.Errorf("%d keys before and %d after deleting %d", before, after, n)
+		}
+		if string(deleted.Resume) != "m" || r.get("z") == nil || r.get(numbered(1)).GetVersion() != 1 {
+			t.Errorf("got %v, and left %v and %v", deleted, r.get("z"), r.get(numbered(1)))
+		}
+		if r.Tombstones.Len() != tombstones || r.SizeStale != (tombstones > 0) {
+			t.Errorf("deleting %d keys left %+v", n, r.State)
+		}
+	}
+}
+
+func TestEstimatesAgreeWithASweep(t *testing.T) {
+	r := newReplica(t)
+	for i := range 20 {
+		r.do(numbered(i%7), put(numbered(i)[i%3:]))
+	}
+	r.do(numbered(0), mutation(t, `kind: DELETE`))
+	r.do(numbered(5), deleteUpTo(""))
+	r.apply(&seampb.Write{Key: []byte("n"), Mutation: add(1), RequestId: []byte("id")})
+	tally, _ := r.sweep(1, 0)
+	if r.LiveBytes != tally.LiveBytes || r.StoredBytes != tally.StoredBytes || r.DeletedSince != tally.DeletedSince || math.Abs(float64(r.GarbageBytes)/float64(tally.GarbageBytes)-1) > 0.2 || r.GarbageSince != tally.GarbageSince || r.RequestsSince != tally.RequestsSince {
+		t.Errorf("estimated %+v, counted %+v", r.State, tally)
+	}
+}

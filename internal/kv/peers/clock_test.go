@@ -1,0 +1,177 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const month = 720 * time.Hour
+
+func expectClock(t *testing.T, s *store, skew time.Duration) {
+	t.Helper()
+	if got := time.Duration(s.Now()) - noon - s.w.now; got != skew {
+		t.Errorf("store %d is off by %v; want %v", s.self, got, skew)
+	}
+}
+
+func TestOneBadClockIsOutvoted(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for _, s := range newWorld(0, skew, 0).stores {
+			expectClock(t, s, 0)
+		}
+	}
+}
+
+func TestClockWithinToleranceIsKept(t *testing.T) {
+	w := newWorld(0, 50*time.Millisecond, 0)
+	expectClock(t, w.stores[1], 50*time.Millisecond)
+}
+
+func TestJumpOfOneClockInTwoIsNotFollowed(t *testing.T) {
+	w := newWorld(0, 0)
+	w.stores[1].skew = time.Hour
+	expectClock(t, w.stores[1], 0)
+	w.run(time.Second)
+	expectClock(t, w.stores[0], 0)
+	expectClock(t, w.stores[1], 0)
+}
+
+// skew sets the clocks, and lets the stores see it.
+func (w *world) skew(skews ...time.Duration) {
+	for i, skew := range skews {
+		w.stores[i].skew = skew
+	}
+	w.run(time.Second)
+}
+
+func (w *world) expectClocks(t *testing.T, skew time.Duration) {
+	t.Helper()
+	for _, s := range w.stores {
+		expectClock(t, s, skew)
+	}
+}
+
+func TestJumpOfMostClocksIsFollowedOnlyIfItLasts(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		w := newWorld(0, 0, 0)
+		w.skew(skew, skew, 0)
+		w.expectClocks(t, 0)
+		w.run(doubtLasts)
+		w.expectClocks(t, skew)
+		w.skew(0, 0, 0) // all agree, so there is nothing to doubt
+		w.expectClocks(t, 0)
+	}
+}
+
+func TestBadClockDoesNotRuleThoseThatAreDoubted(t *testing.T) {
+	w := newWorld(time.Minute, time.Minute, time.Minute)
+	w.skew(0, 0, 0)
+	w.boot(3, 101, time.Hour)
+	w.run(time.Second)
+	w.expectClocks(t, 0)
+}
+
+func TestNothingAgesByAJump(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	s := w.stores[0]
+	before := s.Now()
+	w.skew(time.Hour, time.Hour, time.Hour)
+	w.expectClocks(t, time.Hour)
+	if ago := s.Ago(time.Second); ago != before {
+		t.Errorf("a second ago is off by %v", time.Duration(ago-before))
+	}
+	w.run(time.Minute)
+	if ago := s.Now() - s.Ago(time.Minute); ago != int64(time.Minute) {
+		t.Errorf("later, a minute ago is %v ago", time.Duration(ago))
+	}
+}
+
+func TestEarlierOfTwoNewClocksIsTaken(t *testing.T) {
+	for _, skew := range []time.Duration{month, -month} {
+		w := newWorld(0, skew)
+		w.expectClocks(t, min(skew, 0))
+		for _, s := range w.stores {
+			if got := time.Duration(s.Latest()) - noon - w.now; got != max(skew, 0) {
+				t.Errorf("store %d thinks that the time may be off by %v", s.self, got)
+			}
+		}
+		w.lost = func(*wire.Batch) bool { return true }
+		w.run(2 * doubtLasts)
+		w.expectClocks(t, min(skew, 0))
+	}
+}
+
+func TestFastClockGivesWayAsSoonAsItHearsAnother(t *testing.T) {
+	w := newWorld(0, month)
+	fast := w.boot(2, 101, month)
+	w.now += Interval
+	w.send(fast.Address(&wire.Batch{To: 1}))
+	w.send(w.stores[0].Address(&wire.Batch{To: 2}))
+	w.send(fast.Address(&wire.Batch{To: 1}))
+	w.now += Interval
+	w.send(fast.Address(&wire.Batch{To: 1}))
+	expectHealth(t, fast, 1, Healthy)
+	expectClock(t, fast, 0)
+}
+
+func TestRestartedClockFollowsOneThatIsSettled(t *testing.T) {
+	for _, skew := range []time.Duration{month, -month} {
+		w := newWorld(0, 0)
+		w.boot(2, 101, skew)
+		w.run(time.Second)
+		w.expectClocks(t, 0)
+	}
+}
+
+func TestJumpOfTheOnlyClockIsFollowedOnlyIfItLasts(t *testing.T) {
+	w := newWorld(0)
+	w.skew(month)
+	w.expectClocks(t, 0)
+	if s := w.stores[0]; s.Limit() < s.Wall() {
+		t.Error("a reader who has the same time as the machine is refused")
+	}
+	w.skew(0)
+	w.expectClocks(t, 0)
+	w.skew(month)
+	w.run(doubtLasts)
+	w.expectClocks(t, month)
+}
+
+func TestClockKeepsUpWithWhatIsCommitted(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	before := w.stores[0].Now()
+	committed := before + int64(time.Minute)
+	w.stores[0].Committed(committed)
+	w.run(time.Second)
+	for _, s := range w.stores {
+		if s.Limit() < committed || s.Floor() == 0 || s.Ago(time.Second) > before {
+			t.Errorf("store %d: limit %d, floor %d and a second ago %d, after %d", s.self, s.Limit(), s.Floor(), s.Ago(time.Second), committed)
+		}
+	}
+	w.run(9 * time.Minute)
+	w.expectClocks(t, 0)
+}
+
+func TestRaisingRangesToTheLimitNeverMovesTheClock(t *testing.T) {
+	w := newWorld(0, 0, 0)
+	for range 100 {
+		for _, s := range w.stores {
+			s.Committed(s.Limit())
+		}
+		w.run(Interval)
+	}
+	w.expectClocks(t, 0)
+}
+
+func TestNothingExpiresByAStart(t *testing.T) {
+	w := newWorld(0)
+	s := w.boot(1, 101, month)
+	if w.run(time.Minute - time.Second); s.Expired(time.Minute) != 0 {
+		t.Error("history expires before the store has been up for as long as it is kept")
+	}
+	if w.run(time.Second); s.Expired(time.Minute) != s.Now()-int64(time.Minute) {
+		t.Error("history does not expire")
+	}
+}

@@ -1,0 +1,304 @@
+// Package peers tracks the stores that one store talks to: which boot of each
+// is current, whether it answers, and what time it thinks it is.
+//
+// One heartbeat between two stores stands in for those of all the ranges that
+// they share, which is what lets a range sleep.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	// Interval is how often Tick should be called.
+	Interval = 100 * time.Millisecond
+	// timeout is the age of the last echo at which a peer is given up on, but
+	// for any slack. A healthy echo can be three intervals old.
+	timeout = 800 * time.Millisecond
+	// idleAfter ends the heartbeats with a peer that nobody asks about.
+	idleAfter = 40 * time.Second
+	// lagLasts is how long after the last sign of it a store is taken to lag.
+	lagLasts = 1500 * time.Millisecond
+)
+
+// Health is what a store knows first-hand about another.
+type Health int
+
+const (
+	// Silent peers have not completed a round trip lately.
+	Silent Health = iota
+	// Sick peers answer, but their disk is stalled.
+	Sick
+	// Exhausted peers vote and acknowledge, but have no room for more data.
+	Exhausted
+	// Healthy peers answer, and can lead.
+	Healthy
+)
+
+// Change reports that a peer's health changed, or that it restarted.
+type Change struct {
+	Store     uint64
+	Health    Health
+	Restarted bool
+}
+
+// Table is safe for concurrent use.
+type Table struct {
+	self, incarnation, boot uint64
+	clock                   clock
+	// lagUntil is a reading of the monotonic clock.
+	lagUntil atomic.Int64
+	anySick  atomic.Bool
+
+	mu       sync.Mutex
+	peers    map[uint64]*peer
+	own      Health
+	lastTick time.Duration
+	delay    peak
+	// A store that was itself paused blames nobody until this time.
+	graceUntil time.Duration
+}
+
+type peer struct {
+	id, incarnation, boot uint64
+	adoptedAt             time.Duration
+	health                Health
+	lagging               bool
+	// uselessTicks is how long it has been watched, and silent or sick.
+	uselessTicks int
+	path
+	// heard is the latest reading of its clock, and echo the latest of ours that
+	// it has returned.
+	heard int64
+	echo  time.Duration
+	// delay is the worse of what it reports, and of how late its echoes are.
+	delay peak
+	// roundTrip is how old the latest echo was when it came.
+	roundTrip time.Duration
+	// Only an echo from after refusedAt shows it to be alive.
+	refusedAt time.Duration
+	// doubtedEcho is what echo was when another store last gave up on it.
+	doubtedEcho time.Duration
+	// vote is its word on the time.
+	vote   vote
+	steady steadiness
+
+	sentAt, watchUntil, watchedUntil time.Duration
+}
+
+// NewTable returns the table of one boot of one store.
+func NewTable(self, incarnation, boot uint64, source Source) *Table {
+	t := &Table{self: self, incarnation: incarnation, boot: boot, own: Healthy, peers: map[uint64]*peer{}, lastTick: source.Mono()}
+	t.clock.start(source)
+	return t
+}
+
+// Health returns a store's health, and starts or keeps watching it.
+func (t *Table) Health(store uint64) Health {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if store != t.self {
+		p := t.peer(store)
+		p.watchUntil = t.lastTick + idleAfter
+		return p.health
+	}
+	return t.own
+}
+
+// Incarnation returns that of a store's current boot, or 0 if it is Silent. Like
+// Health, it keeps the store watched.
+func (t *Table) Incarnation(store uint64) uint64 {
+	if store == t.self {
+		return t.incarnation
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(store)
+	if p.watchUntil = t.lastTick + idleAfter; p.health == Silent {
+		return 0
+	}
+	return p.incarnation
+}
+
+// AnySick is a cheap way to learn that no peer is Sick.
+func (t *Table) AnySick() bool { return t.anySick.Load() }
+
+// NoteLag records a sign that this store is catching up after an absence.
+func (t *Table) NoteLag() { t.lagUntil.Store(int64(t.clock.source.Mono() + lagLasts)) }
+
+// Lagging reports whether a store is catching up. It is then busy and behind,
+// so a poor place for leaders and follower reads, though some of its ranges are level.
+func (t *Table) Lagging(store uint64) bool {
+	if store == t.self {
+		return int64(t.clock.source.Mono()) < t.lagUntil.Load()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peer(store).lagging
+}
+
+// Boot returns the current boot of a store, or 0.
+func (t *Table) Boot(store uint64) uint64 {
+	if store == t.self {
+		return t.boot
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peer(store).boot
+}
+
+func (t *Table) peer(store uint64) *peer {
+	p := t.peers[store]
+	if p == nil {
+		p = &peer{id: store}
+		t.peers[store] = p
+	}
+	return p
+}
+
+// Address fills in the header of a batch for b.To. It returns the batch to
+// send: b, or a first greeting in its place, or nil if the peer is silent.
+func (t *Table) Address(b *wire.Batch) *wire.Batch {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(b.To)
+	p.watchUntil = now + idleAfter
+	switch {
+	case p.health != Silent:
+		return t.stamp(b, p, now)
+	case now-p.sentAt >= Interval:
+		return t.stamp(&wire.Batch{}, p, now)
+	}
+	return nil
+}
+
+func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
+	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
+	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
+	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
+	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
+	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(now)
+	if b.ClockSettled = t.clock.settled; b.ClockSettled {
+		b.ClockCorrection = (int64(now) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
+	}
+	p.describePath(b)
+	if !b.Bulk {
+		p.sentAt = now
+	}
+	return b
+}
+
+// Admit reads the header of an incoming batch, and reports whether the rest may
+// be acted on. Any reply must be sent, and any change announced.
+//
+// Boot IDs have no order. A new one is believed once it echoes a time after the
+// last one was adopted, which a boot that had already ended cannot do.
+func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change) {
+	if b.To != t.self || b.From == t.self || b.From == 0 || b.FromBoot == 0 {
+		return false, nil, nil
+	}
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(b.From)
+	echo, newBoot := time.Duration(b.Echo), b.FromBoot != p.boot
+	if b.ToBoot != t.boot || echo > now || newBoot && echo < p.adoptedAt {
+		if b.Greeting {
+			return false, nil, nil
+		}
+		return false, t.greet(b, p, now), nil
+	}
+	restarted := newBoot && p.boot != 0
+	if newBoot {
+		p.incarnation, p.boot, p.adoptedAt, p.heard, p.steady = b.FromIncarnation, b.FromBoot, now, 0, steadiness{}
+		p.heardDirectly = 0
+	}
+	p.notePath(b)
+	if echo > p.echo {
+		p.roundTrip = now - echo
+	}
+	if b.Watching {
+		p.watchedUntil = now + idleAfter/4
+	}
+	before := p.health
+	if echo > p.echo && before != Silent && now >= t.graceUntil {
+		p.delay.raise((now - p.echo - usualEcho) / 2) // it has two legs
+	}
+	p.delay.raise(min(time.Duration(b.Delay), maxDelay))
+	p.echo = max(p.echo, echo)
+	if b.Sent >= p.heard {
+		p.heard = b.Sent
+		if !t.overdue(p, now) {
+			p.health, p.lagging = Healthy, b.Lagging
+			wall := b.Wall - int64(now)
+			p.vote = vote{wall: wall, agreed: wall + b.ClockCorrection*int64(time.Millisecond), settled: b.ClockSettled}
+			p.steady.note(b.Wall-b.Sent, now)
+			if b.Sick {
+				p.health = Sick
+				t.anySick.Store(true)
+			} else if b.Exhausted {
+				p.health = Exhausted
+			}
+		}
+	}
+	t.clock.raiseFloor(b.ClockFloor, now)
+	if before == Silent && p.health != Silent && !t.clock.settled {
+		t.voteOnClock(t.sorted(), now) // before the peer can help to commit anything
+	}
+	if p.health != before || restarted {
+		// The reply lets the peer see us before anything that the change prompts.
+		return true, t.stamp(&wire.Batch{}, p, now), &Change{Store: p.id, Health: p.health, Restarted: restarted}
+	}
+	return true, nil, nil
+}
+
+// Tick records this store's own health. It returns the heartbeats that are
+// due and the peers that have fallen silent.
+func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.lastTick > 3*Interval {
+		t.graceUntil = now + timeout/2
+		t.NoteLag()
+	}
+	t.lastTick, t.own = now, own
+	t.delay.fade()
+	anySick := false
+	all := t.sorted()
+	for _, p := range all {
+		p.delay.fade()
+		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {
+			t.fallSilent(p)
+			changes = append(changes, Change{Store: p.id})
+		}
+		anySick = anySick || p.health == Sick
+		if t.countUseless(p); now >= max(p.watchUntil, p.watchedUntil) {
+			p.unechoed = 0
+			continue
+		}
+		if p.unechoed++; now-p.sentAt >= Interval/2 {
+			heartbeats = append(heartbeats, t.stamp(&wire.Batch{}, p, now))
+		}
+		heartbeats = append(heartbeats, t.probes(p, all, now)...)
+	}
+	t.anySick.Store(anySick)
+	t.voteOnClock(all, now)
+	return heartbeats, changes
+}
+
+func (t *Table) sorted() []*peer {
+	all := make([]*peer, 0, len(t.peers))
+	for _, p := range t.peers {
+		all = append(all, p)
+	}
+	slices.SortFunc(all, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	return all
+}

@@ -1,0 +1,189 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// The gains mean what they do in balance.go.
+const (
+	leaderGain = 0.07
+	// newbornGain closes the whole gap at once. A range has that chance only once, so
+	// the leaders that move are no more than the splits that piled them up.
+	newbornGain = 0.38
+	loadGain    = 0.07
+	shedGain    = 0.07
+	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
+	// It does not stop them, as the voter that has too few may never be fit.
+	detourPace = 0.1
+	// slowChance is how likely a slow store is to give up each leader, the busy ones sooner.
+	slowChance = 0.2
+
+	// A store is slow if its Delay is slowFactor times the median, and slowFloor.
+	slowFactor = 4
+	slowFloor  = 20 * time.Millisecond
+)
+
+// slowAbove compares the stores with each other, so that a cluster which is slow
+// as a whole, or overloaded, has none to shun.
+func slowAbove(stores []*store) time.Duration {
+	var delays []time.Duration
+	for _, s := range stores {
+		if s.Replicas > 0 {
+			delays = append(delays, s.Delay)
+		}
+	}
+	if len(delays) == 0 {
+		return math.MaxInt64
+	}
+	slices.Sort(delays)
+	return max(slowFloor, slowFactor*delays[len(delays)/2])
+}
+
+// slow stores make poor leaders. As followers they cost little, since a majority
+// does not wait for them.
+func (c *Cluster) slow(s *store) bool { return s.Delay > c.slowAbove }
+
+// cold ranges make no difference to their stores' load.
+func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
+
+// leaderTolerance and loadTolerance are the gaps not worth a transfer.
+func (c *Cluster) leaderTolerance() float64 { return max(1.5, 0.1*c.meanLeaders) }
+func (c *Cluster) loadTolerance() float64   { return max(500, 0.25*c.meanLoad) }
+
+// leadersApart reports whether a transfer between two stores is worth making. A store far
+// from the mean may share few ranges with one as far on the other side, and would take
+// minutes over its last transfers. So any store across the mean will do.
+func (c *Cluster) leadersApart(from, to *store) bool {
+	above, below := float64(from.Leaders)-c.meanLeaders, c.meanLeaders-float64(to.Leaders)
+	gap, tolerance := above+below, c.leaderTolerance()
+	return gap > tolerance || gap > 1.5 && min(above, below) > 0 && max(above, below) > tolerance/2
+}
+
+// ready reports whether s, a voter, could take over at once.
+func (p *plan) ready(s *store) bool {
+	m, _ := p.member(s)
+	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
+}
+
+// unfitToLead says why the leader should hand over at once, or "".
+func (p *plan) unfitToLead() string {
+	switch m, _ := p.member(p.leader); {
+	case m.Diverged:
+		return "the leader's data is wrong"
+	case p.leader.Draining, p.leader.Leaving:
+		return "the store is draining"
+	case p.leader.Full && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
+		return "the store is full"
+	}
+	return ""
+}
+
+// fit reports whether s, a voter, is worth handing over to when there is no need.
+func (p *plan) fit(s *store) bool {
+	m, _ := p.member(s)
+	return s.open() && p.ready(s) && !m.Lagging && s.Delay <= p.c.slowAbove*3/4
+}
+
+// handOver transfers leadership to any voter that is ready for it.
+func (p *plan) handOver(reason string) Step {
+	var draw lottery
+	for _, s := range p.voters {
+		if !p.ready(s) {
+			continue
+		}
+		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
+		if p.c.slow(s) {
+			weight /= 1e9
+		}
+		if p.misaligned(s) || s.Status != Live || s.Full {
+			weight /= 1e6
+		}
+		draw.enter(s, weight, p.rnd.Float64())
+	}
+	return draw.step(Transfer, reason)
+}
+
+// balanceLeaders evens out load, and the number of leaders as far as that
+// does not unbalance load.
+func (p *plan) balanceLeaders() Step {
+	from, load := p.leader, p.r.Load
+	for _, to := range p.voters {
+		if !p.fit(to) {
+			continue
+		}
+		if p.c.slow(from) && to.Delay < from.Delay/2 && p.chance(slowChance*p.urgency()) {
+			return Step{Action: Transfer, Store: to.ID, Reason: "the store is slow"}
+		}
+		if gap, ok := p.relieves(to.Load); ok && p.chance(loadGain*gap/from.Load) {
+			return Step{Action: Transfer, Store: to.ID, Reason: "to balance load"}
+		}
+		gap := float64(from.Leaders - to.Leaders)
+		if !p.c.leadersApart(from, to) || !p.cold() && to.Load+load-(from.Load-load) > p.c.loadTolerance()/2 {
+			continue
+		}
+		gain := leaderGain
+		if p.r.Newborn {
+			gain = newbornGain
+		} else if p.cold() && p.wouldPassOn(to) {
+			gain *= detourPace
+		}
+		if p.chance(gain * gap / float64(from.Leaders)) {
+			return Step{Action: Transfer, Store: to.ID, Reason: "to balance leaders"}
+		}
+	}
+	return Step{}
+}
+
+// wouldPassOn reports whether s has too many leaders beside another voter, such as one
+// that has just returned.
+func (p *plan) wouldPassOn(s *store) bool {
+	return slices.ContainsFunc(p.voters, func(v *store) bool { return v != p.leader && v.open() && p.c.leadersApart(s, v) })
+}
+
+// relieves reports whether leading the range from a store with that load would narrow a
+// gap in load that matters. A range that is most of the gap would only turn it
+// round, and a cool one would unbalance the counts for nothing.
+func (p *plan) relieves(load float64) (gap float64, ok bool) {
+	gap = p.leader.Load - load
+	return gap, gap > p.c.loadTolerance() && p.r.Load >= p.c.rangeLoad/2 && p.r.Load < 0.75*gap
+}
+
+// shedLoad takes a busy range to a quiet team, when all of its own stores are too
+// busy to take its leader. This is what breaks up a hot run.
+func (p *plan) shedLoad() Step {
+	if !p.teamOverloaded() {
+		return Step{}
+	}
+	// Near the end quiet teams are few, and one look would seldom find any.
+	for range 4 {
+		m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+		gap, relieved := p.relieves(m.joinedLoad)
+		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
+			continue
+		}
+		if p.chance(shedGain * gap / p.leader.Load) {
+			return p.setOut(m.to, "to balance load")
+		}
+		break
+	}
+	return Step{}
+}
+
+// teamOverloaded reports whether only moving data would help. One busy store proves
+// little: its load may be a moment's, or one hot key's, or what it has taken over from a
+// teammate that is slow or draining. So the team must be busy as a whole, and so must
+// each of its stores that can lead.
+func (p *plan) teamOverloaded() bool {
+	var total float64
+	busy := p.c.meanLoad + p.c.loadTolerance()*3/4
+	for _, s := range p.voters {
+		_, relieves := p.relieves(s.Load)
+		if s.Draining || (relieves || s.Load <= busy) && (s == p.leader || p.fit(s)) {
+			return false
+		}
+		total += s.Load
+	}
+	return total/Replication > busy
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A Dismissal is the proof that a store has no use for one of its replicas (R7). Only
+// that replica can make one, and nothing else lets it be removed.
+type Dismissal struct {
+	of *Replica
+	// by is the committed descriptor that leaves it out, if that is known.
+	by *seampb.Descriptor
+}
+
+// Obsolete returns nil unless a committed descriptor dismisses the replica. Call it on the worker.
+func (r *Replica) Obsolete() *Dismissal {
+	if desc := r.dismissedBy(); desc != nil {
+		return &Dismissal{r, desc}
+	}
+	return nil
+}
+
+// Succeeded returns nil unless a message introduces a later replica of the range to
+// this store, which the range can have added only after removing this one.
+func (r *Replica) Succeeded(m *wire.Message) *Dismissal {
+	if m.Range == r.rangeID && m.To > r.id && m.Introduction != nil {
+		return &Dismissal{of: r}
+	}
+	return nil
+}
+
+// dismissedBy looks in the directory, which holds only this cluster's descriptors.
+//
+// It is not enough that the range was merged away. If the range that took its
+// keys is on this store, the merge may yet need this replica to commit; it goes
+// when that merge is applied here, or when a snapshot subsumes it.
+func (r *Replica) dismissedBy() *seampb.Descriptor {
+	if r.removed() {
+		return r.desc()
+	}
+	newer := r.superseded(r.meta.Start, r.generation())
+	switch {
+	case newer == nil:
+		return nil
+	case newer.Id == r.rangeID && newer.Replica(r.id) == nil, newer.OnStore(r.env.Store) == nil:
+		return newer
+	case newer.Id != r.rangeID && r.state == Uninitialized:
+		// It holds nothing to subsume, so it goes once its keys' owner is here.
+		if owner := r.host.Local(newer.Id); owner != nil {
+			if v := owner.View(); v.State.HasData() && v.RangeState.Range.Generation >= newer.Generation {
+				return newer
+			}
+		}
+	}
+	return nil
+}
+
+// generation is that of the newest descriptor known to list the replica.
+func (r *Replica) generation() uint64 { return max(r.meta.Generation, r.desc().GetGeneration()) }
+
+func (r *Replica) collectIfObsolete() {
+	if r.state != Installing && r.state < Destroyed && r.Obsolete() != nil {
+		r.host.Collect(r)
+	}
+}
+
+// Remove destroys the replica and clears its data, unless it is busy or pinned.
+// Call it exclusively, and commit the batch.
+func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err error) {
+	r.assert(proof.of == r, "removed on another replica's dismissal (R7)")
+	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
+		return false, nil
+	}
+	r.destroy(b, proof.by)
+	return true, r.clearData(b)
+}
+
+// destroy closes the gate for good, and swaps the replica's records for a grave.
+// Its data is the caller's to clear, replace or take over.
+func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
+	r.stopRaft()
+	r.become(Destroyed)
+	r.early = nil
+	r.gate.promised.Store(noPromise)
+	r.restrict()
+
+	grave := &wire.ReplicaTombstone{Replica: r.id, Proof: proof}
+	if proof != nil && proof.Id != r.rangeID {
+		grave.Replica = math.MaxUint64 // the range itself is gone
+	}
+	w.SetMeta(recordKey(replicaTombstoneRecord, r.rangeID), encode(0, grave))
+	if r.layout != nil {
+		for _, kind := range []byte{layoutRecord, lineageRecord, progressRecord} {
+			w.DeleteMeta(recordKey(kind, r.rangeID))
+		}
+		r.tombstones.replace(w, r.rangeID, mvcc.Tombstones{})
+	}
+	r.releaseCalls()
+}
+
+func (r *Replica) clearData(b *mvcc.Batch) error {
+	r.assert(r.View().State == Destroyed, "data cleared while readers can reach it (R5)")
+	if r.layout == nil {
+		return nil
+	}
+	return b.Clear(r.desc().Span())
+}
+
+// Clear drops the log of a replica whose grave is durable (R18). Call it on the worker.
+func (r *Replica) Clear() {
+	r.become(Cleared)
+	r.host.LogBatch().Drop(r.log)
+	r.publish()
+}

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// gate is the one way to a replica's data (R4).
+//
+// A reader checks the view and pins the data within one hold of the read lock.
+// The worker publishes a restriction under the write lock before it changes the
+// disk, and a permission, with no lock, after (R5). So whatever a reader pins
+// holds everything that its view promised.
+type gate struct {
+	mu   sync.RWMutex
+	view atomic.Pointer[View]
+
+	// committed is the commit index. It is stored before any message reveals it.
+	committed atomic.Uint64
+	// promised is the replica's term. It is stored before any vote is sent.
+	promised atomic.Uint64
+	// advancing is set while a request to raise last is on its way to the worker.
+	advancing atomic.Bool
+}
+
+// noPromise is the term of a replica that vouches for no leader.
+const noPromise = math.MaxUint64
+
+// View is a replica as its worker last published it. It is immutable.
+type View struct {
+	State State
+	// RangeState is nil until the replica is initialized; Start is always known.
+	RangeState *wire.RangeState
+	Start      []byte
+	Applied    uint64
+	Closed     int64
+	LiveBytes  int64
+	// StoredBytes is the most that a snapshot would carry, and DataBytes the part that is not history.
+	StoredBytes, DataBytes int64
+	// Leader is a store, or 0.
+	Leader, Term uint64
+	// Members is the configuration by which the replica counts words.
+	Members *quorum.Config
+	// Unrecorded is set on a voter that has yet to apply the record of its store's
+	// incarnation (R19). A learner from before the restart may have become one unawares.
+	Unrecorded bool
+	// Halted says why the replica has stopped, if it has.
+	Halted string
+
+	// fresh is last, but no later than the clock was when last got there. A last that
+	// was pushed ahead says nothing of how long ago the replica had news.
+	fresh      int64
+	horizon    int64
+	tombstones mvcc.Tombstones
+	// trusted is false until the replica has all that it may have forgotten,
+	// and once it is outvoted.
+	trusted bool
+	// serving is set on a leader that has applied an entry of its own term.
+	serving bool
+	// frozenDurably is set once the freeze would survive a power cut.
+	frozenDurably bool
+	// epoch counts changes of state and bounds, so a background job can tell that
+	// its pinned data is no longer the replica's.
+	epoch     uint64
+	snapshots uint32
+}
+
+// View may be called from anywhere.
+func (r *Replica) View() *View { return r.gate.view.Load() }
+
+// Route returns what the view says about the range's whereabouts, or nil.
+func (v *View) Route() *seampb.Route {
+	if v.RangeState == nil {
+		return nil
+	}
+	return &seampb.Route{Range: v.RangeState.Range, Leader: v.Leader, Term: v.Term}
+}
+
+// Vouches reports whether the replica has so far voted in no term after the
+// given one. It may be called from anywhere.
+func (r *Replica) Vouches(term uint64) bool { return r.gate.promised.Load() <= term }
+
+// publish makes the worker's state visible. All that it describes must be
+// committed to the engine.
+func (r *Replica) publish() {
+	old, v := r.View(), r.newView()
+	v.epoch = old.epoch
+	r.gate.view.Store(v)
+	if v.State.HasData() && (old.State == Installing || old.RangeState != v.RangeState || old.Leader != v.Leader) {
+		r.env.Directory.Learn(v.Route())
+	}
+}
+
+// restrict is publish for a view that allows less. When it returns, no reader
+// is between checking the old view and pinning the data.
+func (r *Replica) restrict() {
+	var epoch uint64
+	if old := r.View(); old != nil {
+		epoch = old.epoch + 1
+	}
+	r.restrictIn(epoch)
+}
+
+// restrictHistory is restrict for a higher horizon alone. It leaves background
+// jobs be: they may well take longer than the horizon takes to rise again.
+func (r *Replica) restrictHistory() { r.restrictIn(r.View().epoch) }
+
+func (r *Replica) restrictIn(epoch uint64) {
+	v := r.newView()
+	v.epoch = epoch
+	r.gate.mu.Lock()
+	r.gate.view.Store(v)
+	r.gate.mu.Unlock()
+	if v.State.HasData() {
+		r.env.Directory.Learn(v.Route())
+	}
+}
+
+func (r *Replica) newView() *View {
+	v := &View{
+		State: r.state, RangeState: r.layout, Start: r.meta.Start, Applied: r.applied.index, Term: r.meta.Term,
+		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, horizon: r.data.GCThreshold, tombstones: r.data.Tombstones,
+		frozenDurably: r.state == Frozen && r.durable >= r.layout.Frozen.At.Index,
+		snapshots:     r.upkeep.snapshots,
+		StoredBytes:   r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
+	}
+	if old := r.View(); old != nil && old.Closed == v.Closed {
+		v.fresh = old.fresh
+	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {
+		v.fresh = min(v.Closed, now)
+	}
+	v.Members, v.Halted = r.members(), r.halted
+	recorded := r.recorded()
+	v.Unrecorded = !recorded && (r.votes() || r.reloaded)
+	if g := r.raft; g != nil {
+		v.Leader = r.storeOf(g.lead)
+		v.trusted = recorded && !r.outvoted()
+		v.serving = r.serving()
+	}
+	return v
+}
+
+// pin opens the replica's data for a background job. The worker is the only one
+// to restrict the gate, so here the check and the pin are one step by themselves.
+func (r *Replica) pin() (*mvcc.View, bool) {
+	if !r.state.HasData() {
+		return nil, false
+	}
+	data, err := r.env.Engine.Pin(r.desc().Span(), r.data.Tombstones)
+	if err != nil {
+		r.host.Fail(err)
+	}
+	return data, err == nil
+}
+
+// whileUnchanged runs a background job's write, unless the job's epoch has ended.
+func (g *gate) whileUnchanged(epoch uint64, write func() error) (bool, error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if g.view.Load().epoch != epoch {
+		return false, nil
+	}
+	return true, write()
+}
+
+// Span returns the keys that the replica owns, if it is initialized.
+func (v *View) Span() keys.Span { return v.RangeState.Range.Span() }

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// The simulator has one thread, so in it no read is ever half way through the gate.
+// These tests put one there.
+
+// idleHost is a worker that does nothing that it is asked to, but for onPost.
+type idleHost struct {
+	Host
+	batch  *raftlog.Batch
+	onPost func()
+}
+
+func (h *idleHost) Now() time.Duration               { return time.Second }
+func (h *idleHost) Mono() time.Duration              { return time.Second }
+func (h *idleHost) Wall() int64                      { return int64(time.Hour) }
+func (h *idleHost) Rand() *rand.Rand                 { return rand.New(rand.NewPCG(1, 1)) }
+func (h *idleHost) LogBatch() *raftlog.Batch         { return h.batch }
+func (h *idleHost) Post(func())                      { h.onPost() }
+func (h *idleHost) AfterLog(fn func())               { fn() }
+func (*idleHost) Scratch() *Scratch                  { return new(Scratch) }
+func (*idleHost) SendAfterLog(uint64, *wire.Message) {}
+func (*idleHost) AfterSync(func())                   {}
+func (*idleHost) AfterCheckpoint(func())             {}
+func (*idleHost) Schedule(*Replica)                  {}
+func (*idleHost) SetTimer(*Replica, time.Duration)   {}
+func (*idleHost) Local(uint64) *Replica              { return nil }
+
+// liveReplica returns a follower of the range that holds every key.
+func liveReplica(t *testing.T) (*Replica, *idleHost) {
+	fs, host, defaults := vfs.NewMem(), &idleHost{onPost: func() {}}, settings.Default()
+	env := &Env{
+		Store: 1, Incarnation: 1, Settings: &defaults, Logger: slog.New(slog.DiscardHandler),
+		Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(),
+	}
+	var err error
+	if env.Engine, err = mvcc.Open(fs, "state", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: env.Logger}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = env.Engine.Close() })
+	if env.Log, err = raftlog.Open(fs, "log", raftlog.Options{SegmentBytes: 16 << 10, Logger: env.Logger}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = env.Log.Close() })
+	host.batch = env.Log.NewBatch()
+	r := New(env, host, FirstRange, 1, &wire.Introduction{})
+	r.Bootstrap(env.Engine.NewBatch(), "")
+	r.finishInstall(time.Hour)
+	return r, host
+}
+
+// noOwners is a store that has no room for a split's right half.
+type noOwners struct{ Owners }
+
+func (noOwners) RightHalf(*seampb.Descriptor) (*Replica, error) { return nil, nil }
+func (noOwners) Divide(_, _ *Replica)                           {}
+
+var restrictions = map[string]func(*Replica){
+	"destroyed": func(r *Replica) { r.destroy(&metaList{}, nil) },
+	"installing": func(r *Replica) {
+		r.beginInstall(&metaList{}, r.layout, r.applied, r.data)
+	},
+	"narrower": func(r *Replica) {
+		_ = r.applySplit(r.env.Engine.NewBatch(), &wire.Split{Key: []byte("g"), Right: 2}, noOwners{})
+	},
+	"horizon": func(r *Replica) {
+		r.data.GCThreshold, r.outcome.changed = r.data.Closed, true
+		r.Publish()
+	},
+}
+
+func readAtLast(r *Replica, key string) Call {
+	read := &seampb.Read{Key: []byte(key), Mode: seampb.Read_AT, Timestamp: r.View().Closed}
+	return Call{Request: &seampb.Request{Read: read}}
+}
+
+func TestRestrictionWaitsForAReaderInTheGate(t *testing.T) {
+	for name, restrict := range restrictions {
+		t.Run(name, func(t *testing.T) {
+			r, host := liveReplica(t)
+			var over atomic.Bool
+			done := make(chan struct{})
+			// A read this near to last asks for an advance, between the check and the pin.
+			host.onPost = func() {
+				go func() {
+					defer close(done)
+					restrict(r)
+					over.Store(true)
+				}()
+				for !over.Load() && r.gate.mu.TryRLock() { // until a writer waits
+					r.gate.mu.RUnlock()
+					runtime.Gosched()
+				}
+				if over.Load() {
+					t.Error("the disk could change under a read that has been checked")
+				}
+			}
+			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !r.gate.advancing.Load() {
+				t.Fatalf("the read did not pass: %v", err)
+			}
+			<-done
+		})
+	}
+}
+
+// A read may have been routed to a replica just before it lost the key.
+func TestGateStopsAReadOfWhatTheReplicaHasLost(t *testing.T) {
+	for _, name := range []string{"destroyed", "installing", "narrower"} {
+		r, _ := liveReplica(t)
+		call := readAtLast(r, "h")
+		restrictions[name](r)
+		if _, wait, _ := r.Read(call, r.View().Closed); !wait {
+			t.Errorf("%s: the read passed", name)
+		}
+	}
+}
+
+func TestBackgroundWriteStopsAtARestriction(t *testing.T) {
+	for name, restrict := range restrictions {
+		r, _ := liveReplica(t)
+		epoch := r.View().epoch
+		restrict(r)
+		// What was garbage at a lower horizon still is.
+		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote != (name == "horizon") {
+			t.Errorf("%s: a sweep could still delete: %t", name, wrote)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// lineageRecord is stored beside a replica's other records, but is its own.
+const lineageRecord = 'c'
+
+// lineage says whose word a replica's data rests on. A snapshot passes on whatever is
+// wrong with its sender, so a copy is no second opinion until all three replicas have
+// been seen to agree (R22).
+type lineage struct {
+	// sources are the stores that the data has been copied from since then, in order.
+	sources []uint64
+	// answered is the last digest that was taken of the present data.
+	answered *wire.Digest
+}
+
+// descendsFrom returns the lineage of data that comes from several sources.
+func descendsFrom(sources ...[]uint64) lineage {
+	return lineage{sources: slices.Compact(slices.Sorted(slices.Values(slices.Concat(sources...))))}
+}
+
+// from lists every store whose fault could be in the data that a store holds.
+func (l *lineage) from(store uint64) []uint64 { return append(slices.Clone(l.sources), store) }
+
+// independent reports whether no one store's fault could be in both answers.
+func independent(a, b *wire.Digest) bool {
+	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
+}
+
+// confirm forgets the sources if the others agreed with this very data, and reports whether it did.
+func (l *lineage) confirm(agreed *wire.Digest) bool {
+	a := l.answered
+	if len(l.sources) == 0 || a == nil || a.Generation != agreed.Generation || a.At != agreed.At || a.Sum != agreed.Sum {
+		return false
+	}
+	l.sources = nil
+	return true
+}
+
+func (l *lineage) save(w metaWriter, rangeID uint64) {
+	if key := recordKey(lineageRecord, rangeID); len(l.sources) == 0 {
+		w.DeleteMeta(key)
+	} else {
+		w.SetMeta(key, encode(0, &wire.Lineage{Sources: l.sources}))
+	}
+}
+
+func (l *lineage) load(env *Env, rangeID uint64) error {
+	var record wire.Lineage
+	err := env.readRecord(lineageRecord, rangeID, record.UnmarshalVT)
+	l.sources = record.Sources
+	return err
+}

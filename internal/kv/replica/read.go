@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+const (
+	// confirmedWait is how far past the clock's limit a read may be and wait for it, if
+	// its caller says that another range gave the timestamp out. That raises nothing.
+	confirmedWait = int64(5 * time.Second)
+	// recentAge is the oldest that a recent timestamp may be.
+	recentAge = int64(time.Second)
+	// headroom is how close to last a read may come before the replica asks for
+	// an advance, ahead of need.
+	headroom = int64(150 * time.Millisecond)
+)
+
+// Reading is a read that has passed the gate.
+type Reading struct {
+	Call     Call
+	Response *seampb.Response
+	Replica  *Replica
+	View     *View
+	pinned   *mvcc.View
+}
+
+// Read takes a read through the gate, at the given time of the cluster's clock.
+// It may be called from anywhere. A read that must wait is to be given to
+// Handle; any other is completed by Finish.
+//
+// A current read is done here first, and confirmed by a quorum afterwards (R2).
+// If no other leader has been elected by then, none had been when it was read.
+func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error) {
+	read := c.Request.Read
+	r.gate.mu.RLock()
+	defer r.gate.mu.RUnlock()
+	committed := r.gate.committed.Load()
+	v := r.View()
+	if c.ofRange == r.rangeID && c.term == v.Term {
+		committed, now = c.index, c.arrival(now)
+	}
+	if read.Fix != nil && !v.sealed(read) {
+		return Reading{}, true, nil
+	}
+	if code, why := r.check(v, read, now); why != "" {
+		return Reading{Call: c, Response: &seampb.Response{Error: &seampb.Error{Code: code, Message: why}}}, false, nil
+	}
+	at, ok := r.timestampFor(v, read, committed, now)
+	if !ok {
+		return Reading{}, true, nil
+	}
+	reading = Reading{Call: c, Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v}
+	r.count(v, read, at, now)
+	switch read.Shape {
+	case seampb.Read_GET:
+		err = eval.Get(r.env.Engine, v.tombstones, at, read, reading.Response)
+	case seampb.Read_BOUNDS:
+		err = eval.Scan(nil, v.Span(), at, read, reading.Response)
+		if read.Describe {
+			reading.Response.Replica = r.info(v)
+		}
+	default:
+		reading.pinned, err = r.env.Engine.Pin(eval.SpanOf(read).Intersect(v.Span()), v.tombstones)
+	}
+	return reading, false, err
+}
+
+// check says why waiting would not help a read, or "".
+func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
+	if read.Mode != seampb.Read_AT || !v.State.HasData() || !v.Span().Contains(read.Key) {
+		return 0, ""
+	}
+	keep, wait := r.env.Settings.HistoryKeep, int64(0)
+	if read.Confirmed {
+		wait = confirmedWait
+	}
+	switch at := read.Timestamp; {
+	case at < v.horizon, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
+		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
+	case at > max(v.Closed, now) && at > r.env.Peers.Limit()+wait:
+		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
+	}
+	return 0, ""
+}
+
+// timestampFor returns the moment at which the view can answer a read, if any.
+// The data is exact at every timestamp from the horizon up to last (R1).
+func (r *Replica) timestampFor(v *View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
+	if !v.State.HasData() || !v.trusted || !v.Span().Contains(read.Key) {
+		return 0, false
+	}
+	switch read.Mode {
+	case seampb.Read_AT:
+		return read.Timestamp, read.Timestamp <= v.Closed
+	case seampb.Read_RECENT:
+		return v.Closed, max(now-v.fresh, v.fresh-now) <= recentAge
+	}
+	return v.Closed, v.State == Live && v.serving && v.Applied >= committed && v.Closed >= r.oldestCurrent(now)
+}
+
+// oldestCurrent keeps the timestamp of a current read well inside the history,
+// even on an idle range, so that the caller can go on reading at it.
+func (r *Replica) oldestCurrent(now int64) int64 { return now - int64(r.env.Settings.HistoryKeep/2) }
+
+func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
+	r.meter.count(read.Key)
+	r.env.Counters.Reads.Add(1)
+	if read.Mode == seampb.Read_CURRENT {
+		return
+	}
+	if !v.serving {
+		r.env.Counters.FollowerReads.Add(1)
+	}
+	last := v.Closed
+	if read.Mode == seampb.Read_RECENT {
+		at, last = now-recentAge, v.fresh
+	}
+	nearLast := last-at < headroom && now-last > headroom
+	if nearLast && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
+		r.host.Post(func() {
+			r.gate.advancing.Store(false)
+			r.seekAdvance(v.Closed + 1)
+		})
+	}
+}
+
+// Slow reports whether Finish has a span to scan.
+func (g *Reading) Slow() bool { return g.pinned != nil }
+
+// Finish completes the response from the data that was pinned, whatever has
+// become of the replica since.
+func (g *Reading) Finish() error {
+	if g.pinned == nil {
+		return nil
+	}
+	defer g.pinned.Close()
+	return eval.Scan(g.pinned, g.View.Span(), g.Response.Timestamp, g.Call.Request.Read, g.Response)
+}
+
+// Discard takes the place of Finish for a slow read that will not be answered.
+func (g *Reading) Discard() { g.pinned.Close() }
+
+func (r *Replica) handleCurrentRead(c Call) {
+	if c.ofRange != r.rangeID || c.term != r.meta.Term {
+		c.ofRange, c.term, c.index = r.rangeID, r.meta.Term, r.meta.Commit
+	}
+	now := c.arrival(r.env.Peers.Now())
+	if _, ok := r.timestampFor(r.View(), c.Request.Read, c.index, now); ok {
+		r.host.Resubmit(c)
+		return
+	}
+	if oldest := r.oldestCurrent(now); r.data.Closed < oldest {
+		r.advanceTo(oldest)
+	}
+	r.park(c, "the leader is behind in applying its log")
+}
+
+func (r *Replica) handleFollowerRead(c Call) {
+	read, now := c.Request.Read, r.env.Peers.Now()
+	_, ready := r.timestampFor(r.View(), read, 0, now)
+	if _, hopeless := r.check(r.View(), read, now); ready || hopeless != "" {
+		r.host.Resubmit(c)
+		return
+	}
+	need := read.Timestamp
+	if read.Mode == seampb.Read_RECENT {
+		need = max(now-recentAge/2, r.data.Closed+1)
+	}
+	r.seekAdvance(need)
+	r.park(c, "this replica has not reached the timestamp")
+}
+
+// seekAdvance sets about raising last to the timestamp.
+func (r *Replica) seekAdvance(to int64) {
+	g := r.raft
+	switch {
+	case g == nil || r.state != Live:
+	case g.leader != nil:
+		r.advanceTo(to)
+	case g.lead != 0 && (g.advanceAsked <= r.data.Closed || r.host.Now() >= g.advanceAskedAt+followerPatience):
+		g.advanceAsked, g.advanceAskedAt = to, r.host.Now()
+		r.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
+	case g.lead != 0 && to > g.advanceAsked:
+		r.wakeAt(g.advanceAskedAt + followerPatience)
+	}
+}
+
+// advanceTo makes sure that an entry will raise last to the timestamp, and that
+// the followers hear promptly when it has. Nobody's word raises it past the clock's limit.
+func (r *Replica) advanceTo(to int64) {
+	l, now := r.raft.leader, r.env.Peers.Now()
+	if r.state != Live {
+		return
+	}
+	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
+		r.wakeIn(min(time.Duration(to-limit), patience)) // for the calls that wait
+		return
+	}
+	// An entry comes to nothing if a split or a Freeze gets in before it, so only
+	// one that is yet to be applied can be counted on.
+	coming := to <= l.newestProposed && r.applied.index < l.newestIndex
+	if to > r.data.Closed && !coming {
+		r.proposeWrites(&wire.Writes{Proposed: max(now, to)})
+	}
+	r.hurryNotices(l.lastIndex)
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// Rebuild replaces some survivors of lost ranges with the new ranges that take over their
+// data, in one crash-atomic write. Package inquiry says why that is enough. It takes what
+// LoadAll returned, none of it started, and returns the replicas that the store then has.
+func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *seampb.RecoverRequest) ([]*Replica, error) {
+	survivors, err := findSurvivors(all, req)
+	if err != nil {
+		env.Logger.Warn("rebuilt nothing, as the plan is out of date", "why", err)
+		return all, nil
+	}
+	b := env.Engine.NewBatch()
+	heirs := map[*Replica][]*seampb.Rebuild{}
+	for i, rebuild := range req.Rebuilds {
+		heirs[survivors[i]] = append(heirs[survivors[i]], rebuild)
+	}
+	for _, old := range all {
+		if heirs[old] != nil {
+			if err := old.bequeath(b, heirs[old]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for i, rebuild := range req.Rebuilds {
+		succeed(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], req)
+	}
+	if err := b.Commit(); err != nil {
+		return nil, err
+	}
+	if err := env.Engine.Sync(); err != nil {
+		return nil, err
+	}
+	return LoadAll(env, hostOf)
+}
+
+// bequeath destroys a survivor, and clears whatever of its data no new range takes over.
+func (r *Replica) bequeath(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
+	if err := r.replayTail(b); err != nil {
+		return err
+	}
+	var proof *seampb.Descriptor
+	unwanted := keys.NewMap[bool]().Assign(r.desc().Span(), true)
+	for _, rebuild := range rebuilds {
+		if unwanted = unwanted.Assign(rebuild.Range.Span(), false); rebuild.Range.Span().Contains(r.desc().Start) {
+			proof = rebuild.Range
+		}
+	}
+	r.destroy(b, proof)
+	for p := range unwanted.Overlapping(keys.Span{}) {
+		if p.Value {
+			if err := b.Clear(p.Span); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findSurvivors returns the replica for each rebuild, which is nil for one that starts empty.
+func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, error) {
+	holders := keys.NewMap[*Replica]()
+	for _, r := range all {
+		if r.layout != nil {
+			holders = holders.Assign(r.desc().Span(), r)
+		}
+	}
+	survivors, replaced := make([]*Replica, len(req.Rebuilds)), map[uint64]bool{}
+	for i, rebuild := range req.Rebuilds {
+		span := rebuild.Range.Span()
+		for p := range holders.Overlapping(span) {
+			if p.Value != nil {
+				survivors[i], replaced[p.Value.rangeID] = p.Value, true
+			}
+		}
+		switch r := survivors[i]; {
+		case r == nil && rebuild.From == nil:
+		case r == nil || !r.desc().EqualVT(rebuild.From) || !r.desc().Span().Covers(span):
+			return nil, fmt.Errorf("another replica holds %v", span)
+		}
+	}
+	for _, left := range all {
+		for _, c := range left.changes {
+			if !replaced[left.rangeID] && replaced[c.Commit.GetRight().GetId()] {
+				return nil, fmt.Errorf("range %d may yet merge with a survivor (R9)", left.rangeID)
+			}
+		}
+	}
+	return survivors, nil
+}
+
+// replayTail applies the writes that are logged and not applied. The replica cannot know
+// which of them were acknowledged, so it keeps them all. It applies no change to the range:
+// one that was never committed could claim keys that a living range holds.
+func (r *Replica) replayTail(b *mvcc.Batch) error {
+	last := r.log.LastIndex()
+	if last <= r.applied.index {
+		return nil
+	}
+	entries, err := r.log.Entries(r.applied.index+1, last+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	layout, frozen := r.layout, r.layout.Frozen != nil
+	defer func() { r.layout = layout }()
+	for _, e := range entries {
+		var writes wire.Writes
+		switch c, err := DecodeChange(e.GetType(), e.Data); {
+		case err != nil:
+			return nil // what follows may depend on it
+		case c.GetSplit() != nil && r.desc().Span().Contains(c.Split.Key):
+			r.editLayout().Range.End = c.Split.Key // later writes to the right half were sent on
+		case c != nil:
+			frozen = (frozen || c.Freeze != nil) && c.Thaw == nil
+		case frozen || len(e.Data) == 0:
+		case writes.UnmarshalVT(e.Data[1:]) != nil:
+			return nil
+		case len(writes.Writes) == 0:
+			r.data.Closed = max(r.data.Closed, writes.Proposed)
+		default:
+			if err := r.applyWrites(b, &writes, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// succeed writes the records of a new range. Its history begins now: reads at an earlier
+// time may have seen writes that are lost, and must not be answered differently.
+func succeed(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
+	layout, data := &wire.RangeState{Range: desc, Incarnations: &wire.Incarnations{}}, eval.State{}
+	if old != nil {
+		data, layout.NextRangeId, layout.RequestMarks = old.data, old.layout.NextRangeId, old.layout.RequestMarks
+		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
+	}
+	data.Closed = max(data.Closed, req.Now)
+	data.GCThreshold = data.Closed
+	if layout.NextRangeId = max(layout.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != FirstRange {
+		layout.NextRangeId = 0
+	}
+	r := newReplica(env, host, desc.Id, desc.Members[0].Replica)
+	r.meta.Start = desc.Start
+	layout.Incarnations.Set(r.id, env.Incarnation)
+	r.beginInstall(b, layout, origin, data)
+	r.logger().Warn("rebuilt a span whose range had lost its majority", "span", desc.Span().String(), "empty", old == nil)
+}

@@ -1,0 +1,140 @@
+// Package salvage decides whether a store that has failed is beyond use, moves it out of
+// the way if so, and keeps it until the cluster is proved not to need it.
+//
+// A node and the simulator run the same code.
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+// rereads is how often a read must fail again for its place to count as lost.
+const rereads = 3
+
+// Folder is where a store lives. Its predecessors lie beside it.
+type Folder struct {
+	FS vfs.FS
+	// Store is the path of the store's own folder.
+	Store string
+}
+
+// Verdict is the proof that a store must never run again.
+type Verdict struct {
+	cause    error
+	disowned bool
+}
+
+// Cause is the error that the verdict rests on.
+func (v *Verdict) Cause() error { return v.cause }
+
+// Disowned is the verdict on a store, sound or not, that its cluster will not take back.
+func Disowned(cause error) *Verdict { return &Verdict{cause, true} }
+
+// Diagnose returns nil unless an error of a store, which has stopped, shows that this
+// disk does not hold what it was given. A disk that merely refuses is no such proof,
+// nor is anything that the other replicas could meet too.
+func (f Folder) Diagnose(cause error) *Verdict {
+	if read, ok := errors.AsType[*store.ReadError](cause); ok {
+		if !f.lost(read) {
+			return nil
+		}
+	} else if !errors.Is(cause, store.ErrCorrupt) {
+		return nil
+	}
+	return &Verdict{cause: cause}
+}
+
+// lost reports whether a place cannot be read though the disk works. A volume that is
+// away fails everything, perhaps on all nodes at once, and comes back whole.
+func (f Folder) lost(read *store.ReadError) bool {
+	for range rereads {
+		if err := f.read(read.Path, read.Offset, read.Length); !ofTheMedium(err) || !f.works() {
+			return false
+		}
+	}
+	return ofTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
+}
+
+// ofTheMedium leaves out the errors that a lack of memory, files or rights would give.
+func ofTheMedium(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+func (f Folder) read(path string, offset, length int64) error {
+	if info, err := f.FS.Stat(path); err != nil {
+		return err
+	} else if info.IsDir() {
+		_, err := f.FS.List(path)
+		return err
+	}
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, offset, length))
+	return err
+}
+
+// works reports whether a new file can be written, synced and read.
+func (f Folder) works() bool {
+	const text = "probe\n"
+	path := f.Store + ".probe"
+	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false
+	}
+	_, err = file.Write([]byte(text))
+	return errors.Join(err, file.Sync(), file.Close(), f.read(path, 0, int64(len(text))), f.FS.Remove(path)) == nil
+}
+
+// SetAside renames the store's folder, and returns the new path, or "" if an earlier try
+// got that far. It deletes nothing, as a damaged copy may yet be the last of some key.
+func (f Folder) SetAside(v *Verdict) (path string, err error) {
+	if v == nil {
+		return "", errors.New("a store is set aside only on a verdict")
+	}
+	earlier, err := f.asides()
+	if err != nil {
+		return "", err
+	}
+	if err := f.hold(v); err != nil {
+		return "", err
+	}
+	path = f.Store + asideSuffix
+	if len(earlier) > 0 {
+		path = fmt.Sprintf("%s.%d", path, earlier[len(earlier)-1].number+1)
+	}
+	if err := f.FS.Rename(f.Store, path); errors.Is(err, fs.ErrNotExist) {
+		path = ""
+	} else if err != nil {
+		return "", err
+	} else {
+		f.explain(path, v)
+	}
+	return path, f.syncDir(f.FS.PathDir(f.Store))
+}
+
+// explain leaves the cause in the folder if the disk allows, which also dates it.
+func (f Folder) explain(path string, v *Verdict) {
+	if note, err := f.FS.Create(f.FS.PathJoin(path, "CAUSE"), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = fmt.Fprintln(note, v.cause)
+		_ = note.Close()
+	}
+}
+
+func (f Folder) syncDir(path string) error {
+	dir, err := f.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,259 @@
+package transfer
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// learnerPause comes before each chunk for a learner, while the store is sending to a voter.
+const learnerPause = 200 * time.Millisecond
+
+// Offer is a leader's wish to send a snapshot.
+type Offer struct {
+	To       uint64
+	Priority Priority
+	// Bytes is about how large the snapshot will be.
+	Bytes int64
+	// Pin gets the snapshot when its turn comes, and passes it to pinned on any
+	// goroutine; or passes nils, if it is no longer wanted.
+	Pin func(pinned func(*wire.SnapshotHeader, *mvcc.View))
+	// Ended is called once, on the loop.
+	Ended func(installed bool)
+}
+
+// SenderOptions size a Sender.
+type SenderOptions struct {
+	// FirstID should be random, so that boots do not share IDs.
+	FirstID        uint64
+	ChunkBytes     int
+	BytesPerSecond int64
+	// Fail is told if the store's own data cannot be read.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Sender sends a store's snapshots.
+type Sender struct {
+	host    Host
+	options SenderOptions
+	nextID  uint64
+	waiting []Offer
+	active  []*outgoing
+	slots   [priorities]slots
+	// paidUntil is when the bytes sent so far will have been within the rate. Each
+	// priority counts its own, and those of the more urgent.
+	paidUntil [priorities]time.Duration
+
+	// Sent counts snapshots that were installed, and Backlog those not yet ended.
+	Sent    atomic.Uint64
+	Backlog atomic.Int64
+}
+
+type outgoing struct {
+	Offer
+	id   uint64
+	data *mvcc.View
+	// tombstones are those of the header that are yet to be sent.
+	tombstones []byte
+	sequence   uint64
+	// chunkBytes is the size that the receiver has asked for, or 0 until it has.
+	chunkBytes int
+	deadline   time.Duration
+	state      sendState
+}
+
+type sendState int
+
+const (
+	// preparing transfers are being pinned or read from, and cannot be closed yet.
+	preparing sendState = iota
+	// abandoned ones end as soon as that is done.
+	abandoned
+	awaitingRequest
+	awaitingRate
+	awaitingVerdict
+)
+
+// NewSender returns an idle Sender.
+func NewSender(host Host, options SenderOptions) *Sender {
+	return &Sender{host: host, options: options, nextID: options.FirstID}
+}
+
+// Offer queues a snapshot.
+func (s *Sender) Offer(o Offer) {
+	s.Backlog.Add(1)
+	if s.slots[o.Priority].take(o.Bytes, 1) {
+		s.begin(o)
+	} else {
+		s.waiting = append(s.waiting, o)
+	}
+}
+
+func (s *Sender) begin(o Offer) {
+	s.nextID++
+	t := &outgoing{Offer: o, id: s.nextID}
+	s.active = append(s.active, t)
+	o.Pin(func(header *wire.SnapshotHeader, data *mvcc.View) {
+		t.data = data // at once, so that Close finds it even if the loop never runs again
+		s.host.Post(func() {
+			if data == nil || t.state == abandoned {
+				s.end(t, false)
+				return
+			}
+			bytes := header.Progress.StoredBytes + int64(len(header.Tombstones))
+			if len(header.Tombstones) > s.options.ChunkBytes {
+				t.tombstones, header.Tombstones = header.Tombstones, nil
+			}
+			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header, Bytes: bytes})
+		})
+	})
+}
+
+func (s *Sender) send(t *outgoing, next sendState, m *wire.Transfer) {
+	t.state, t.deadline, m.Id = next, s.host.Now()+stallTimeout, t.id
+	s.host.Send(t.To, m)
+}
+
+// Step takes a receiver's message.
+func (s *Sender) Step(from uint64, m *wire.Transfer) {
+	i := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.id == m.Id && t.To == from })
+	if i < 0 {
+		return
+	}
+	switch t := s.active[i]; {
+	case m.Kind == wire.Transfer_REFUSED:
+		s.options.Logger.Debug("snapshot refused", "store", from, "reason", m.Reason)
+		s.abandon(t)
+	case m.Kind == wire.Transfer_INSTALLED && t.state == awaitingVerdict:
+		s.Sent.Add(1)
+		s.end(t, true)
+	case m.Kind == wire.Transfer_WAIT && (t.state == awaitingRequest || t.state == awaitingVerdict):
+		t.deadline = s.host.Now() + stallTimeout
+	case m.Kind == wire.Transfer_NEXT && t.state == awaitingRequest && m.Sequence == t.sequence:
+		t.chunkBytes = int(min(max(m.Bytes, 1), int64(s.options.ChunkBytes)))
+		t.state, t.deadline = awaitingRate, s.turn(t)
+	}
+}
+
+// turn returns when a transfer may send its next chunk.
+func (s *Sender) turn(t *outgoing) (at time.Duration) {
+	if t.Bytes > largeBytes {
+		at = s.paidUntil[t.Priority]
+	}
+	if slices.ContainsFunc(s.active, func(o *outgoing) bool { return o.Priority < t.Priority && o.chunkBytes > 0 }) {
+		at = max(at, s.host.Now()+learnerPause)
+	}
+	return min(at, s.host.Now()+stallTimeout/2) // the rate gives way rather than have the receiver give up
+}
+
+// pay counts bytes that were sent against the rate. Learners get what voters leave
+// of it, and are not charged for what they could not have used.
+func (s *Sender) pay(p Priority, bytes int) {
+	now, cost := s.host.Now(), time.Duration(bytes)*time.Second/time.Duration(s.options.BytesPerSecond)
+	for lower := p; lower < priorities; lower++ {
+		s.paidUntil[lower] = max(s.paidUntil[lower], now) + cost
+		if lower != p {
+			s.paidUntil[lower] = min(s.paidUntil[lower], s.paidUntil[p]+stallTimeout)
+		}
+	}
+}
+
+func (s *Sender) sendChunk(t *outgoing) {
+	t.state = preparing
+	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
+	var err error
+	s.host.Go(func() {
+		if n := min(len(t.tombstones), t.chunkBytes); n > 0 {
+			m.Header, t.tombstones = &wire.SnapshotHeader{Tombstones: t.tombstones[:n]}, t.tombstones[n:]
+		} else if m.Chunk, m.Last, err = t.data.Export(t.chunkBytes); m.Last {
+			t.data.Close()
+			t.data = nil
+		}
+	}, func() {
+		if err != nil {
+			s.options.Fail(err)
+		}
+		if err != nil || t.state == abandoned {
+			s.end(t, false)
+			return
+		}
+		t.sequence++
+		s.pay(t.Priority, len(m.Chunk)+len(m.Header.GetTombstones()))
+		if m.Last {
+			s.send(t, awaitingVerdict, m)
+		} else {
+			s.send(t, awaitingRequest, m)
+		}
+	})
+}
+
+// Tick sends what the rate allows and drops what has stalled. It returns the
+// earlier of next and the time of its next task.
+func (s *Sender) Tick(next time.Duration) time.Duration {
+	for _, t := range slices.Clone(s.active) {
+		switch {
+		case t.state == preparing || t.state == abandoned:
+		case s.host.Now() < t.deadline:
+			next = min(next, t.deadline)
+		case t.state == awaitingRate:
+			s.sendChunk(t)
+		default:
+			s.host.Send(t.To, &wire.Transfer{Kind: wire.Transfer_CANCEL, Id: t.id})
+			s.end(t, false)
+		}
+	}
+	return next
+}
+
+// Lost ends the transfers to a store that has fallen silent or restarted.
+func (s *Sender) Lost(store uint64) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(o Offer) bool {
+		if o.To == store {
+			s.Backlog.Add(-1)
+			o.Ended(false)
+		}
+		return o.To == store
+	})
+	for _, t := range slices.Clone(s.active) {
+		if t.To == store {
+			s.abandon(t)
+		}
+	}
+}
+
+func (s *Sender) abandon(t *outgoing) {
+	if t.state == preparing || t.state == abandoned {
+		t.state = abandoned
+	} else {
+		s.end(t, false)
+	}
+}
+
+func (s *Sender) end(t *outgoing, installed bool) {
+	if t.data != nil {
+		s.host.Go(t.data.Close, func() {}) // the last to hold old tables cleans up after them
+	}
+	s.active = slices.DeleteFunc(s.active, func(other *outgoing) bool { return other == t })
+	s.slots[t.Priority].release(t.Bytes)
+	s.Backlog.Add(-1)
+	t.Ended(installed)
+	if i := slices.IndexFunc(s.waiting, func(o Offer) bool { return s.slots[o.Priority].take(o.Bytes, 1) }); i >= 0 {
+		next := s.waiting[i]
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+		s.begin(next)
+	}
+}
+
+// Close releases the pinned data. No work may be running.
+func (s *Sender) Close() {
+	for _, t := range s.active {
+		if t.data != nil {
+			t.data.Close()
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+var (
+	// ErrForeign means that the store belongs to another cluster than its folder.
+	ErrForeign = errors.New("the store is from another cluster")
+	// ErrOrphaned means that nothing shows the store's data to belong where its node is going.
+	ErrOrphaned = errors.New("the store cannot be matched to its cluster")
+)
+
+// UnboundError is the ErrOrphaned of a store whose folder names no cluster.
+type UnboundError struct {
+	// Cluster is the store's own.
+	Cluster string
+}
+
+func (e *UnboundError) Error() string {
+	return fmt.Sprintf("%v, %s: the file that names the cluster is damaged or missing", ErrOrphaned, e.Cluster)
+}
+
+func (e *UnboundError) Unwrap() error { return ErrOrphaned }
+
+// Affiliation is whose data a store holds.
+type Affiliation struct {
+	// Cluster is empty for a store that has joined none.
+	Cluster string
+	// History tells apart what grew from different copies of the founder's disk.
+	// In Config, 0 accepts any.
+	History uint64
+}
+
+// checkAffiliation comes before anything is loaded: a store's descriptors are proof
+// (R7), but only among those that share its cluster and its history.
+func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) error {
+	switch {
+	case identity.Cluster == "":
+	case want.Cluster == "":
+		return &UnboundError{identity.Cluster}
+	case identity.Cluster != want.Cluster:
+		return fmt.Errorf("%w: it belongs to %s, and the folder around it to %s", ErrForeign, identity.Cluster, want.Cluster)
+	case want.History != 0 && identity.History != want.History:
+		return fmt.Errorf("%w: it grew from an old copy of the founder's disk", ErrOrphaned)
+	}
+	s.env.Directory.Confine(identity.Cluster)
+	return nil
+}
+
+// Affiliate durably makes the store part of a cluster. It must come before Bootstrap,
+// and before any batch is received.
+func (s *Store) Affiliate(a Affiliation) error {
+	s.world.Lock()
+	defer s.world.Unlock()
+	identity, err := s.readIdentity()
+	switch {
+	case err != nil, a == Affiliation{identity.Cluster, identity.History}:
+		return err
+	case identity.Cluster == "":
+		s.env.Directory.Confine(a.Cluster)
+	case identity.Cluster != a.Cluster:
+		return fmt.Errorf("%w: it belongs to %s, not %s", ErrForeign, identity.Cluster, a.Cluster)
+	}
+	identity.Cluster, identity.History = a.Cluster, a.History
+	record, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	b := s.env.Engine.NewBatch()
+	b.SetMeta(identityKey, record)
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return s.env.Engine.Sync()
+}
+
+// Boot is a random ID for this opening of the store.
+func (s *Store) Boot() uint64 { return s.env.Boot }
+
+// Restarted reports whether the store is past its first incarnation, as every copy is.
+func (s *Store) Restarted() bool { return s.env.Incarnation != s.env.Store }

@@ -1,0 +1,112 @@
+// Package store is one node's disk and all the replicas on it. It knows which
+// replica owns which keys, runs the replicas on a fixed pool of workers, and does
+// whatever involves more than one of them.
+//
+// A store decides, and is handed the means to act: clocks and goroutines
+// (Runtime), the network and the file system. The simulator hands it fake ones,
+// and so runs this same code from a seed.
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+var (
+	// ErrCorrupt means that the store's files cannot be trusted, and its replicas
+	// must be rebuilt from their peers.
+	ErrCorrupt = errors.New("the store is corrupt")
+	// ErrUndecodable means that something cannot be decoded or applied although its
+	// checksums hold. The disk is not to blame, so every replica may meet the same.
+	ErrUndecodable = errors.New("the store holds data that makes no sense")
+	// ErrOtherFormat means that an earlier or a later version of Seam wrote the store.
+	ErrOtherFormat = errors.New("another version of Seam wrote the store, which was left as it is; use that version, or an empty folder")
+)
+
+// Config is everything that a store depends on.
+type Config struct {
+	FS       vfs.FS
+	Dir      string
+	Settings settings.Settings
+	Workers  int
+	// Rebuild, if set, is carried out before any replica starts, unless it is out of date.
+	Rebuild *seampb.RecoverRequest
+	// Seed must be fresh randomness at each start.
+	Seed      uint64
+	Runtime   Runtime
+	Network   Network
+	Cluster   func() *placement.Cluster
+	Directory *directory.Table
+	// SyncCounter may be nil, or return nil. Every restart then begins a new life.
+	SyncCounter func(store uint64) (SyncCounter, error)
+	Logger      *slog.Logger
+	// Affiliation is what the store's surroundings say that it belongs to.
+	Affiliation Affiliation
+	// Accompanied is set if the node was told of other nodes. On a disk that is not
+	// shown to be current, it then serves nothing until it has found one.
+	Accompanied bool
+	// DiskBytes is the size of the disk, or 0 if that is not known.
+	DiskBytes int64
+	// ReconcileShare is what each replica adds to the time between an idle range's
+	// checks; 0 is a millisecond.
+	ReconcileShare time.Duration
+}
+
+// Runtime gives a store time and threads.
+type Runtime interface {
+	// Wall is in Unix nanoseconds. Mono is positive and never goes back.
+	Wall() int64
+	Mono() time.Duration
+	// Wake asks for Run(loop) soon. It is called from anywhere, and often.
+	Wake(loop int)
+	// Go runs blocking work soon, away from the loops.
+	Go(task Task, fn func())
+	// Fail reports that the disk has failed or is corrupt. The store has stopped
+	// answering, and must be closed.
+	Fail(err error)
+}
+
+// Task is a kind of blocking work.
+type Task int
+
+// The kinds of work.
+const (
+	TaskLog Task = iota
+	TaskSync
+	TaskRead
+	TaskSnapshot
+	TaskGC
+	TaskDrain
+)
+
+func (t Task) String() string {
+	return [...]string{"log", "sync", "read", "snapshot", "sweep", "drain"}[t]
+}
+
+// Network carries batches to other stores, whose Receive is then called.
+type Network interface {
+	// Send encodes b before it returns. It never blocks, and may drop.
+	Send(b *wire.Batch)
+}
+
+// SyncCounter remembers, outside the data folder and until the machine reboots, how
+// many times the log has been synced. A disk that has got that far has forgotten
+// nothing, and its replicas need not wait for their peers to say so (R19).
+type SyncCounter interface {
+	Load() (life, sequence uint64)
+	Store(life, sequence uint64)
+}
+
+// Responder receives the response to a request exactly once, on any goroutine,
+// perhaps before Submit returns. It must not block.
+type Responder = replica.Responder

@@ -1,0 +1,233 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+const (
+	// Chores are done once in this many heartbeats.
+	checkpointTicks = 5
+	maintainTicks   = 10
+	// A store is sick, and loses its leaders, once something has taken this long.
+	logStall    = 1500 * time.Millisecond
+	engineStall = 4 * time.Second
+)
+
+// control is the loop for what belongs to no range: heartbeats, snapshot
+// transfers and housekeeping. It never touches the disk or waits for a worker.
+type control struct {
+	store *Store
+
+	mu    sync.Mutex
+	posts []func()
+
+	now, tickAt time.Duration
+	ticks       int
+	calm        bool
+	maintaining atomic.Bool
+	tidying     atomic.Bool
+	hung        atomic.Bool
+	stalled     atomic.Bool
+	pressure    pressure
+	resting     []resting
+	rested      atomic.Int64 // the sum of all rests
+	sender      *transfer.Sender
+	receiver    *transfer.Receiver
+}
+
+func newControl(s *Store, firstTransfer uint64) *control {
+	c := &control{store: s}
+	c.sender = transfer.NewSender(c, transfer.SenderOptions{
+		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, s.env.Settings.SnapshotRate, 512<<10)),
+		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.fail, Logger: s.env.Logger,
+	})
+	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
+	return c
+}
+
+func (c *control) Post(fn func()) {
+	c.mu.Lock()
+	c.posts = append(c.posts, fn)
+	c.mu.Unlock()
+	c.wake()
+}
+
+func (c *control) wake() { c.store.runtime.Wake(len(c.store.workers)) }
+
+func (c *control) run() (next time.Duration) {
+	c.now = c.store.runtime.Mono()
+	c.mu.Lock()
+	posts := c.posts
+	c.posts = nil
+	c.mu.Unlock()
+	for _, post := range posts {
+		post()
+	}
+	if c.now >= c.tickAt {
+		if c.tickAt != 0 {
+			c.pressure.note(c.now - c.tickAt)
+		}
+		c.tickAt = c.now + peers.Interval
+		c.tick()
+	}
+	return c.sender.Tick(c.endRests(c.store.chaseReads(c.now, c.tickAt)))
+}
+
+func (c *control) tick() {
+	s := c.store
+	s.env.Peers.NoteDelay(c.pressure.tick())
+	s.delay.tick(s.Pressure() + s.env.Peers.Remoteness())
+	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
+	heartbeats, changes := s.env.Peers.Tick(c.health())
+	for _, b := range heartbeats {
+		s.network.Send(b)
+	}
+	for _, change := range changes {
+		s.announce(change)
+	}
+	c.watchUnusable()
+	wasCalm := c.calm
+	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
+		s.visitAll((*replica.Replica).Rouse)
+	}
+	s.expireRounds(c.now)
+	c.receiver.Tick()
+	if c.ticks++; c.ticks%checkpointTicks == 0 {
+		s.syncEngine()
+	}
+	if c.ticks%maintainTicks == 0 {
+		c.unlessRunning(&c.maintaining, func() {
+			if err := s.env.Log.Maintain(); err != nil {
+				s.fail(err)
+			}
+		})
+		// Until it is tidied the engine keeps every table and memtable that it has
+		// replaced, so this must not wait for the log.
+		c.unlessRunning(&c.tidying, s.env.Engine.Tidy)
+	}
+}
+
+// watchUnusable keeps trying the stores that this one misses though gossip hears them. If it
+// forgot them along with their last replica, they would pass for live and be given new ones.
+func (c *control) watchUnusable() {
+	env := &c.store.env
+	missed := env.Peers.Missed()
+	for _, id := range missed {
+		if store, _ := env.Cluster().Store(id); store.Unusable {
+			env.Peers.Health(id)
+		}
+	}
+	if len(missed) > 0 {
+		c.watchRelay(missed)
+	}
+}
+
+// watchRelay keeps in touch with one live store that could relay to those that are missed.
+// The third store of their ranges may be gone, and its successor shares none with this one yet.
+func (c *control) watchRelay(missed []uint64) {
+	env := &c.store.env
+	cluster := env.Cluster()
+	ids := cluster.IDs()
+	own, _ := slices.BinarySearch(ids, env.Store)
+	for i := range ids {
+		id := ids[(own+i)%len(ids)]
+		if store, _ := cluster.Store(id); id != env.Store && store.Status == placement.Live && !slices.Contains(missed, id) {
+			env.Peers.Health(id)
+			return
+		}
+	}
+}
+
+func (c *control) unlessRunning(running *atomic.Bool, work func()) {
+	if !running.Swap(true) {
+		c.store.runtime.Go(TaskGC, func() {
+			defer running.Store(false)
+			work()
+		})
+	}
+}
+
+func (c *control) health() peers.Health {
+	s := c.store
+	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
+	stalled := func(since *atomic.Int64, limit time.Duration) bool {
+		at := time.Duration(since.Load())
+		return at != 0 && c.now-at > limit+slack
+	}
+	sick, limit := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall), engineStall
+	if sick {
+		limit = logStall
+	}
+	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(&w.busySince, limit) })
+	c.hung.Store(hung)
+	c.stalled.Store(sick || hung)
+	switch {
+	case sick || hung:
+		return peers.Sick
+	case s.env.Space() >= replica.Exhausted:
+		return peers.Exhausted
+	}
+	return peers.Healthy
+}
+
+// Stalled reports whether the disk has stopped answering.
+func (s *Store) Stalled() bool { return s.control.stalled.Load() }
+
+// Hung reports whether a worker is stuck, and with it the requests that it holds.
+// Their senders had better try elsewhere.
+func (s *Store) Hung() bool { return s.control.hung.Load() }
+
+func (c *control) lost(store uint64) {
+	c.sender.Lost(store)
+	c.receiver.Lost(store)
+}
+
+func (c *control) close() {
+	c.sender.Close()
+	c.receiver.Close()
+	for i := range c.store.jobs {
+		c.store.jobs[i].close()
+	}
+}
+
+func (c *control) stepTransfer(from uint64, t *wire.Transfer) {
+	switch t.Kind {
+	case wire.Transfer_OFFER, wire.Transfer_CHUNK, wire.Transfer_CANCEL:
+		c.receiver.Step(from, t)
+	default:
+		c.sender.Step(from, t)
+	}
+}
+
+// Now, Post, Go and Send make the loop a transfer.Host.
+func (c *control) Now() time.Duration { return c.now }
+
+func (c *control) Go(work, then func()) { c.paced(TaskSnapshot, snapshotPace, work, then) }
+
+func (c *control) Send(store uint64, t *wire.Transfer) {
+	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk)+len(t.Header.GetTombstones()) > 16<<10})
+}
+
+func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
+	c := w.store.control
+	offer := transfer.Offer{
+		To: store, Priority: transfer.PriorityOf(r.View().RangeState.Range.OnStore(store)), Bytes: r.View().StoredBytes,
+		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
+			w.Post(func() { pinned(r.PinSnapshot(store)) })
+		},
+		Ended: func(installed bool) { w.Post(func() { r.SnapshotEnded(store, installed) }) },
+	}
+	c.Post(func() { c.sender.Offer(offer) })
+}
+
+func (w *worker) SnapshotBacklog() int { return int(w.store.control.sender.Backlog.Load()) }

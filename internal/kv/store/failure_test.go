@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// unreadable is three stores, of which the first leads, and can no longer read
+// the files whose paths hold a word once broken is set.
+func unreadable(t *testing.T, word string) (c *stepped, broken *atomic.Bool) {
+	c, broken = &stepped{t: t, now: time.Second, tap: func(*wire.Batch) {}}, new(atomic.Bool)
+	t.Cleanup(c.close)
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, word) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	c.stores = []*steppedStore{c.open(0, fs), c.open(1, vfs.NewMem()), c.open(2, vfs.NewMem())}
+	c.gossip.announce(c.stores[0].Store, c.stores[1].Store, c.stores[2].Store)
+	if err := c.stores[0].Bootstrap(); err != nil {
+		t.Fatal(err)
+	}
+	c.replicate()
+	return c, broken
+}
+
+// answersAllAsItFails gives the first store requests for every round until it
+// fails, and closes it.
+func answersAllAsItFails(t *testing.T, c *stepped, broken *atomic.Bool, next func() *seampb.Request) {
+	s, answers := c.stores[0], []int{}
+	broken.Store(true)
+	c.runUntil(5*time.Second, func() bool {
+		for range 3 {
+			i := len(answers)
+			answers = append(answers, 0)
+			s.Submit([]*seampb.Request{next()}, responder(func(*seampb.Response) { answers[i]++ }))
+		}
+		return s.failure != nil
+	})
+	broken.Store(false)
+	if !errors.Is(s.failure, errorfs.ErrInjected) {
+		t.Fatalf("the store failed with %v", s.failure)
+	}
+	c.close()
+	for i, n := range answers {
+		if n != 1 {
+			t.Errorf("request %d of %d was answered %d times", i, len(answers), n)
+		}
+	}
+}
+
+func TestCallsAreAnsweredWhenTheLogCannotBeRead(t *testing.T) {
+	c, broken := unreadable(t, "/log/")
+	c.tap = func(b *wire.Batch) {
+		if b.To == c.stores[2].ID() {
+			b.Messages = nil
+		}
+	}
+	c.ask(put("a", "only on the disk, once it is applied"))
+	c.tap = func(*wire.Batch) {}
+	n := 0
+	answersAllAsItFails(t, c, broken, func() *seampb.Request { n++; return put("a", fmt.Sprint(n)) })
+}
+
+func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
+	const keys = 200
+	c, broken := unreadable(t, ".sst")
+	for i := range keys {
+		request := put(fmt.Sprint(i), "first")
+		request.Write.Mutation.Value = make([]byte, 32<<10)
+		c.ask(request)
+	}
+	n := 0
+	answersAllAsItFails(t, c, broken, func() *seampb.Request { n++; return put(fmt.Sprint(n%keys), fmt.Sprint(n)) })
+}

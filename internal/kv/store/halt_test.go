@@ -1,0 +1,131 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// strangeEntries are what a newer version, or a bug, might put in a log.
+func strangeEntries() map[string]*wire.Entry {
+	unknown := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	encode := func(tag byte, m proto.Message) []byte {
+		data, _ := proto.MarshalOptions{}.MarshalAppend([]byte{tag}, m)
+		return data
+	}
+	write := func(change func(*seampb.Write)) []byte {
+		w := put("a", "strange").Write
+		change(w)
+		return encode(1, &wire.Writes{Writes: []*seampb.Write{put("a", "first half").Write, w}})
+	}
+	horizons := &wire.Thresholds{}
+	horizons.ProtoReflect().SetUnknown(unknown)
+	members, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: encode(2, &wire.Change{Members: &wire.MemberChange{Kind: 99}})})
+	return map[string]*wire.Entry{
+		"format":                {Data: []byte{99, 1}},
+		"type":                  {Type: 99},
+		"undecodable writes":    {Data: []byte{1, 0xff}},
+		"undecodable change":    {Data: []byte{2, 0xff}},
+		"kind of change":        {Data: append([]byte{2}, unknown...)},
+		"empty change":          {Data: []byte{2}},
+		"field of a change":     {Data: encode(2, &wire.Change{Thresholds: horizons})},
+		"kind of member change": {Type: uint32(raftpb.EntryConfChangeV2), Data: members},
+		"field of an entry":     {Data: append([]byte{1}, unknown...)},
+		"kind of write":         {Data: write(func(w *seampb.Write) { w.Mutation.Kind = 99 })},
+		"field of a write":      {Data: write(func(w *seampb.Write) { w.Mutation.ProtoReflect().SetUnknown(unknown) })},
+	}
+}
+
+// garble swaps the range's next entry for another, on its way to a store.
+func (c *stepped) garble(to *steppedStore, rangeID uint64, with *wire.Entry) (index uint64) {
+	index = c.info(c.stores[0], rangeID).Applied + 1
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			if i := index - m.Index - 1; b.To == to.ID() && m.Range == rangeID && i < uint64(len(m.Entries)) {
+				m.Entries[i].Type, m.Entries[i].Data = with.Type, with.Data
+			}
+		}
+	}
+	return index
+}
+
+func (c *stepped) info(s *steppedStore, rangeID uint64) *seampb.ReplicaInfo {
+	infos := s.Replicas()
+	return infos[slices.IndexFunc(infos, func(info *seampb.ReplicaInfo) bool { return info.Route.Range.Id == rangeID })]
+}
+
+func (c *stepped) restart(i int) *steppedStore {
+	old := c.stores[i]
+	old.stopped.Store(true)
+	c.runTasks()
+	if err := old.Close(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.stores[i] = c.open(uint64(10+i), old.fs)
+	return c.stores[i]
+}
+
+func (c *stepped) serves(s *steppedStore, key string) (served bool) {
+	read := &seampb.Read{Key: []byte(key), Mode: seampb.Read_RECENT}
+	s.Submit([]*seampb.Request{{Read: read}}, responder(func(r *seampb.Response) { served = r.Error == nil }))
+	return c.runUntil(time.Second, func() bool { return served })
+}
+
+func TestReplicaHaltsAtAnEntryThatItCannotApply(t *testing.T) {
+	for name, entry := range strangeEntries() {
+		t.Run(name, func(t *testing.T) {
+			c := newStepped(t)
+			c.ask(split("m"))
+			c.run(2 * time.Second)
+			s := c.stores[2]
+			index := c.garble(s, 1, entry)
+			for _, when := range []string{"at first", "after a restart"} {
+				if !c.ask(put("a", when)) {
+					t.Fatalf("%s, the other two do not go on", when)
+				}
+				c.run(3 * time.Second)
+				if info := c.info(s, 1); info.Halted == "" || info.Applied >= index || s.Stats().Halted != 1 || s.failure != nil {
+					t.Fatalf("%s, entry %d left %v, and the store's failure is %v", when, index, info, s.failure)
+				}
+				if c.serves(s, "a") || !c.serves(s, "z") {
+					t.Fatalf("%s, the store does not serve just its other range", when)
+				}
+				s = c.restart(2)
+			}
+		})
+	}
+}
+
+// The entry is in its log when it is elected, and it commits the entry itself.
+func TestHaltedLeaderIsReplaced(t *testing.T) {
+	c := newStepped(t)
+	c.run(2 * time.Second)
+	s := c.stores[2]
+	index := c.garble(s, 1, strangeEntries()["kind of write"])
+	garble := c.tap
+	c.tap = func(b *wire.Batch) {
+		garble(b)
+		for _, m := range b.Messages {
+			if b.To == s.ID() {
+				m.Commit = min(m.Commit, index-1)
+			}
+		}
+	}
+	c.ask(put("a", "1"))
+	c.ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Store: s.ID()}})
+	if c.run(time.Second); s.Stats().Elections == 0 || s.Stats().Halted != 1 {
+		t.Fatalf("it did not lead and halt: %+v", s.Stats())
+	}
+	for try := 0; !c.ask(put("a", "2")); try++ {
+		if c.run(time.Second); try == 3 {
+			t.Fatal("the other two do not go on")
+		}
+	}
+}

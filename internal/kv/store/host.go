@@ -1,0 +1,46 @@
+package store
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// A worker is its replicas' replica.Host. The methods that are more than a line
+// or two are with the mechanism that they belong to.
+
+func (w *worker) Now() time.Duration { return w.now }
+func (w *worker) Rand() *rand.Rand   { return w.random }
+
+func (w *worker) Schedule(r *replica.Replica) {
+	if !r.Queued {
+		r.Queued = true
+		w.scheduled = append(w.scheduled, r)
+	}
+}
+
+func (w *worker) SetTimer(r *replica.Replica, at time.Duration) { w.timers.add(timer{at, r}) }
+
+func (w *worker) Post(fn func()) {
+	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
+}
+
+func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(store, m) }
+func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
+func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
+func (w *worker) Scratch() *replica.Scratch                  { return &w.scratch }
+func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
+
+func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
+func (w *worker) AwaitReplay(r *replica.Replica) { w.replays = append(w.replays, r) }
+
+func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
+func (w *worker) Held() int                             { return w.store.index.len() }
+func (w *worker) Resubmit(c replica.Call)               { w.resubmits = append(w.resubmits, c) }
+func (w *worker) Fail(err error)                        { w.store.fail(err) }
+
+// exclusively runs a step after the current round.
+func (w *worker) exclusively(step func() error) { w.exclusive = append(w.exclusive, step) }

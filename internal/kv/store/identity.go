@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// format is the version of the store's records and log entries.
+const format = 2
+
+var identityKey = []byte("identity")
+
+// readIdentity returns an empty identity for a new store.
+func (s *Store) readIdentity() (*wire.Identity, error) {
+	identity := &wire.Identity{}
+	return identity, s.env.Engine.ScanMeta(identityKey, func(_, value []byte) error {
+		switch err := identity.UnmarshalVT(value); {
+		case err != nil, identity.Store == 0:
+			return fmt.Errorf("%w: its identity is unreadable", ErrCorrupt)
+		case identity.Format != format:
+			return fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrOtherFormat, identity.Format, format)
+		}
+		return nil
+	})
+}
+
+// establishIdentity names a new store, and decides whether an old one goes on in
+// the same life. It also syncs the engine, so all that is loaded is durable.
+func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), random *rand.Rand) (err error) {
+	isNew := identity.Store == 0
+	if isNew {
+		if len(s.env.Log.Ranges()) > 0 {
+			return fmt.Errorf("%w: it has a log but no state", ErrCorrupt)
+		}
+		identity.Format, identity.Store = format, 1+random.Uint64N(1<<53-1) // exact in JSON
+		identity.Incarnation = identity.Store
+	}
+	var life, sequence uint64
+	if syncCounterOf != nil {
+		if s.witness, err = syncCounterOf(identity.Store); err != nil {
+			return err
+		}
+	}
+	if s.witness != nil {
+		life, sequence = s.witness.Load()
+	}
+	if !isNew && (life != identity.Incarnation || sequence > s.env.Log.Sequence()) {
+		identity.Incarnation = random.Uint64() | 1<<63
+		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
+	}
+	s.env.Store, s.env.Incarnation = identity.Store, identity.Incarnation
+
+	record, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	b := s.env.Engine.NewBatch()
+	b.SetMeta(identityKey, record)
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	if err := s.env.Engine.Sync(); err != nil {
+		return err
+	}
+	s.testify(s.env.Log.Sequence())
+	return nil
+}
+
+// testify must come after a sync of the log, and before any message that depends on it.
+func (s *Store) testify(sequence uint64) {
+	if s.witness != nil {
+		s.witness.Store(s.env.Incarnation, sequence)
+	}
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	// lowIDs is when a store asks for more range IDs.
+	lowIDs  = 128
+	idRetry = 100 * time.Millisecond
+)
+
+// idPool is the range IDs that this boot may give to splits. They come in blocks
+// from the first range's log and are never written down, so none is used twice (R6).
+type idPool struct {
+	mu    sync.Mutex
+	free  []uint64
+	limit uint64
+	askAt time.Duration
+}
+
+func (p *idPool) add(grant *wire.IDGrant) {
+	const largestBlock = 1 << 16
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if grant.First < p.limit || grant.Limit-grant.First > largestBlock {
+		return // a repeat
+	}
+	for id := grant.First; id < grant.Limit; id++ {
+		p.free = append(p.free, id)
+	}
+	p.limit, p.askAt = grant.Limit, 0
+}
+
+func (w *worker) NextRangeID() (id uint64, ok bool) {
+	s, p := w.store, &w.store.ids
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if route := s.env.Directory.Lookup(nil); route != nil && len(p.free) <= lowIDs && w.now >= p.askAt {
+		p.askAt = w.now + idRetry
+		for _, store := range replica.Voters(route.Range) {
+			w.Send(store, s.env.Control(replica.FirstRange, &wire.Control{IdsWanted: s.env.Boot}))
+		}
+	}
+	if len(p.free) == 0 {
+		return 0, false
+	}
+	id, p.free = p.free[0], p.free[1:]
+	return id, true
+}
+
+func (w *worker) GrantIDs(store uint64, grant *wire.IDGrant) {
+	w.store.send(&wire.Batch{To: store, IdGrant: grant})
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// ID names the store for as long as its disk lasts.
+func (s *Store) ID() uint64 { return s.env.Store }
+
+// Incarnation changes whenever the store restarts without proof that its disk is current.
+func (s *Store) Incarnation() uint64 { return s.env.Incarnation }
+
+// Now is the cluster's clock, in Unix nanoseconds.
+func (s *Store) Now() int64 { return s.env.Peers.Now() }
+
+// ClockFloor is for placement.Store.ClockFloor.
+func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
+
+// Lagging reports whether the store is catching up after an absence.
+func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
+
+// Missed returns the stores that this one needs and cannot use.
+func (s *Store) Missed() []uint64 { return s.env.Peers.Missed() }
+
+// Via returns the third store through which a store answers, or 0. Asking begins the search for one.
+func (s *Store) Via(store uint64) uint64 { return s.env.Peers.Via(store) }
+
+// Engine is for metrics and for reclaiming space. Its data is the replicas'.
+func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
+
+// Owed is the space that the store has spent but its disk does not show yet: what
+// is in memtables, and what is logged but not applied, which is written twice more.
+func (s *Store) Owed() int64 { return s.env.Engine.Unflushed() + 2*s.env.Log.Unreleased() }
+
+// SetSpace tells the store how much room its disk has.
+func (s *Store) SetSpace(space replica.Space) { s.env.SetSpace(space) }
+
+// SetFree tells the store the size of its disk, and how much of it is free.
+func (s *Store) SetFree(free, total uint64) {
+	s.staging.SetFree(int64(free), int64(replica.Reserve(total)))
+}
+
+// Space returns what SetSpace was last told.
+func (s *Store) Space() replica.Space { return s.env.Space() }
+
+// Replicas describes every replica that is not destroyed.
+func (s *Store) Replicas() []*seampb.ReplicaInfo {
+	var infos []*seampb.ReplicaInfo
+	for _, r := range s.index.all() {
+		if r.View().State < replica.Destroyed {
+			infos = append(infos, r.Info())
+		}
+	}
+	return infos
+}
+
+// Stats are counts since the store was opened, and its present size.
+type Stats struct {
+	// These are counted once, by the range's leader.
+	Splits, Merges, MergeAborts, StuckFollowers, Elections, Writes uint64
+	ConsistencyChecks, Disagreements                               uint64
+	// Failovers counts the leaders that its followers gave up on, and Diverged its
+	// replicas that were found to hold wrong data.
+	Failovers, Diverged uint64
+
+	SnapshotsSent, SnapshotsApplied, SnapshotsRefused uint64
+	ReplicasSubsumed, ReplicasCollected               uint64
+	Reads, FollowerReads, Refused                     uint64
+
+	StagedBytes, LogBytes int64
+	Replicas, Leaders     int
+	// Unrecorded replicas are voters that have yet to apply the record of this
+	// incarnation. Waiting ones cannot go on without some store that is silent (R19).
+	Unrecorded, Waiting int
+	// Halted replicas have met an entry that they cannot apply.
+	Halted int
+	// Relayed counts the peers that answer only through a third store.
+	Relayed int
+	// DataBytes is what the replicas store, less the history that will expire.
+	DataBytes int64
+	// Wrong replicas are outvoted and not yet replaced, and Disputed ones may be wrong.
+	Wrong, Disputed int
+	// Load is the requests a second at the ranges that the store leads.
+	Load float64
+	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
+	Pressure, Rested time.Duration
+}
+
+// Stats takes time in proportion to the number of replicas.
+func (s *Store) Stats() Stats {
+	c := &s.env.Counters
+	stats := Stats{
+		Splits: c.Splits.Load(), Merges: c.Merges.Load(), MergeAborts: c.MergeAborts.Load(),
+		StuckFollowers: c.StuckFollowers.Load(), Elections: c.Elections.Load(), Writes: c.Writes.Load(),
+		ConsistencyChecks: c.ConsistencyChecks.Load(), Disagreements: c.Disagreements.Load(), Failovers: c.Failovers.Load(), Diverged: c.Diverged.Load(),
+		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
+		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
+		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),
+		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
+		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
+	}
+	for _, r := range s.index.unordered() {
+		v := r.View()
+		if v.State >= replica.Destroyed {
+			continue
+		}
+		stats.Replicas++
+		stats.DataBytes += v.DataBytes
+		if v.Unrecorded {
+			stats.Unrecorded++
+		}
+		if v.RangeState.GetDiverged() == r.ID() {
+			stats.Wrong++
+		} else if v.RangeState.GetDisputed() {
+			stats.Disputed++
+		}
+		if v.Halted != "" {
+			stats.Halted++
+		}
+		if len(r.WaitingFor()) > 0 {
+			stats.Waiting++
+		}
+		if v.Leader == s.env.Store {
+			stats.Leaders++
+			stats.Load += r.Load()
+		}
+	}
+	return stats
+}
+
+// Unrecorded is that of Stats.
+func (s *Store) Unrecorded() int { return s.Stats().Unrecorded }
+
+// Audit looks for data and staged files that have no owner.
+func (s *Store) Audit() (problems []string, err error) {
+	s.visitors.Add(1)
+	defer s.visitors.Add(-1)
+	if s.stopped.Load() {
+		return nil, errors.New("the store has stopped")
+	}
+	files, err := s.staging.Files()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range files {
+		problems = append(problems, fmt.Sprintf("staged file %s has no owner", name))
+	}
+	for _, gap := range s.gaps(keys.Span{}) {
+		orphaned, err := s.orphaned(gap)
+		if err != nil {
+			return nil, err
+		}
+		if orphaned {
+			problems = append(problems, fmt.Sprintf("data in %s has no owner", gap))
+		}
+	}
+	return problems, nil
+}
+
+// orphaned reports whether some part of a span has data and no holder.
+func (s *Store) orphaned(span keys.Span) (bool, error) {
+	s.world.RLock() // keys gain a holder only exclusively
+	defer s.world.RUnlock()
+	for _, gap := range s.gaps(span) {
+		if found, err := s.env.Engine.HasData(gap); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// gaps returns the parts of a span that have no holder.
+func (s *Store) gaps(rest keys.Span) (gaps []keys.Span) {
+	for _, h := range s.index.overlapping(rest) {
+		if bytes.Compare(rest.Start, h.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.Start})
+		}
+		if keys.CompareEnds(h.End, rest.End) >= 0 {
+			return gaps
+		}
+		rest.Start = h.End
+	}
+	return append(gaps, rest)
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/snapshot/staging"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A follower that missed merges gets a snapshot wider than itself, which covers
+// neighbors that no longer exist. Installing it goes like this:
+//
+//  1. Exclusively, so that no apply can change the picture (R14): decide what it
+//     subsumes (R15), mark those Destroyed and the target Installing (R5), and give
+//     the target all of their keys (R7).
+//  2. In the background, in one crash-atomic step: clear those keys, and write the
+//     data, the target's records and the others' graves (R16). Reads that passed
+//     the gate before step 1 finish on what they pinned.
+//  3. On the workers: drop the subsumed logs, reset the target's, and go on (R18).
+
+// installer is the store as transfer.Installer.
+type installer struct{ *Store }
+
+type installPlan struct {
+	target     *replica.Replica
+	subsumed   []*replica.Replica
+	clear      keys.Span
+	tombstones mvcc.Tombstones
+}
+
+func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
+	s.withPlan(h, done, func(installPlan) { s.control.Post(func() { done(nil) }) })
+}
+
+func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {
+	s.withPlan(h, done, func(plan installPlan) {
+		records := plan.target.BeginSnapshot(h, plan.tombstones, plan.subsumed)
+		s.index.assign(plan.subsumed, holding{Span: plan.clear, Value: plan.target})
+		s.runtime.Go(TaskSnapshot, func() {
+			if err := staged.Install(plan.clear, records); err != nil {
+				s.fail(err)
+				return
+			}
+			s.finish(h, plan)
+			s.control.Post(func() { done(nil) })
+		})
+	})
+}
+
+// withPlan calls act exclusively if the snapshot can be installed, and refused if not.
+func (s installer) withPlan(h *wire.SnapshotHeader, refused func(error), act func(installPlan)) {
+	w := s.workerOf(h.RangeState.Range.Id)
+	w.Post(func() {
+		w.exclusively(func() error {
+			if plan, err := s.plan(h); err != nil {
+				s.control.Post(func() { refused(err) })
+			} else {
+				act(plan)
+			}
+			return nil
+		})
+	})
+}
+
+func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
+	desc := h.RangeState.Range
+	plan.target, plan.clear = s.index.get(desc.Id), desc.Span()
+	if plan.target == nil || desc.OnStore(s.env.Store).GetReplica() != h.To || !bytes.Equal(plan.target.View().Start, desc.Start) {
+		return plan, errors.New("the store has no such replica")
+	}
+	if err := plan.target.WantsSnapshot(h); err != nil {
+		return plan, err
+	}
+	for _, held := range s.index.overlapping(desc.Span()) {
+		if keys.CompareEnds(held.End, plan.clear.End) > 0 {
+			plan.clear.End = held.End
+		}
+		if held.Value == plan.target {
+			continue
+		}
+		if err := s.maySubsume(h, held.Value, plan); err != nil {
+			s.workerOf(held.Value.RangeID()).Post(held.Value.Wake)
+			return plan, fmt.Errorf("range %d is in the way: %w", held.Value.RangeID(), err)
+		}
+		plan.subsumed = append(plan.subsumed, held.Value)
+	}
+	plan.tombstones, err = mvcc.DecodeTombstones(h.Tombstones)
+	return plan, err
+}
+
+// maySubsume says why a snapshot may not replace a replica that it overlaps, or nil.
+func (s installer) maySubsume(h *wire.SnapshotHeader, other *replica.Replica, plan installPlan) error {
+	desc, v := h.RangeState.Range, other.View()
+	switch {
+	case !v.State.HasData():
+		return errors.New("it is being installed")
+	case !desc.Span().Contains(v.Start):
+		return errors.New("it starts before the snapshot")
+	case v.RangeState.Range.Generation >= desc.Generation:
+		return errors.New("it is newer than the snapshot")
+	}
+	// Its left neighbor comes before it, so is in the plan by now if it ever will be.
+	if left := other.PinnedBy(); left != nil && left != plan.target && !slices.Contains(plan.subsumed, left) {
+		return fmt.Errorf("range %d has yet to apply its merge", left.RangeID())
+	}
+	return nil
+}
+
+func (s installer) finish(h *wire.SnapshotHeader, plan installPlan) {
+	desc := h.RangeState.Range
+	s.installed.Add(1)
+	s.subsumed.Add(uint64(len(plan.subsumed)))
+	s.env.Logger.Info("snapshot installed", "range", desc.Id, "index", h.Progress.Index, "subsumed", len(plan.subsumed))
+	for _, r := range plan.subsumed {
+		s.workerOf(r.RangeID()).Post(func() { s.clear(r) })
+	}
+	s.workerOf(desc.Id).Post(func() {
+		s.index.assign(nil, holding{Span: desc.Span(), Value: plan.target})
+		plan.target.FinishSnapshot(h)
+	})
+}

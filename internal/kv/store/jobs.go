@@ -1,0 +1,86 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/seamkv/seam/internal/kv/replica"
+)
+
+// jobQueue runs a few background jobs at a time. A job pins its data only when
+// its turn comes, so a long queue holds on to nothing.
+type jobQueue struct {
+	mu      sync.Mutex
+	pace    pace
+	slots   int
+	waiting []queuedJob
+	// resting jobs are between steps, and keep their data pinned.
+	resting []replica.Job
+}
+
+type queuedJob struct {
+	worker *worker
+	start  func() replica.Job
+}
+
+func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
+	q := &w.store.jobs[urgency]
+	q.mu.Lock()
+	q.waiting = append(q.waiting, queuedJob{w, start})
+	q.mu.Unlock()
+	q.startNext(0)
+}
+
+// startNext gives back some slots, and fills one if it can.
+func (q *jobQueue) startNext(freed int) {
+	q.mu.Lock()
+	q.slots += freed
+	if q.slots == 0 || len(q.waiting) == 0 {
+		q.mu.Unlock()
+		return
+	}
+	next := q.waiting[0]
+	q.slots, q.waiting = q.slots-1, q.waiting[1:]
+	q.mu.Unlock()
+	next.worker.Post(func() {
+		if job := next.start(); job != nil {
+			q.run(next.worker.store, job)
+		} else {
+			q.startNext(1)
+		}
+	})
+}
+
+// run takes a step. The job keeps its slot through the rest that follows, even the last.
+func (q *jobQueue) run(s *Store, job replica.Job) {
+	var done bool
+	s.control.paced(TaskGC, q.pace, func() {
+		var err error
+		if done, err = job.Step(); err != nil {
+			s.fail(err)
+		}
+		if done = done || s.stopped.Load(); done {
+			job.Close()
+			return
+		}
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.resting = append(q.resting, job)
+	}, func() {
+		if done {
+			q.startNext(1)
+			return
+		}
+		q.mu.Lock()
+		q.resting = slices.DeleteFunc(q.resting, func(other replica.Job) bool { return other == job })
+		q.mu.Unlock()
+		q.run(s, job)
+	})
+}
+
+// close ends the jobs whose next step will never come.
+func (q *jobQueue) close() {
+	for _, job := range q.resting {
+		job.Close()
+	}
+}

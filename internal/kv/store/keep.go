@@ -1,0 +1,61 @@
+package store
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// The copies of outvoted replicas are files in this folder of the store, with this suffix.
+const (
+	DivergedFolder = "outvoted"
+	DivergedSuffix = ".jsonl"
+)
+
+// DivergedHeader is the first line of such a file. Each further line is a key with its
+// value. Bytes are in base 64, and timestamps are decimal strings.
+type DivergedHeader struct {
+	Range uint64 `json:"range"`
+	Start []byte `json:"start"`
+	End   []byte `json:"end"`
+	At    int64  `json:"at,string"`
+}
+
+type outvotedItem struct {
+	Key      []byte `json:"key"`
+	Value    []byte `json:"value"`
+	Modified int64  `json:"modified,string"`
+}
+
+// keeper writes the copies. A file gets its name only once it is whole and durable.
+type keeper struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (string, error) {
+	if err := k.fs.MkdirAll(k.dir, 0o700); err != nil {
+		return "", err
+	}
+	path := k.fs.PathJoin(k.dir, fmt.Sprintf("range-%d-replica-%d%s", desc.Id, replica, DivergedSuffix))
+	f, err := k.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	buffered := bufio.NewWriter(f) // which remembers its first error
+	lines := json.NewEncoder(buffered)
+	_ = lines.Encode(DivergedHeader{desc.Id, desc.Start, desc.End, at})
+	err = data.Scan(at, func(item *seampb.Item) bool {
+		return lines.Encode(outvotedItem{item.Key, item.Value, item.Modified}) == nil
+	})
+	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
+		return "", errors.Join(err, k.fs.Remove(path+".new"))
+	}
+	return path, errors.Join(k.fs.Rename(path+".new", path), syncDir(k.fs, k.dir), syncDir(k.fs, k.fs.PathDir(k.dir)))
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// maxInboxBytes bounds the messages waiting for a worker. Raft sends again what is dropped.
+const maxInboxBytes = 64 << 20
+
+// delivery is a message, and the boot of the store that it came from.
+type delivery struct {
+	*wire.Message
+	from replica.Sender
+	boot uint64
+}
+
+// Receive takes a batch from another store, and keeps it. One for a third store is passed on.
+func (s *Store) Receive(b *wire.Batch) {
+	if s.stopped.Load() {
+		return
+	}
+	if b.Via == s.env.Store && !b.Relayed {
+		b.Relayed = true
+		s.network.Send(b)
+		return
+	}
+	ok, reply, change := s.env.Peers.Admit(b)
+	if reply != nil {
+		s.network.Send(reply)
+	}
+	if change != nil {
+		s.announce(*change)
+	}
+	if ok {
+		s.dispatch(b)
+	}
+}
+
+// Refused takes the network's word that a store's address turns connections away.
+func (s *Store) Refused(store uint64) {
+	if change := s.env.Peers.Refused(store); change != nil && !s.stopped.Load() {
+		s.announce(*change)
+	}
+}
+
+// Slack is how much longer than usual the network should wait for a store.
+func (s *Store) Slack(store uint64) time.Duration { return s.env.Peers.Slack(store) }
+
+func (s *Store) dispatch(b *wire.Batch) {
+	if len(b.Messages) > 0 {
+		for _, w := range s.workers {
+			w.accept(b)
+		}
+	}
+	if b.Confirm != nil {
+		s.vouch(b.From, b.Confirm)
+	}
+	if b.Confirmed != nil {
+		s.takeConfirmed(replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.Confirmed)
+	}
+	if b.Transfer != nil {
+		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
+	}
+	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
+		s.ids.add(grant)
+	}
+}
+
+// accept puts the batch's messages for this worker in its inbox.
+func (w *worker) accept(b *wire.Batch) {
+	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
+	first := slices.IndexFunc(b.Messages, mine)
+	if first < 0 {
+		return
+	}
+	w.deposit(func(in *inbox) {
+		for _, m := range b.Messages[first:] {
+			if mine(m) && in.bytes < maxInboxBytes {
+				in.messages, in.bytes = append(in.messages, delivery{m, replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.FromBoot}), in.bytes+weight(m)
+			}
+		}
+	})
+}
+
+// announce tells everything that depends on a peer of a change in it.
+func (s *Store) announce(c peers.Change) {
+	s.env.Logger.Debug("peer changed", "store", c.Store, "health", c.Health, "restarted", c.Restarted)
+	if c.Health == peers.Silent || c.Restarted {
+		s.control.Post(func() { s.control.lost(c.Store) })
+	}
+	s.visitAll(func(r *replica.Replica) { r.PeerChanged(c) })
+}
+
+// visitAll has each replica's worker call visit.
+func (s *Store) visitAll(visit func(*replica.Replica)) {
+	visits := s.newChores()
+	for _, r := range s.index.all() {
+		visits.add(s.workerOf(r.RangeID()), func() { visit(r) })
+	}
+	s.postChores(visits)
+}
+
+// deliver drops messages from a boot that has ended while they waited, so that
+// a leader hears a follower's incarnations in the order in which they began.
+func (w *worker) deliver(deliveries []delivery) {
+	var store, boot uint64
+	for _, d := range deliveries {
+		if d.from.Store != store || d.boot != boot {
+			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
+		}
+		if d.boot == boot && d.WellFormed() {
+			w.step(d.from, d.Message)
+		}
+	}
+}
+
+func (w *worker) step(from replica.Sender, m *wire.Message) {
+	if news := m.Control.GetNews(); news.GetRange() != nil {
+		w.store.env.Directory.Learn(news)
+	}
+	r := w.Local(m.Range)
+	switch {
+	case m.Control.GetSurveyQuestion() != nil:
+		w.answerSurvey(from.Store, m.Range, m.Control.SurveyQuestion)
+	case r == nil:
+		w.stepAbsent(from, m)
+	case m.Control != nil || m.To == r.ID():
+		r.Step(from, m)
+	default:
+		if proof := r.Succeeded(m); proof != nil {
+			w.exclusively(func() error { return w.remove(r, proof) })
+		}
+	}
+}
+
+// stepAbsent takes a message for a range that has no replica here.
+func (w *worker) stepAbsent(from replica.Sender, m *wire.Message) {
+	s := w.store
+	if m.Control != nil {
+		return
+	}
+	grave, err := s.env.ReplicaTombstone(m.Range)
+	switch {
+	case err != nil:
+		s.fail(err)
+	case m.Introduction.GetLearner() && s.leaving():
+		// With no learner the store gains no vote, so once no range names it, none will rely on it.
+	case m.To > grave.Replica && m.Introduction != nil:
+		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
+		s.index.add(r)
+		r.Start()
+		r.Step(from, m)
+	case m.To <= grave.Replica && grave.Proof != nil:
+		w.Send(from.Store, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
+	}
+}
+
+func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
+	s := w.store
+	grave, err := s.env.ReplicaTombstone(rangeID)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	var held *seampb.Descriptor
+	if r := s.index.holder(q.Start); r != nil {
+		if r.Applying() {
+			return // it will be asked again
+		}
+		held = r.View().RangeState.GetRange()
+	}
+	w.Send(asker, s.env.AnswerSurvey(rangeID, q, grave.Proof, held))
+}
+
+func (s *Store) leaving() bool {
+	self, _ := s.env.Cluster().Store(s.env.Store)
+	return self.Leaving
+}

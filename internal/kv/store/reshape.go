@@ -1,0 +1,82 @@
+package store
+
+import (
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+func (w *worker) Reshape(r *replica.Replica) {
+	w.exclusively(func() error { return r.Reshape(w.batch, owners{w.store}) })
+}
+
+// owners is the store as replica.Owners. It is used only exclusively.
+type owners struct{ *Store }
+
+// RightHalf keeps an uninitialized replica that has voted already, and makes
+// nothing where the range has removed this store meanwhile (R11).
+func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
+	member := desc.OnStore(s.env.Store)
+	if r := s.index.get(desc.Id); r != nil {
+		if r.ID() != member.Replica || r.View().State != replica.Uninitialized {
+			return nil, nil
+		}
+		return r, nil
+	}
+	grave, err := s.env.ReplicaTombstone(desc.Id)
+	if err != nil || member.Replica <= grave.Replica {
+		return nil, err
+	}
+	r := replica.New(&s.env, s.workerOf(desc.Id), desc.Id, member.Replica, &wire.Introduction{Start: desc.Start, Generation: desc.Generation})
+	s.index.add(r)
+	return r, nil
+}
+
+func (s owners) Divide(left, right *replica.Replica) {
+	holdings := []holding{{Span: left.View().Span(), Value: left}}
+	if right != nil {
+		holdings = append(holdings, holding{Span: right.View().Span(), Value: right})
+	}
+	s.index.assign(nil, holdings...)
+}
+
+func (s owners) Absorb(left, right *replica.Replica) {
+	s.index.assign([]*replica.Replica{right}, holding{Span: left.View().Span(), Value: left})
+}
+
+func (s owners) Bury(r *replica.Replica) {
+	s.workerOf(r.RangeID()).AfterSync(func() { s.clear(r) })
+}
+
+// clear forgets a destroyed replica whose grave is durable. It runs on its worker.
+func (s *Store) clear(r *replica.Replica) {
+	r.Clear()
+	s.index.remove(r)
+}
+
+func (w *worker) Collect(r *replica.Replica) {
+	w.exclusively(func() error {
+		if proof := r.Obsolete(); proof != nil {
+			return w.remove(r, proof)
+		}
+		return nil
+	})
+}
+
+// remove runs exclusively. The keys are free at once: whatever is written to
+// them next is made durable after the clearing.
+func (w *worker) remove(r *replica.Replica, proof *replica.Dismissal) error {
+	s := w.store
+	removed, err := r.Remove(w.batch, proof)
+	if err != nil || !removed {
+		return err
+	}
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	s.index.assign([]*replica.Replica{r})
+	owners{s}.Bury(r)
+	s.collected.Add(1)
+	s.env.Logger.Debug("replica collected", "range", r.RangeID())
+	return nil
+}

@@ -1,0 +1,278 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/snapshot/staging"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// mergesPerSecond bounds the automatic merges that one store's leaders begin.
+const mergesPerSecond = 100
+
+// engineWorkBytes is what the engine takes beside its cache, to compact and read large values.
+const engineWorkBytes = 80 << 20
+
+// Store is safe for concurrent use.
+type Store struct {
+	env     replica.Env
+	runtime Runtime
+	network Network
+	witness SyncCounter
+	staging *staging.Area
+
+	// world is held shared by a worker in a round, and exclusively by one that
+	// runs steps involving several replicas. Those steps never wait for a sync.
+	world   sync.RWMutex
+	workers []*worker
+	control *control
+	index   index
+
+	confirmer confirmer
+	scans     scanQueue
+	syncer    syncer
+	ids       idPool
+	// Scans of whole ranges are queued by their urgency.
+	jobs [replica.Urgent + 1]jobQueue
+
+	// logBusySince is when the log's current sync began, or 0.
+	logBusySince atomic.Int64
+	delay        delay
+	// stopped is set once the store has failed or is closing.
+	stopped atomic.Bool
+	failure atomic.Pointer[error]
+	// visitors counts the calls of Submit that are under way.
+	visitors atomic.Int64
+
+	installed, subsumed, collected atomic.Uint64
+}
+
+// Open opens the store in a folder. An empty folder becomes a new store with a
+// new ID, so that nobody counts on what an earlier one held.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
+	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
+	s.env.Accompanied, s.env.ReconcileShare = cfg.Accompanied, cmp.Or(cfg.ReconcileShare, time.Millisecond)
+	if s.env.Logger == nil {
+		s.env.Logger = slog.New(slog.DiscardHandler)
+	}
+	s.env.MergePace = rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)
+	s.jobs = [...]jobQueue{
+		replica.Idle: {pace: idlePace, slots: 1}, replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
+	}
+	s.confirmer.limit = max(cfg.Settings.NodeMemory/32, 16<<20)
+	random := rand.New(rand.NewPCG(cfg.Seed, 0))
+	s.env.Boot = random.Uint64() | 1
+	s.confirmer.rounds, s.confirmer.voters = map[uint64]round{}, map[uint64]*voter{}
+	s.confirmer.lastRound = random.Uint64() >> 32
+
+	cfg.FS = watchedFS{cfg.FS, s.fail}
+	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}.keep
+	err := s.openFiles(cfg, random)
+	if err == nil {
+		err = s.openReplicas(cfg, random)
+	}
+	if first := s.failure.Load(); first != nil { // err is then only its consequence
+		err = *first
+	}
+	if err != nil {
+		s.stopped.Store(true)
+		_ = s.closeFiles() // likewise
+		return nil, classify(err)
+	}
+	return s, nil
+}
+
+// memTableBytes is so small a part of the disk that, when that counts as exhausted,
+// the unflushed memtables still fit. A store that could not flush them would not reopen.
+func (cfg *Config) memTableBytes() int64 {
+	size := min(cfg.Settings.NodeMemory/32, 128<<20)
+	if cfg.DiskBytes > 0 {
+		size = min(size, cfg.DiskBytes/128)
+	}
+	return size
+}
+
+func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
+	memory, reserve := cfg.Settings.NodeMemory, int64(replica.Reserve(uint64(cfg.DiskBytes)))
+	// The log comes first, since it refuses another format before anything is written.
+	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
+		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
+		KeepFree: reserve, Stamp: s.stamp,
+	})
+	if err != nil {
+		return err
+	}
+	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
+		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
+		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
+		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
+		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence,
+	})
+	if err != nil {
+		return err
+	}
+	identity, err := s.readIdentity()
+	if err == nil {
+		err = s.checkAffiliation(identity, cfg.Affiliation)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.checkHalves(identity.Store); err != nil {
+		return err
+	}
+	if err := s.establishIdentity(identity, cfg.SyncCounter, random); err != nil {
+		return err
+	}
+	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "staging"), s.env.Engine, cfg.Settings.SnapshotBudget)
+	if err != nil {
+		return err
+	}
+	// An earlier start may have made these folders, and died before it synced them.
+	return errors.Join(syncDir(cfg.FS, cfg.Dir), syncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir)))
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
+	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
+	s.index.init()
+	for i := range max(cfg.Workers, 1) {
+		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))
+	}
+	s.control = newControl(s, random.Uint64()>>32)
+	hostOf := func(rangeID uint64) replica.Host { return s.workerOf(rangeID) }
+	replicas, err := replica.LoadAll(&s.env, hostOf)
+	if err == nil && cfg.Rebuild.GetStore() == s.env.Store {
+		replicas, err = replica.Rebuild(&s.env, replicas, hostOf, cfg.Rebuild)
+	}
+	if err != nil {
+		return err
+	}
+	if len(replicas) > 0 {
+		s.env.Peers.NoteLag()
+	}
+	for _, r := range replicas {
+		s.index.add(r)
+		if v := r.View(); v.State.HasData() {
+			if len(s.index.overlapping(v.Span())) > 0 {
+				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
+			}
+			s.index.assign(nil, holding{Span: v.Span(), Value: r})
+		}
+		w := s.workerOf(r.RangeID())
+		w.inbox.posts = append(w.inbox.posts, r.Start)
+	}
+	return nil
+}
+
+// classify marks the errors of the parts that mean the same for the whole.
+func classify(err error) error {
+	switch {
+	case errors.Is(err, raftlog.ErrOtherFormat):
+		return fmt.Errorf("%w: %w", ErrOtherFormat, err)
+	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, replica.ErrUndecodable):
+		return fmt.Errorf("%w: %w", ErrUndecodable, err)
+	}
+	return err
+}
+
+// fail stops the store for good. Nothing is retried: after a failed sync the
+// kernel may have dropped the data, and a second sync would lie.
+func (s *Store) fail(err error) {
+	if !s.stopped.Swap(true) {
+		s.failure.Store(&err)
+		s.runtime.Fail(classify(err))
+	}
+}
+
+// Bootstrap creates the first range, with this store as its only replica.
+func (s *Store) Bootstrap() error {
+	s.world.Lock()
+	defer s.world.Unlock()
+	if s.index.len() > 0 {
+		return errors.New("the store already has replicas")
+	}
+	identity, err := s.readIdentity()
+	if err != nil {
+		return err
+	}
+	w := s.workerOf(replica.FirstRange)
+	w.now = s.runtime.Mono()
+	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{})
+	r.Bootstrap(w.batch, identity.Cluster)
+	s.index.add(r)
+	s.index.assign(nil, holding{Value: r})
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	return s.env.Engine.Sync()
+}
+
+// Loops is how many loops the Runtime must run.
+func (s *Store) Loops() int { return len(s.workers) + 1 }
+
+// Run runs one round of a loop. It must be called once after Open, and again when
+// Mono reaches next or after a Wake; never twice at once for one loop.
+func (s *Store) Run(loop int) (next time.Duration) {
+	switch {
+	case s.stopped.Load():
+		return s.runtime.Mono() + time.Hour
+	case loop < len(s.workers):
+		return s.workers[loop].run()
+	}
+	return s.control.run()
+}
+
+// Close answers the calls in flight and closes the files. No loop or task may be running.
+func (s *Store) Close() error {
+	s.stopped.Store(true)
+	for _, w := range s.workers {
+		w.abandon()
+	}
+	for _, r := range s.index.all() {
+		r.Abandon()
+	}
+	s.abandonRounds()
+	s.control.close()
+	if err := s.closeFiles(); s.failure.Load() == nil { // or it would only repeat what Fail was told
+		return err
+	}
+	return nil
+}
+
+func (s *Store) closeFiles() (err error) {
+	if s.env.Log != nil {
+		err = s.env.Log.Close()
+	}
+	if s.env.Engine != nil {
+		err = errors.Join(err, s.env.Engine.Close())
+	}
+	return err
+}
+
+func (s *Store) workerOf(rangeID uint64) *worker { return s.workers[rangeID%uint64(len(s.workers))] }

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/replica"
+)
+
+// maxInboxCalls bounds the calls waiting for a worker.
+const maxInboxCalls = 32 << 10
+
+// Submit takes requests from clients. It keeps them, but not the slice. Reads of
+// one key are done on the caller's goroutine, and never wait for a worker.
+func (s *Store) Submit(requests []*seampb.Request, to Responder) {
+	var few [8]replica.Call
+	calls := few[:0]
+	if len(requests) > len(few) {
+		calls = make([]replica.Call, 0, len(requests))
+	}
+	for _, request := range requests {
+		c := replica.Call{Request: request, To: to}
+		if invalid := eval.Validate(request); invalid != nil {
+			c.Respond(&seampb.Response{Error: invalid})
+		} else {
+			calls = append(calls, c)
+		}
+	}
+	s.route(calls)
+}
+
+// route takes each call to the replica that holds its key.
+func (s *Store) route(calls []replica.Call) {
+	s.visitors.Add(1)
+	defer s.visitors.Add(-1)
+	var few [8]assignedCall
+	queued := few[:0]
+	for _, c := range calls {
+		if c.Request.Read == nil {
+			if r := s.holderFor(c); r != nil {
+				queued = append(queued, assignedCall{c, r})
+			}
+		}
+	}
+	s.enqueue(queued) // writes have further to go, so they leave first
+
+	queued = queued[:0]
+	var current []unconfirmed
+	now := s.Now()
+	for _, c := range calls {
+		if c.Request.Read == nil {
+			continue
+		}
+		r := s.holderFor(c)
+		if r == nil {
+			continue
+		}
+		switch reading, wait, err := r.Read(c, now); {
+		case err != nil:
+			s.failCall(c, err)
+		case wait:
+			queued = append(queued, assignedCall{c, r})
+		case reading.Slow():
+			s.scan(reading)
+		default:
+			current = s.conclude(reading, current)
+		}
+	}
+	s.enqueue(queued)
+	s.confirm(current)
+}
+
+// holderFor returns nil if it has answered the call.
+func (s *Store) holderFor(c replica.Call) *replica.Replica {
+	if s.stopped.Load() || s.Hung() {
+		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has stopped, or waits for its disk")
+		return nil
+	}
+	r := s.index.holder(c.Request.Key())
+	if r == nil {
+		c.Refuse(seampb.Error_REDIRECT, s.env.Directory.Lookup(c.Request.Key()), "this node has no replica of the key")
+	}
+	return r
+}
+
+// conclude answers a read, or adds it to those that must be confirmed first.
+func (s *Store) conclude(reading replica.Reading, current []unconfirmed) []unconfirmed {
+	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT {
+		reading.Call.Respond(reading.Response)
+	} else if read, ok := s.confirmer.hold(reading); ok {
+		return append(current, read)
+	} else {
+		s.env.Counters.Refused.Add(1)
+		reading.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
+	}
+	return current
+}
+
+func (s *Store) failCall(c replica.Call, err error) {
+	s.fail(err)
+	c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has failed")
+}
+
+func (s *Store) enqueue(calls []assignedCall) {
+	if len(calls) == 0 {
+		return
+	}
+	var refused []replica.Call
+	for _, w := range s.workers {
+		mine := func(c assignedCall) bool { return s.workerOf(c.replica.RangeID()) == w }
+		first := slices.IndexFunc(calls, mine)
+		if first < 0 {
+			continue
+		}
+		w.deposit(func(in *inbox) {
+			for _, c := range calls[first:] {
+				switch {
+				case !mine(c):
+				case len(in.calls) >= maxInboxCalls:
+					refused = append(refused, c.Call)
+				default:
+					in.calls = append(in.calls, c)
+				}
+			}
+		})
+	}
+	for _, c := range refused {
+		s.env.Counters.Refused.Add(1)
+		c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many requests waiting")
+	}
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// writeLog queues a batch. One sync serves all the batches that queued during the last.
+func (s *Store) writeLog(b *raftlog.Batch, done func()) {
+	if s.env.Log.Write(b, done) {
+		s.logBusySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
+		s.runtime.Go(TaskLog, s.flushLog)
+	}
+}
+
+func (s *Store) flushLog() {
+	s.logBusySince.Store(int64(s.runtime.Mono()))
+	err := s.env.Log.Flush()
+	s.logBusySince.Store(0)
+	if err != nil {
+		s.fail(err)
+	}
+}
+
+func (s *Store) logSynced(sequence uint64) {
+	s.testify(sequence)
+	if since := s.logBusySince.Load(); since != 0 {
+		now := int64(s.runtime.Mono())
+		s.logBusySince.CompareAndSwap(since, now)
+		s.delay.lastSync.Store(now - since)
+	}
+}
+
+// syncer syncs the engine for those who wait on it (R17, R18). Ordinary writes
+// do not: the log can repeat them.
+type syncer struct {
+	mu      sync.Mutex
+	waiting []syncWaiter
+	// wanted is set when somebody is in a hurry, and running while a task is out.
+	wanted, running bool
+	busySince       atomic.Int64
+}
+
+type syncWaiter struct {
+	worker *worker
+	fn     func()
+	urgent bool
+}
+
+func (y *syncer) add(waiter syncWaiter) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.waiting = append(y.waiting, waiter)
+}
+
+func (w *worker) AfterCheckpoint(fn func()) { w.store.syncer.add(syncWaiter{w, fn, false}) }
+
+func (w *worker) AfterSync(fn func()) {
+	w.store.syncer.add(syncWaiter{w, fn, true})
+	w.store.syncEngine()
+}
+
+// syncEngine starts a sync if anybody is waiting for one.
+func (s *Store) syncEngine() {
+	y := &s.syncer
+	y.mu.Lock()
+	y.wanted = len(y.waiting) > 0
+	start := y.wanted && !y.running
+	y.running = y.running || start
+	y.mu.Unlock()
+	if start {
+		y.busySince.Store(int64(s.runtime.Mono()))
+		s.runtime.Go(TaskSync, s.runSync)
+	}
+}
+
+func (s *Store) runSync() {
+	y := &s.syncer
+	y.mu.Lock()
+	waiting := y.waiting
+	y.waiting, y.wanted = nil, false
+	y.mu.Unlock()
+
+	y.busySince.Store(int64(s.runtime.Mono()))
+	err := s.env.Engine.Sync()
+	y.busySince.Store(0)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	unhurried := s.newChores()
+	for _, waiter := range waiting {
+		if waiter.urgent {
+			waiter.worker.Post(waiter.fn)
+		} else {
+			unhurried.add(waiter.worker, waiter.fn)
+		}
+	}
+	s.postChores(unhurried)
+
+	y.mu.Lock()
+	again := y.wanted
+	y.running = again
+	y.mu.Unlock()
+	if again {
+		s.runtime.Go(TaskSync, s.runSync)
+	}
+}

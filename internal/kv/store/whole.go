@@ -1,0 +1,121 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// The log and the engine can each find a hole in themselves, but neither can tell a lost
+// tail from one that a crash tore. So each keeps a note of how far the other had been
+// synced (R21). A note is taken only after that sync, so no crash can falsify it, and it is
+// stored no later than anything that relies on the sync.
+
+// stamp is the log's note. The engine's is the log's Sequence.
+func (s *Store) stamp() raftlog.Stamp {
+	return raftlog.Stamp{Store: s.env.Store, Step: s.env.Engine.Durable()}
+}
+
+// checkHalves finishes the proof. The engine has checked itself against the log's note.
+func (s *Store) checkHalves(id uint64) error {
+	log := s.env.Log
+	if owner := log.RecoveredStamp().Store; owner != 0 && owner != id {
+		return fmt.Errorf("%w: its log is store %d's, and its state is store %d's", ErrCorrupt, owner, id)
+	}
+	if synced := s.env.Engine.RecoveredStamp(); log.Sequence() < synced {
+		return fmt.Errorf("%w: its log ends at sync %d, though it had reached %d", ErrCorrupt, log.Sequence(), synced)
+	}
+	return nil
+}
+
+// ReadError is a disk's failure to read. It may pass, or the place may be lost for good.
+type ReadError struct {
+	Path string
+	// Length is 0 if the file could not even be opened, or is a folder.
+	Offset, Length int64
+	Err            error
+}
+
+func (e *ReadError) Error() string {
+	return fmt.Sprintf("reading %d bytes at %d of %s: %v", e.Length, e.Offset, e.Path, e.Err)
+}
+
+func (e *ReadError) Unwrap() error { return e.Err }
+
+// watchedFS fails the store at the first read that fails, whoever made it. Pebble would
+// hide where that was, or try again for ever.
+type watchedFS struct {
+	vfs.FS
+	fail func(error)
+}
+
+func (w watchedFS) Unwrap() vfs.FS { return w.FS }
+
+func (w watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := w.FS.Open(name, opts...)
+	return w.watch(name, f, err)
+}
+
+func (w watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := w.FS.OpenReadWrite(name, category, opts...)
+	return w.watch(name, f, err)
+}
+
+func (w watchedFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := w.FS.Stat(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.fail(&ReadError{Path: name, Err: err})
+	}
+	return info, err
+}
+
+func (w watchedFS) List(dir string) ([]string, error) {
+	names, err := w.FS.List(dir)
+	w.check(dir, err)
+	return names, err
+}
+
+func (w watchedFS) check(name string, err error) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		w.fail(&ReadError{Path: name, Err: err})
+	}
+}
+
+func (w watchedFS) watch(name string, f vfs.File, err error) (vfs.File, error) {
+	if w.check(name, err); err != nil {
+		return nil, err
+	}
+	return &watchedFile{File: f, path: name, fail: w.fail}, nil
+}
+
+type watchedFile struct {
+	vfs.File
+	path   string
+	offset int64
+	fail   func(error)
+}
+
+func (f *watchedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	f.check(f.offset, len(p), err)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	f.check(offset, len(p), err)
+	return n, err
+}
+
+func (f *watchedFile) check(offset int64, length int, err error) {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrClosed) {
+		f.fail(&ReadError{Path: f.path, Offset: offset, Length: int64(length), Err: err})
+	}
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+func copyOf(t *testing.T, from vfs.FS, paths ...string) vfs.FS {
+	t.Helper()
+	to := vfs.NewMem()
+	graft(t, to, from, paths...)
+	return to
+}
+
+func graft(t *testing.T, to, from vfs.FS, paths ...string) {
+	t.Helper()
+	for _, path := range paths {
+		if _, err := vfs.Clone(from, to, path, path); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (c *stepped) tryToOpen(disk vfs.FS) error {
+	cfg := c.gossip.config(9, network(nil))
+	cfg.FS, cfg.Runtime = disk, &steppedStore{c: &stepped{}}
+	s, err := Open(cfg)
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+func TestHalvesOfAStoreVouchForEachOther(t *testing.T) {
+	c := newStepped(t)
+	c.run(time.Second)
+	old := copyOf(t, c.stores[0].fs, "store")
+	for _, value := range []string{"1", "2"} {
+		c.ask(put("a", value))
+		c.run(2 * time.Second)
+	}
+	own, other, none := c.stores[0].fs, c.stores[1].fs, vfs.NewMem()
+	for name, test := range map[string]struct {
+		log, state vfs.FS
+		want       error
+	}{
+		"both current": {own, own, nil},
+		"both old":     {old, old, nil},
+		"an old state": {own, old, ErrCorrupt},
+		"an old log":   {old, own, ErrCorrupt},
+		"no state":     {own, none, ErrCorrupt},
+		"no log":       {none, own, ErrCorrupt},
+	} {
+		disk := copyOf(t, test.log, "store/log")
+		graft(t, disk, test.state, "store/state")
+		if err := c.tryToOpen(disk); !errors.Is(err, test.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	disk := copyOf(t, old, "store/log")
+	graft(t, disk, other, "store/state")
+	if err := c.tryToOpen(disk); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "its log is store") {
+		t.Errorf("another store's state: got %v", err)
+	}
+}
+
+func TestFolderInAnOlderFormatIsRefusedUntouched(t *testing.T) {
+	// The first frame of an empty log of version 1.
+	frame := make([]byte, 4096)
+	frame[0], frame[32] = 1, 1
+	binary.LittleEndian.PutUint32(frame[40:], crc32.Checksum(frame[:40], crc32.MakeTable(crc32.Castagnoli)))
+	const path = "store/log/0000000000000001.log"
+	disk := vfs.NewMem()
+	_ = disk.MkdirAll("store/log", 0o700)
+	f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
+	_, _ = f.Write(bytes.Clone(frame))
+	before := disk.String()
+
+	err := new(stepped).tryToOpen(disk)
+	f, _ = disk.Open(path)
+	if after, _ := io.ReadAll(f); !errors.Is(err, ErrOtherFormat) || errors.Is(err, ErrCorrupt) || disk.String() != before || !bytes.Equal(after, frame) {
+		t.Errorf("got %v, and left\n%s", err, disk)
+	}
+}
+
+// A leader whose data is wrong may have another last timestamp in the range that it absorbs.
+func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
+	c := newStepped(t)
+	if !c.ask(split("m")) {
+		t.Fatal("the split failed")
+	}
+	altered := 0
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for _, e := range m.Entries {
+				if change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); change.GetCommit() != nil {
+					change.Commit.Closed++
+					body, _ := change.MarshalVT()
+					e.Data, altered = append(e.Data[:1], body...), altered+1
+				}
+			}
+		}
+	}
+	c.run(time.Second)
+	c.ask(merge("a", "m"))
+	c.run(time.Second)
+	for _, s := range c.stores {
+		if altered == 0 || s.failure != nil || len(s.Replicas()) != 1 {
+			t.Errorf("after %d altered entries a store has %v, and %v", altered, s.Replicas(), s.failure)
+		}
+	}
+}

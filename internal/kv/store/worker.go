@@ -1,0 +1,334 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+const (
+	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made.
+	gatherAtMost = time.Millisecond
+	// A round takes only so many timers and chores, so that requests are not kept
+	// waiting while thousands of ranges are looked over.
+	maxTimers, maxChores = 48, 96
+	// Likewise it reads only so many old entries for followers that are behind.
+	maxReplayed = 96
+)
+
+// worker runs a fixed share of the store's replicas, in rounds. A round takes all
+// that has arrived, and ends with one write to the log, one to the engine, and one
+// batch for each peer. So batches grow with the load, and need no timer.
+//
+// The log's syncs set the pace. Until its last write is durable a worker lets work
+// gather, since most of that needs the log too, and small rounds cost the most.
+type worker struct {
+	store *Store
+	loop  int
+
+	mu    sync.Mutex
+	inbox inbox
+	// writing counts its writes that are not durable yet. While gathering is set,
+	// only the end of the last of them wakes it, or its timer.
+	writing   int
+	gathering bool
+	// busySince is when the current round began, or 0.
+	busySince atomic.Int64
+
+	// The rest belongs to the round, or to whoever holds the world exclusively.
+	spare     inbox
+	now       time.Duration
+	random    *rand.Rand
+	timers    timerHeap
+	sleepsTil time.Duration
+	// wroteAt is the last round that wrote to the log, and gatherUntil may be set by it.
+	wroteAt, gatherUntil time.Duration
+	chores               []func()
+	scheduled            []*replica.Replica
+	active               []*replica.Replica
+	replays              []*replica.Replica
+	replayAllowance      int
+	// taken is the round's calls that no replica has yet. A disk error may leave some.
+	taken []assignedCall
+
+	scratch  replica.Scratch
+	batch    *mvcc.Batch
+	logBatch *raftlog.Batch
+	outbox   outbox
+	// acks and afterLog wait for logBatch to be durable.
+	acks      outbox
+	afterLog  []func()
+	resubmits []replica.Call
+	exclusive []func() error
+}
+
+type inbox struct {
+	posts []func()
+	// chores are posts that come by the thousand, and are done a few in each round.
+	chores   []func()
+	messages []delivery
+	calls    []assignedCall
+	// bytes is the size of the log entries in messages.
+	bytes int
+	// since is when the first of it arrived.
+	since time.Duration
+}
+
+// chores are sorted by worker, so that each inbox is locked once for them all.
+type chores [][]func()
+
+func (s *Store) newChores() chores { return make(chores, len(s.workers)) }
+
+func (c chores) add(w *worker, chore func()) { c[w.loop] = append(c[w.loop], chore) }
+
+func (s *Store) postChores(c chores) {
+	for _, w := range s.workers {
+		w.deposit(func(in *inbox) { in.chores = append(in.chores, c[w.loop]...) })
+	}
+}
+
+type assignedCall struct {
+	replica.Call
+	replica *replica.Replica
+}
+
+func (in *inbox) empty() bool {
+	return len(in.posts)+len(in.chores)+len(in.messages)+len(in.calls) == 0
+}
+
+func newWorker(s *Store, loop int, seed uint64) *worker {
+	return &worker{
+		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
+		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(),
+	}
+}
+
+// deposit runs fill on the inbox, and wakes the worker if that is now due.
+func (w *worker) deposit(fill func(*inbox)) {
+	w.mu.Lock()
+	wasEmpty, wasDue := w.inbox.empty(), w.due()
+	fill(&w.inbox)
+	if wasEmpty && !w.inbox.empty() {
+		w.inbox.since = w.store.runtime.Mono()
+	}
+	wake := !wasDue && w.due()
+	w.mu.Unlock()
+	if wake {
+		w.store.runtime.Wake(w.loop)
+	}
+}
+
+func (w *worker) due() bool { return !w.inbox.empty() && !w.gathering }
+
+func (w *worker) run() (next time.Duration) {
+	s := w.store
+	defer func() {
+		w.busySince.Store(0)
+		switch p := recover().(type) {
+		case nil:
+		case replica.LogFailure:
+			s.fail(p.Err)
+		default:
+			panic(p)
+		}
+	}()
+	steps, next, err := w.round()
+	if err == nil && len(steps) > 0 {
+		err = s.runExclusively(steps)
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	return next
+}
+
+// round returns the steps that must be run exclusively.
+func (w *worker) round() (steps []func() error, next time.Duration, err error) {
+	w.store.world.RLock()
+	defer w.store.world.RUnlock()
+	w.now = w.store.runtime.Mono()
+	w.busySince.Store(int64(w.now))
+	w.gatherUntil = 0
+	since := w.takeInputs()
+
+	w.active, w.scheduled = w.scheduled, w.active[:0]
+	for _, r := range w.active {
+		r.Queued = false
+		r.Advance()
+	}
+	w.flush() // the followers and the disk get to work while this store applies
+	awaited := 0
+	for i, r := range w.active {
+		if r.Awaited() {
+			w.active[i], w.active[awaited] = w.active[awaited], r
+			awaited++
+		}
+	}
+	for _, replicas := range [...][]*replica.Replica{w.active[:awaited], w.active[awaited:]} {
+		if err := w.apply(replicas); err != nil {
+			return nil, 0, err
+		}
+	}
+	w.flush()
+
+	if since != 0 {
+		w.store.control.pressure.note(w.store.runtime.Mono() - since)
+	}
+	steps, w.exclusive = w.exclusive, nil
+	w.sleepsTil = w.nextRound()
+	return steps, w.sleepsTil, nil
+}
+
+// apply applies what is committed, and answers those who waited for it.
+func (w *worker) apply(replicas []*replica.Replica) error {
+	for _, r := range replicas {
+		err := r.Apply(w.batch)
+		if err == nil && w.batch.Large() {
+			err = w.batch.Commit()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	for _, r := range replicas {
+		r.Publish()
+	}
+	return nil
+}
+
+// takeInputs returns when the first of them arrived, or 0.
+func (w *worker) takeInputs() time.Duration {
+	w.mu.Lock()
+	in := w.inbox
+	w.inbox, w.gathering = w.spare, false
+	w.mu.Unlock()
+
+	w.taken = in.calls
+	w.resumeReplays()
+	for _, post := range in.posts {
+		post()
+	}
+	w.chores = append(w.chores, in.chores...)
+	for range min(len(w.chores), maxChores) {
+		chore := w.chores[0]
+		w.chores[0], w.chores = nil, w.chores[1:]
+		chore()
+	}
+	w.deliver(in.messages)
+	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
+		w.taken[0].replica.Handle(w.taken[0].Call)
+	}
+	var due [maxTimers]timer
+	for _, t := range w.timers.expired(w.now, due[:0]) {
+		t.replica.Ring(t.at)
+	}
+
+	clear(in.posts)
+	clear(in.messages)
+	clear(in.calls)
+	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0]}
+	return in.since
+}
+
+// resumeReplays gives the round's allowance to those who have waited for it first.
+func (w *worker) resumeReplays() {
+	w.replayAllowance = maxReplayed
+	for len(w.replays) > 0 && w.replayAllowance > 0 {
+		r := w.replays[0]
+		w.replays[0], w.replays = nil, w.replays[1:]
+		r.ResumeReplay()
+		w.replayAllowance--
+	}
+}
+
+// flush hands on what the replicas have produced.
+func (w *worker) flush() {
+	s := w.store
+	if w.hasLogWork() { // first, since it takes the longest
+		acks, callbacks := w.acks, w.afterLog
+		w.acks, w.afterLog = nil, nil
+		w.beginWrite()
+		s.writeLog(w.logBatch, func() {
+			acks.send(s) // straight from the log's goroutine: a commit is waiting for these
+			w.deposit(func(in *inbox) {
+				in.posts = append(in.posts, callbacks...)
+				w.writing--
+				w.gathering = w.gathering && w.writing > 0
+			})
+		})
+	}
+	w.outbox.send(s)
+	if calls := w.resubmits; len(calls) > 0 {
+		w.resubmits = nil
+		s.runtime.Go(TaskRead, func() { s.route(calls) })
+	}
+}
+
+// beginWrite has a busy worker gather. A quiet one would only pay for the timer.
+func (w *worker) beginWrite() {
+	busy := w.now < w.wroteAt+2*gatherAtMost
+	if w.wroteAt = w.now; busy {
+		w.gatherUntil = w.now + gatherAtMost
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writing, w.gathering = w.writing+1, busy
+}
+
+func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
+
+func (w *worker) nextRound() time.Duration {
+	next := w.now + time.Hour
+	if len(w.chores)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
+		return w.now
+	}
+	if w.gatherUntil != 0 {
+		next = w.gatherUntil
+	}
+	if len(w.timers) > 0 {
+		next = min(next, w.timers[0].at)
+	}
+	return next
+}
+
+// runExclusively runs steps while no worker is in a round, so that they may use
+// any replica. The workers flush what they leave behind.
+func (s *Store) runExclusively(steps []func() error) error {
+	s.world.Lock()
+	defer s.world.Unlock()
+	now := s.runtime.Mono()
+	for _, w := range s.workers {
+		w.now = now
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	for _, w := range s.workers {
+		if w.nextRound() < w.sleepsTil {
+			s.runtime.Wake(w.loop)
+		}
+	}
+	return nil
+}
+
+// abandon answers the calls that no replica has taken.
+func (w *worker) abandon() {
+	for _, c := range slices.Concat(w.taken, w.inbox.calls) {
+		w.resubmits = append(w.resubmits, c.Call)
+	}
+	for _, c := range w.resubmits {
+		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store is closing")
+	}
+}

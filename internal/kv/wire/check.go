@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Peers are trusted not to lie. These checks keep what no store would send, such
+// as a message with a part missing, from crashing the one that gets it.
+
+// maxNumber leaves room for any term, index or ID to count on. Raft keeps the
+// highest IDs for itself.
+const maxNumber = 1 << 62
+
+// maxMembers is far more than a range has, and no more than a quorum.Set holds.
+const maxMembers = 32
+
+// WellFormed reports whether a store could have sent the message.
+func (m *Message) WellFormed() bool {
+	return m.Range != 0 && int(m.Type) < len(raftTypes) && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
+		max(m.From, m.To, m.Term, m.Index) < maxNumber &&
+		(m.Index > 0 || len(m.Entries) == 0) && // a range's first entry is in no log
+		!slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.Term == 0 || e.Term > m.Term })
+}
+
+// WellFormed reports whether the header describes a range that could exist.
+func (h *SnapshotHeader) WellFormed() bool {
+	layout, at := h.GetRangeState(), h.GetProgress()
+	return wellFormedRange(layout.GetRange()) && layout.Incarnations != nil && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
+		understood(layout) && understood(at) &&
+		(layout.Frozen == nil || layout.Frozen.wellFormed()) && (layout.Merge == nil || layout.Merge.Attempt != nil) &&
+		!slices.ContainsFunc(layout.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
+}
+
+// WellFormed reports whether the change has one part, all that applying it needs, and
+// nothing that this version does not know.
+func (c *Change) WellFormed() bool {
+	parts := 0
+	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		if field.Name() != "generation" {
+			parts++
+		}
+		return true
+	})
+	return parts == 1 && understood(c) &&
+		(c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
+}
+
+// understood reports whether this version knows every field and every enum's value in a message.
+func understood(m proto.Message) bool {
+	return protorange.Range(m.ProtoReflect(), func(path protopath.Values) error {
+		last := path.Index(-1)
+		field := last.Step.FieldDescriptor()
+		if last.Step.Kind() == protopath.UnknownAccessStep ||
+			field != nil && field.Enum() != nil && !field.IsList() && field.Enum().Values().ByNumber(last.Value.Enum()) == nil {
+			return errUnknown
+		}
+		return nil
+	}) == nil
+}
+
+var errUnknown = errors.New("unknown")
+
+func (f *Freeze) wellFormed() bool { return f.GetAttempt() != nil && f.At != nil }
+
+func wellFormedRange(d *seampb.Descriptor) bool {
+	if d == nil || d.Span().Empty() || d.NextReplica >= maxNumber || len(d.Members) > maxMembers {
+		return false
+	}
+	for _, m := range d.Members {
+		if m.Replica == 0 || m.Replica >= d.NextReplica || d.Replica(m.Replica) != m || d.OnStore(m.Store) != m ||
+			m.Joining && (m.Learner || m.Leaving) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(d.Members, (*seampb.Member).VotedBefore) && slices.ContainsFunc(d.Members, (*seampb.Member).VotesAfter)
+}

@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+)
+
+// census counts a cluster's merges. Each merge ends one range, nothing else
+// does, and IDs are never reused; so the count is the IDs once seen and now
+// gone. Unlike the nodes' counters this survives restarts. It misses only a
+// range that comes and goes between two listings. A nil census counts nothing.
+type census struct {
+	ranges Ranges
+
+	mu      sync.Mutex
+	ever    map[uint64]bool
+	present int
+}
+
+// take lists the ranges. If that fails, the last listing stands.
+func (c *census) take(ctx context.Context) {
+	if c == nil {
+		return
+	}
+	ids, err := c.ranges.IDs(ctx)
+	if err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ever == nil {
+		c.ever = map[uint64]bool{}
+	}
+	for _, id := range ids {
+		c.ever[id] = true
+	}
+	c.present = len(ids)
+}
+
+func (c *census) result() (ranges, merges int) {
+	if c == nil {
+		return 0, 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.present, len(c.ever) - c.present
+}

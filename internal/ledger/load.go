@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ledger/oracle"
+)
+
+const (
+	// Each of the workers loads or verifies a stretch of keys in order.
+	workers = 32
+	// A worker has one batch of writes in flight, whose size it keeps between these
+	// so that a batch takes about batchTime: a fast cluster is kept busy, and a
+	// slow one is not flooded.
+	minBatch, maxBatch = 256, 2048
+	batchTime          = 100 * time.Millisecond
+)
+
+// load writes the shard's accounts and old spans. A range is split off only when
+// it is about to be filled: left empty, it might be merged away again.
+func (r *run) load(ctx context.Context) error {
+	l, spans := &r.layout, int64(len(r.archive.spans))
+	r.monitor.begin(Loading, l.count+spans*l.spanEntries, nil)
+	if err := r.enrol(ctx); err != nil {
+		return err
+	}
+	err := spread(ctx, l.count, func(ctx context.Context, from, to int64) error {
+		batch := int64(minBatch)
+		for from < to {
+			starts, next := r.accountRange(l.first + from)
+			if starts {
+				if err := r.split(ctx, l.key(oracle.NewKey(record, from))); err != nil {
+					return err
+				}
+			}
+			end := min(to, next-l.first)
+			if err := r.fill(ctx, record, from, end, &batch); err != nil {
+				return err
+			}
+			from = end
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if r.Archive {
+		if err := r.split(ctx, l.named("shard/", 0)); err != nil { // the backlog's end
+			return err
+		}
+	}
+	return spread(ctx, spans, func(ctx context.Context, from, to int64) (err error) {
+		batch := int64(minBatch)
+		for i := from; i < to && err == nil; i++ {
+			if start, _ := l.oldSpan(i); r.Archive {
+				err = r.split(ctx, start)
+			}
+			if err == nil {
+				err = r.fill(ctx, old, i*l.spanEntries, (i+1)*l.spanEntries, &batch)
+			}
+		}
+		return err
+	})
+}
+
+// accountRange reports whether an account starts a range, and which starts the next.
+func (r *run) accountRange(account int64) (starts bool, next int64) {
+	n := int64(r.Ranges)
+	if n == 0 {
+		return false, r.Accounts
+	}
+	first := func(i int64) int64 { return (i*r.Accounts + n - 1) / n }
+	i := account * n / r.Accounts
+	return first(i) == account, first(i + 1)
+}
+
+func (r *run) split(ctx context.Context, key []byte) error {
+	if r.ranges == nil {
+		return nil
+	}
+	if err := r.persist(ctx, func(ctx context.Context) error { return r.ranges.Split(ctx, key) }); err != nil {
+		return fmt.Errorf("splitting at %s: %w", key, err)
+	}
+	return nil
+}
+
+// spread divides n things among the workers, and returns the first error.
+func spread(ctx context.Context, n int64, work func(ctx context.Context, from, to int64) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var all sync.WaitGroup
+	for w := range int64(workers) {
+		if from, to := n*w/workers, n*(w+1)/workers; from < to {
+			all.Go(func() {
+				if err := work(ctx, from, to); err != nil {
+					cancel(err)
+				}
+			})
+		}
+	}
+	all.Wait()
+	return context.Cause(ctx)
+}
+
+// fill gives a stretch of a family's keys their first values, and adjusts the size of a batch.
+func (r *run) fill(ctx context.Context, family int, from, to int64, batch *int64) error {
+	for from < to && ctx.Err() == nil {
+		n, began := min(*batch, to-from), r.now()
+		err := r.persist(ctx, func(ctx context.Context) error {
+			err := r.fillBatch(ctx, family, from, n)
+			if err != nil { // etcd refuses what is too many at once
+				n = max(n/4, 1)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		fitting := n * int64(batchTime) / int64(max(r.now()-began, 1))
+		*batch = min(max(fitting, minBatch), 2**batch, maxBatch)
+		from += n
+		r.monitor.done.Add(n)
+	}
+	return ctx.Err()
+}
+
+// fillBatch writes only if absent, so that an attempt which lands late cannot
+// undo the traffic's writes.
+func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
+	deadline, _ := ctx.Deadline()
+	reqs, errs := make([]Request, n), make([]error, n)
+	text := make([]byte, 0, n*(keyRoom+valueRoom))
+	var all sync.WaitGroup
+	all.Add(int(n))
+	for i := range reqs {
+		req, k := &reqs[i], oracle.NewKey(family, from+int64(i))
+		key := r.layout.appendKey(text, k)
+		value := r.layout.appendValue(key[len(key):], k, 0)
+		text = value[len(value):]
+		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline, Sender: int(mix(uint64(from)) >> 40)}
+		r.store.Send(req, func(res Result) {
+			if errs[i] = res.Err; res.Refused && !bytes.Equal(res.Item.Value, req.Value) {
+				r.judge(req.Key, errors.New("a new key could not be inserted"))
+			}
+			r.timeline.note(max(res.Timestamp, res.Item.Modified))
+			all.Done()
+		})
+	}
+	all.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enrol claims this shard of the seed. Data left by an earlier run under the
+// same prefix would look like wrong answers.
+func (r *run) enrol(ctx context.Context) error {
+	claim := Request{Kind: Swap, Key: r.layout.named("shard/", r.layout.shard), Value: []byte(r.began.String())}
+	var res Result
+	err := r.persist(ctx, func(ctx context.Context) (err error) {
+		res, err = r.call(ctx, claim)
+		return err
+	})
+	if err == nil && res.Refused && !bytes.Equal(res.Item.Value, claim.Value) {
+		return fmt.Errorf("shard %d of seed %d has been run on this cluster before", r.Shard, r.Seed)
+	}
+	return err
+}
+
+// rendezvous waits until every shard has loaded, and the data is old enough for
+// a follower read.
+func (r *run) rendezvous(ctx context.Context) error {
+	r.monitor.begin(Waiting, int64(r.Shards), nil)
+	began := r.now()
+	r.timeline.sample(began)
+	sleep.For(ctx, max(r.MinAge, r.Settle))
+	ready := Request{Kind: Put, Key: r.layout.named("started/", r.layout.shard), Value: []byte("yes")}
+	err := r.persist(ctx, func(ctx context.Context) error {
+		_, err := r.call(ctx, ready)
+		return err
+	})
+	for err == nil {
+		var items []Item
+		var ts int64
+		items, ts, err = r.scan(ctx, r.layout.named("started/", 0), r.layout.named("started/", r.layout.shards))
+		// After a long wait, the load's last timestamp is older than the kept history.
+		if r.timeline.note(ts); r.now()-began > r.MaxAge {
+			r.timeline.sample(r.now() - r.MaxAge)
+		}
+		if r.monitor.done.Store(int64(len(items))); len(items) == r.Shards {
+			break
+		}
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// scan reads the current state of a span, persistently.
+func (r *run) scan(ctx context.Context, start, end []byte) (items []Item, ts int64, err error) {
+	err = r.persist(ctx, func(ctx context.Context) (err error) {
+		items, ts, err = r.store.Scan(ctx, start, end, 0)
+		return err
+	})
+	return items, ts, err
+}

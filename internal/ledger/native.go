@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/seamkv/seam/client"
+)
+
+// native is a Store that uses Seam's Go client. A context for each request would
+// cost more than the request, so the client's own Timeout must be the run's.
+type native struct {
+	clients []*client.Client
+}
+
+// Send implements Store.
+func (n native) Send(req *Request, done func(Result)) {
+	var op client.Op
+	switch {
+	case req.Kind == Get && req.At == 0:
+		op = client.OpGet(req.Key)
+	case req.Kind == Get:
+		op = client.OpGet(req.Key, client.At(req.At))
+	case req.Kind == Put:
+		op = client.OpPut(req.Key, req.Value)
+	case req.Kind == Add:
+		op = client.OpAdd(req.Key, req.Delta)
+	case req.Expect == nil:
+		op = client.OpPutIfAbsent(req.Key, req.Value, client.WithPrevious())
+	default:
+		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious())
+	}
+	n.clients[req.Sender%len(n.clients)].Go(context.Background(), op, func(r client.Result, err error) {
+		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
+		if r.ByFollower {
+			res.Source = Follower
+		}
+		if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
+			res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
+		}
+		done(res)
+	})
+}
+
+// Scan implements Store.
+func (n native) Scan(ctx context.Context, start, end []byte, at int64) ([]Item, int64, error) {
+	when := client.Snapshot()
+	if at != 0 {
+		when = client.At(at)
+	}
+	page, err := n.clients[0].Scan(ctx, start, end, when)
+	items := make([]Item, len(page.Items))
+	for i, item := range page.Items {
+		items[i] = Item{item.Key, item.Value, item.Modified}
+	}
+	return items, page.Timestamp, err
+}
+
+// DeleteSpan implements Store.
+func (n native) DeleteSpan(ctx context.Context, start, end []byte) (int64, error) {
+	return n.clients[0].DeleteSpan(ctx, start, end)
+}
+
+// Split is for Ranges.
+func (n native) Split(ctx context.Context, key []byte) error { return n.clients[0].Split(ctx, key) }
+
+// Join is for Ranges. The key must not end in a zero byte.
+func (n native) Join(ctx context.Context, key []byte) (bool, error) {
+	right, err := n.clients[0].Describe(ctx, key)
+	if err != nil || !bytes.Equal(right.Start, key) {
+		return false, err
+	}
+	before := append(bytes.Clone(key), 0xff)
+	before[len(key)-1]--
+	_, err = n.clients[0].Merge(ctx, before)
+	return true, err
+}

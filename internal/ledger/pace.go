@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ledger/oracle"
+)
+
+const (
+	// laneRate is the most requests a second that one lane is given, if there
+	// are cores for more lanes.
+	laneRate = 50_000
+	// nap is the shortest sleep. At high rates a lane wakes this often and sends
+	// what fell due meanwhile. The wait counts as latency.
+	nap = 400 * time.Microsecond
+	// maxOpen bounds a lane's requests in flight, and so the driver's memory.
+	maxOpen = 1 << 19
+)
+
+var errBacklog = errors.New("not sent, because too many earlier requests were unanswered")
+
+// lane is one goroutine's part of the traffic.
+type lane struct {
+	*run
+	index    int
+	rand     *rand.Rand
+	rate     float64 // over all shards; 0 in a closed loop
+	hot      bool    // it only adds to the house account
+	accounts zipf
+	end      time.Duration
+	slots    chan struct{} // in a closed loop, holds a token for each request in flight
+	pending  sync.WaitGroup
+
+	mu    sync.Mutex
+	open  map[int64]int // requests in flight, by the second in which they began
+	count int           // their sum
+	tally *tally        // since the monitor last collected it
+}
+
+// drive runs the traffic and the archival, and reports on them.
+func (r *run) drive(ctx context.Context, report *Report) {
+	r.census.take(ctx)
+	start := r.now()
+	lanes := r.newLanes(start + r.Duration)
+	r.archive.start = start
+	r.monitor.begin(Running, int64(r.Duration), lanes)
+	stops := []func(){
+		every(sampleEvery, func() { r.timeline.sample(r.now()) }),
+		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),
+		every(time.Second, func() { r.census.take(ctx) }),
+	}
+	sending, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	go func() {
+		select {
+		case <-r.Stop:
+			stopSending()
+		case <-sending.Done():
+		}
+	}()
+	var work sync.WaitGroup
+	for _, l := range lanes {
+		work.Go(func() {
+			if l.rate == 0 {
+				l.closedLoop(sending)
+			} else {
+				l.openLoop(sending, start)
+			}
+			l.pending.Wait()
+		})
+	}
+	if r.Archive {
+		work.Go(func() { r.archive.run(ctx, sending) })
+	}
+	work.Wait()
+	report.Seconds = min(r.Duration, r.now()-start).Seconds()
+	for _, stop := range stops {
+		stop()
+	}
+	r.census.take(ctx)
+	report.Started = r.began.Add(start)
+	report.Ranges, report.Merges = r.census.result()
+	report.ArchivedSpans, report.MergesAsked = r.archive.archived.Load(), r.archive.asked.Load()
+	report.measure(r.monitor.result(), r.archive.failed.Load())
+	report.Minutes = r.monitor.minutes
+}
+
+func (r *run) newLanes(end time.Duration) []*lane {
+	n := min(runtime.GOMAXPROCS(0)*3/4, r.Concurrency/64)
+	if r.Rate > 0 {
+		n = min(runtime.GOMAXPROCS(0)*3/4, int(r.Rate/float64(r.Shards)/laneRate)+1)
+	}
+	n = max(1, n)
+	var lanes []*lane
+	add := func(rate float64) *lane {
+		i := len(lanes)
+		lanes = append(lanes, &lane{
+			run: r, index: i, rate: rate, end: end, open: map[int64]int{}, tally: newTally(),
+			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(r.Shard<<16+i)))),
+			accounts: newZipf(r.Accounts, r.Skew, r.layout.seed),
+		})
+		return lanes[i]
+	}
+	for i := range n {
+		if l := add(r.Rate / float64(n)); r.Rate == 0 {
+			l.slots = make(chan struct{}, (r.Concurrency+i)/n)
+		}
+	}
+	if r.HotRate > 0 {
+		add(r.HotRate).hot = true
+	}
+	return lanes
+}
+
+// openLoop sends requests as a Poisson process, whatever becomes of them.
+func (l *lane) openLoop(ctx context.Context, start time.Duration) {
+	alarm := newAlarm()
+	defer alarm.close()
+	o, now := new(op), start
+	for next := float64(start); ; {
+		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
+			sleep.For(ctx, l.end-l.now())
+			return
+		}
+		if !l.choose(o) {
+			continue
+		}
+		due := time.Duration(next)
+		for ; due > now && ctx.Err() == nil; now = l.now() {
+			if wait := due - l.now(); wait > 0 {
+				alarm.sleep(min(max(wait, nap), 100*time.Millisecond))
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		l.send(o, due)
+		o = new(op)
+	}
+}
+
+// closedLoop sends a request whenever one has ended.
+func (l *lane) closedLoop(ctx context.Context) {
+	for ctx.Err() == nil {
+		l.slots <- struct{}{}
+		now := l.now()
+		if now >= l.end {
+			return
+		}
+		o := new(op)
+		for !l.choose(o) {
+		}
+		l.send(o, now)
+	}
+}
+
+// admit counts a request as in flight until finish, even if it must not be sent.
+func (l *lane) admit(o *op) (now time.Duration, err error) {
+	l.pending.Add(1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now = l.now() // under the lock, so that settle cannot overlook the request
+	o.second = int64(now / time.Second)
+	l.open[o.second]++
+	l.count++
+	l.tally.record(sendLag, now-o.due)
+	if l.count > maxOpen || now-o.due > l.Timeout {
+		return now, errBacklog
+	}
+	return now, nil
+}
+
+// finish measures a request. One that failed counts as taking the whole timeout.
+func (l *lane) finish(o *op, err error) {
+	now := l.now()
+	took := now - o.due
+	if err != nil {
+		l.failures.add(err)
+		took = max(took, l.Timeout)
+	}
+	l.mu.Lock()
+	if l.open[o.second]--; l.open[o.second] == 0 {
+		delete(l.open, o.second)
+	}
+	l.count--
+	l.tally.record(o.class, took)
+	if err != nil {
+		l.tally.failed[o.class]++
+	} else if now <= l.end {
+		l.tally.served++
+	}
+	if err == nil && o.class == followerRead {
+		l.tally.answers[o.source]++
+	}
+	l.mu.Unlock()
+	if l.slots != nil {
+		<-l.slots
+	}
+	l.pending.Done()
+}
+
+// settle lets the oracle audit and forget what no request can refer to any more.
+func (r *run) settle(lanes []*lane) {
+	oldest := r.now()
+	for _, l := range lanes {
+		l.mu.Lock()
+		for second := range l.open {
+			oldest = min(oldest, time.Duration(second)*time.Second)
+		}
+		l.mu.Unlock()
+	}
+	r.oracle.Settle(oldest-1, r.timeline.forget(oldest-r.MaxAge), r.judgeKey)
+}
+
+func (r *run) judgeKey(k oracle.Key, wrong error) {
+	if wrong != nil {
+		r.judge(r.layout.key(k), wrong)
+	}
+}

@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+)
+
+// Target is a cluster of Seam or of etcd, and the way to it.
+type Target struct {
+	Endpoints []string
+	TLS       *tls.Config // nil to connect in the clear
+	// Etcd sends the traffic through the etcd API.
+	Etcd bool
+	// Clients is how many of Seam's clients share the traffic; 0 picks a number.
+	// Fewer batch better, but each handles a node's answers on one goroutine.
+	Clients int
+}
+
+// Run connects, and runs the ledger as the function Run does. Against Seam,
+// ranges are split and counted through its own API, whichever the traffic uses.
+func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	lister := &lister{target: t}
+	defer lister.close()
+	_, err := lister.IDs(ctx)
+	isSeam := status.Code(err) != codes.Unimplemented
+	switch {
+	case isSeam && err != nil:
+		return nil, fmt.Errorf("cannot reach the cluster: %s", status.Convert(err).Message())
+	case !isSeam && !t.Etcd:
+		return nil, errors.New("these endpoints are not Seam's: if they are etcd's, use the etcd API")
+	}
+
+	var (
+		store  Store
+		ranges Ranges
+	)
+	if isSeam {
+		var n native
+		for range t.clients(cfg) {
+			c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
+			if err != nil {
+				return nil, err
+			}
+			defer c.Close()
+			n.clients = append(n.clients, c)
+		}
+		store, ranges = n, seamRanges{n, lister}
+	}
+	if t.Etcd {
+		e, err := dialEtcd(t.Endpoints, t.TLS)
+		if err != nil {
+			return nil, err
+		}
+		defer e.Close()
+		store = e
+	}
+	return Run(ctx, cfg, store, ranges)
+}
+
+// clientRate is the requests a second that one client is trusted with.
+const clientRate = 150_000
+
+func (t Target) clients(cfg Config) int {
+	switch {
+	case t.Clients > 0:
+		return t.Clients
+	case cfg.Rate == 0:
+		return max(1, runtime.GOMAXPROCS(0)/4)
+	}
+	return min(runtime.GOMAXPROCS(0), int(cfg.Rate/float64(cfg.Shards)/clientRate)+1)
+}
+
+type seamRanges struct {
+	native
+	*lister
+}
+
+// lister reads one node's directory, for as long as that node answers. Asking
+// the ranges themselves, as the client does, would wake them all every second.
+// It is not safe for concurrent use.
+type lister struct {
+	target Target
+	next   int
+	conn   *grpc.ClientConn
+}
+
+// IDs is for Ranges.
+func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
+	var routes []*seampb.Route
+	for range l.target.Endpoints {
+		if routes, err = l.routes(ctx); err == nil || status.Code(err) == codes.Unimplemented {
+			break
+		}
+		l.close()
+	}
+	return newest(routes), err
+}
+
+// newest returns the IDs of the ranges whose first key no newer one holds. While news travels,
+// a range that was merged away may be listed beside its heir. It is called every
+// second, so it must not cost the driver a table of thousands of ranges.
+func newest(routes []*seampb.Route) (ids []uint64) {
+	routes = slices.DeleteFunc(routes, func(r *seampb.Route) bool { return r.Range == nil })
+	slices.SortFunc(routes, func(a, b *seampb.Route) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	var last *seampb.Descriptor
+	for _, route := range routes {
+		switch d := route.Range; {
+		case last == nil || !last.Span().Contains(d.Start):
+			ids, last = append(ids, d.Id), d
+		case d.Generation > last.Generation && bytes.Equal(d.Start, last.Start):
+			ids[len(ids)-1], last = d.Id, d
+		case d.Generation > last.Generation: // it has split from last
+			ids, last = append(ids, d.Id), d
+		}
+	}
+	return ids
+}
+
+func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {
+	patience := time.Second
+	if l.conn == nil {
+		security := insecure.NewCredentials()
+		if l.target.TLS != nil {
+			security = credentials.NewTLS(l.target.TLS)
+		}
+		addr := l.target.Endpoints[l.next%len(l.target.Endpoints)]
+		l.next++
+		if l.conn, err = grpc.NewClient(addr, grpc.WithTransportCredentials(security)); err != nil {
+			return nil, err
+		}
+		patience *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	resp, err := seampb.NewKVClient(l.conn).Routes(ctx, &seampb.RoutesRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	return resp.GetRoutes(), err
+}
+
+func (l *lister) close() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/testing/testcluster"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+func TestAgainstSeam(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 3})
+	for api, etcd := range map[string]bool{"native": false, "etcd": true} {
+		t.Run(api, func(t *testing.T) {
+			c := small()
+			c.Rate, c.Duration, c.Ranges, c.MergeAfter = 500, 3*time.Second, 3, time.Millisecond
+			c.ArchiveRate, c.Timeout = 2, time.Minute
+			r, err := Target{Endpoints: cluster.Endpoints(), Etcd: etcd}.Run(t.Context(), c)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.WrongAnswers != 0 || r.Errors != 0 || r.FollowerReadsAnswered != 1 {
+				t.Errorf("wrong: %q, failed: %q", r.Wrong, r.Failures)
+			}
+			if share := r.FollowerReadsByFollowers; etcd != (share == nil) || !etcd && *share < 0.5 {
+				t.Errorf("follower reads were answered by %+v", r.Answers)
+			}
+			if r.Merges == 0 || r.Merges >= int(r.ArchivedSpans) {
+				t.Errorf("%d merges, of %d archived spans", r.Merges, r.ArchivedSpans)
+			}
+		})
+	}
+}
+
+func TestRangesAreListedWithoutThoseMergedAway(t *testing.T) {
+	route := func(id uint64, start, end string, generation uint64) *seampb.Route {
+		return &seampb.Route{Range: &seampb.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: generation}}
+	}
+	ids := newest([]*seampb.Route{
+		route(5, "t", "", 3),  // has split from 4, which is not known yet
+		route(2, "c", "f", 1), // was merged into 1
+		route(1, "", "f", 2), route(1, "", "c", 1), {}, route(4, "f", "", 2),
+	})
+	if want := []uint64{1, 4, 5}; !slices.Equal(ids, want) {
+		t.Errorf("listed %v, want %v", ids, want)
+	}
+}

@@ -1,0 +1,243 @@
+// Package ledger drives a payments ledger's traffic against a store, and
+// checks every answer.
+//
+// A run loads accounts and a backlog of old journal spans under a prefix of its
+// own (load.go), sends the mix of requests (traffic.go) on a schedule (pace.go)
+// while archival empties the old spans (archive.go), and then reads everything
+// back (verify.go). Package oracle decides whether an answer is right.
+//
+// Several drivers share a run by its seed. Each shard owns a block of accounts
+// and every n-th old span, so that it knows all that was written there. Only the
+// house account is common to them, and Merge completes its check.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ledger/oracle"
+)
+
+// Config describes a run. Its counts and rates are totals over all shards,
+// except Concurrency.
+type Config struct {
+	// Seed determines the keys, the values and the choices. A cluster can be
+	// given each seed once.
+	Seed          uint64
+	Shard, Shards int
+
+	Accounts int64
+	// Ranges is how many ranges the accounts are split into as they are loaded.
+	Ranges int
+	// Skew is the exponent of the accounts' Zipf distribution; 0 is uniform.
+	Skew float64
+	// House is the fraction of writes that add to the house account.
+	House float64
+	// HotRate is how many more adds a second go to it, in an open loop of their own.
+	HotRate float64
+
+	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
+	// requests are kept in flight.
+	Rate        float64
+	Concurrency int
+	Duration    time.Duration
+	// Settle is a pause between loading and the traffic, in which a new cluster can balance.
+	Settle time.Duration
+	// Stop, if it is closed, ends the traffic before Duration has passed.
+	Stop <-chan struct{}
+	// Timeout is how long after its scheduled time a request fails.
+	Timeout time.Duration
+	// MinAge and MaxAge bound how far in the past follower reads are.
+	MinAge, MaxAge time.Duration
+
+	Archive bool
+	// ArchiveRate is in spans a second. It sizes the backlog even without Archive.
+	ArchiveRate float64
+	SpanEntries int
+	// MergeAfter is how long an emptied span is left to the cluster, before its
+	// merge is asked for. At 0 it never is.
+	MergeAfter time.Duration
+
+	// Progress, if set, is called as each phase begins and then every second,
+	// never concurrently.
+	Progress func(Progress)
+}
+
+// Default returns the main job's proportions at a small size, without a seed.
+func Default() Config {
+	return Config{
+		Shards:      1,
+		Accounts:    100_000,
+		Skew:        0.99,
+		House:       0.015, // 2,250 of 150,000 writes a second
+		Rate:        10_000,
+		Concurrency: 1024,
+		Duration:    30 * time.Second,
+		Timeout:     10 * time.Second,
+		MinAge:      2 * time.Second,
+		MaxAge:      5 * time.Second,
+		ArchiveRate: 5,
+		SpanEntries: 256,
+		MergeAfter:  15 * time.Second,
+	}
+}
+
+// Validate says what is wrong with c, if anything.
+func (c Config) Validate() error {
+	for _, rule := range []struct {
+		holds bool
+		text  string
+	}{
+		{0 <= c.Shard && c.Shard < c.Shards, "the shard must be from 0 to one less than the number of shards"},
+		{int64(c.Shards) <= c.Accounts && c.Accounts <= maxAccounts, "there must be an account for each shard, and at most 2 billion"},
+		{0 <= c.Ranges && int64(c.Ranges) <= c.Accounts, "the number of ranges must be from 0 to the number of accounts"},
+		{0 <= c.Skew && c.Skew <= 2, "the skew must be from 0 to 2"},
+		{0 <= c.House && c.House <= 1-journalShare, "the house account's share of the writes must be from 0 to 0.6"},
+		{0 <= c.Rate && c.Rate <= 1e9, "the rate must be from 0 to a billion"},
+		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
+		{c.Concurrency > 0, "the concurrency must be positive"},
+		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
+		{0 <= c.MinAge && c.MinAge <= c.MaxAge, "the age of follower reads must go from a lower bound to a higher one"},
+		{0 < c.ArchiveRate && c.ArchiveRate*c.Duration.Seconds() <= 1e7, "the archival rate must be positive, and give at most 10 million spans"},
+		{0 < c.SpanEntries && c.SpanEntries <= 100_000, "a span must have from 1 to 100,000 entries"},
+	} {
+		if !rule.holds {
+			return errors.New(rule.text)
+		}
+	}
+	return nil
+}
+
+// run is one shard's state.
+type run struct {
+	Config
+	store  Store
+	ranges Ranges // nil if the store has none
+	layout layout
+	began  time.Time
+
+	oracle   *oracle.Oracle
+	timeline timeline
+	archive  *archive
+	census   *census
+	monitor  monitor
+
+	entries, tail         atomic.Int64 // how many of each kind of journal entry were begun
+	houseAdded, houseOpen atomic.Int64 // the sums of acknowledged adds, and of those in doubt
+	wrongs, failures      complaints
+}
+
+// Run runs the ledger. Ranges may be nil. An error means that the run could not
+// be finished; wrong answers and failed requests are in the report, which comes
+// with the error too once traffic has begun.
+func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Config: cfg, store: store, ranges: ranges, layout: newLayout(cfg), began: time.Now()}
+	r.oracle = oracle.New(r.now)
+	r.archive = newArchive(r)
+	if cfg.Shards > 1 {
+		r.oracle.Share(houseKey)
+	}
+	if ranges != nil && cfg.Shard == 0 {
+		r.census = &census{ranges: ranges}
+	}
+	r.monitor.r, r.monitor.total = r, newTally()
+	defer r.monitor.stop()
+
+	report := newReport(cfg, string(r.layout.prefix))
+	if err := r.load(ctx); err != nil {
+		return nil, fmt.Errorf("loading: %w", err)
+	}
+	report.LoadSeconds = r.now().Seconds()
+	if err := r.rendezvous(ctx); err != nil {
+		return nil, fmt.Errorf("waiting for the other shards: %w", err)
+	}
+	r.drive(ctx, report)
+	err := r.verify(ctx, report)
+	if err != nil {
+		err = fmt.Errorf("verifying: %w", err)
+	}
+	report.WrongAnswers, report.Wrong = r.wrongs.list()
+	_, report.Failures = r.failures.list()
+	return report, err
+}
+
+// now is the run's monotonic clock.
+func (r *run) now() time.Duration { return time.Since(r.began) }
+
+// judge counts a wrong answer about a key, unless wrong is nil.
+func (r *run) judge(key []byte, wrong error) {
+	if wrong != nil {
+		r.wrongs.add(fmt.Errorf("%s: %w", key, wrong))
+	}
+}
+
+// complaints counts errors, and keeps the first few that differ.
+type complaints struct {
+	mu    sync.Mutex
+	count int64
+	first []string
+}
+
+const keptComplaints = 10
+
+func (c *complaints) add(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count++
+	if n := len(c.first); n < keptComplaints && (n == 0 || c.first[n-1] != err.Error()) {
+		c.first = append(c.first, err.Error())
+	}
+}
+
+func (c *complaints) list() (int64, []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.count, c.first
+}
+
+// every calls fn at intervals on another goroutine. After stop returns, fn is
+// not running and is not called again.
+func every(interval time.Duration, fn func()) (stop func()) {
+	ticker, done := time.NewTicker(interval), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				fn()
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() {
+		done <- struct{}{}
+		ticker.Stop()
+	}
+}
+
+// attempts is how often work outside the measured traffic is tried, each time
+// for Config.Timeout or more, before the run is given up.
+const attempts = 6
+
+// leastStepTime keeps a short timeout for the traffic from failing the load, whose steps are large.
+const leastStepTime = 10 * time.Second
+
+// persist retries a step that is safe to repeat.
+func (r *run) persist(ctx context.Context, step func(context.Context) error) error {
+	for attempt := 1; ; attempt++ {
+		limited, cancel := context.WithTimeout(ctx, max(r.Timeout, leastStepTime))
+		err := step(limited)
+		cancel()
+		if err == nil || attempt == attempts || !sleep.For(ctx, r.Timeout/100) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,245 @@
+// Package preauth bounds what connections cost before they have shown a certificate:
+// descriptors, memory and CPU. See journal/strangers.md.
+//
+// A plain limit would let strangers fill every place and so shut everybody out. A full
+// Listener instead closes the connection that has kept it waiting longest, among those
+// of the address that holds the most places. Whoever talks promptly gets through.
+package preauth
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/socket"
+)
+
+const (
+	// mostPlaces is a listener's limit, unless descriptors are scarce.
+	mostPlaces = 1024
+	// grace is how long a connection may keep a full listener waiting. Until one
+	// has, new connections wait in the kernel's queue.
+	grace = 100 * time.Millisecond
+	// handshakeBytes is several times what a client with a chain of certificates sends.
+	handshakeBytes = 32 << 10
+)
+
+var errLongHandshake = errors.New("the TLS handshake is too long")
+
+// Listener accepts connections, each of which holds a place until it is closed or admitted.
+type Listener struct {
+	net.Listener
+	places int
+	// turns bounds the handshakes that compute at once, to leave most cores to the store.
+	turns   chan struct{}
+	evicted atomic.Uint64
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	mu       sync.Mutex
+	bySource map[netip.Addr]map[*Conn]struct{}
+	held     int
+}
+
+// Listen opens a TCP port.
+func Listen(addr string) (*Listener, error) {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	l := &Listener{
+		Listener: tcp, places: int(min(mostPlaces, socket.MaxDescriptors()/8)),
+		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1)), bySource: map[netip.Addr]map[*Conn]struct{}{},
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l, nil
+}
+
+// Close stops listening, and leaves the connections open.
+func (l *Listener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+// Evicted counts the connections that were closed to make room.
+func (l *Listener) Evicted() uint64 { return l.evicted.Load() }
+
+// Accept returns a *Conn. Only one goroutine may call it.
+func (l *Listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	for !l.makeRoom() {
+		if !sleep.For(l.ctx, time.Millisecond) {
+			raw.Close()
+			return nil, net.ErrClosed
+		}
+	}
+	c := &Conn{Conn: raw, listener: l, source: sourceOf(raw.RemoteAddr())}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bySource[c.source] == nil {
+		l.bySource[c.source] = map[*Conn]struct{}{}
+	}
+	l.bySource[c.source][c] = struct{}{}
+	l.held++
+	return c, nil
+}
+
+// sourceOf takes an IPv6 network for one source, as one host may use all of its addresses.
+func sourceOf(addr net.Addr) netip.Addr {
+	ip := addr.(*net.TCPAddr).AddrPort().Addr().Unmap()
+	network, _ := ip.Prefix(min(ip.BitLen(), 64))
+	return network.Addr()
+}
+
+// makeRoom reports whether there is a free place, after an eviction if need be.
+func (l *Listener) makeRoom() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held < l.places {
+		return true
+	}
+	most := 0
+	for _, conns := range l.bySource {
+		most = max(most, len(conns))
+	}
+	var slowest *Conn
+	longest, now := grace, time.Now()
+	for _, conns := range l.bySource {
+		if len(conns) < most {
+			continue
+		}
+		for c := range conns {
+			if waited := c.waitedBy(now); waited >= longest {
+				slowest, longest = c, waited
+			}
+		}
+	}
+	if slowest == nil {
+		return false
+	}
+	l.evicted.Add(1)
+	l.release(slowest)
+	slowest.Conn.Close()
+	return true
+}
+
+// release frees a connection's place. The caller holds mu.
+func (l *Listener) release(c *Conn) {
+	if c.released.Swap(true) {
+		return
+	}
+	l.held--
+	if delete(l.bySource[c.source], c); len(l.bySource[c.source]) == 0 {
+		delete(l.bySource, c.source)
+	}
+}
+
+// Conn is a connection that may be closed to make room, until it is admitted.
+type Conn struct {
+	net.Conn
+	listener *Listener
+	source   netip.Addr
+	released atomic.Bool
+
+	// waited sums the reads and writes that have ended. Some of them, blocked, are
+	// under way since blockedAt. The listener's lock guards these.
+	waited    time.Duration
+	blocked   int
+	blockedAt time.Time
+
+	// These belong to the goroutine that is in Handshake.
+	handshaking, hasTurn bool
+	received             int
+}
+
+// NetConn returns the TCP connection.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
+// Admit gives up the connection's place: from now on it is never evicted.
+func (c *Conn) Admit() {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.listener.release(c)
+}
+
+// Close closes the connection, and frees its place.
+func (c *Conn) Close() error {
+	c.Admit()
+	return c.Conn.Close()
+}
+
+// Handshake is the server's side of TLS. It admits a client that shows a valid certificate.
+func (c *Conn) Handshake(config *tls.Config) (*tls.Conn, error) {
+	secure := tls.Server(c, config)
+	c.handshaking = true
+	err := secure.Handshake()
+	c.endTurn()
+	c.handshaking = false
+	if err == nil && len(secure.ConnectionState().VerifiedChains) > 0 {
+		c.Admit()
+	}
+	return secure, err
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if !c.handshaking {
+		return c.await(c.Conn.Read, p)
+	}
+	c.endTurn()
+	n, err := c.await(c.Conn.Read, p)
+	if c.received += n; c.received > handshakeBytes {
+		return 0, errLongHandshake
+	}
+	if err == nil {
+		c.listener.turns <- struct{}{}
+		c.hasTurn = true
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.await(c.Conn.Write, p)
+}
+
+// endTurn comes before every wait for the client, so a turn is only ever held for computing.
+func (c *Conn) endTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		<-c.listener.turns
+	}
+}
+
+// await does a read or a write, and counts its time against the connection.
+func (c *Conn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
+	if !c.released.Load() {
+		c.block(+1)
+		defer c.block(-1)
+	}
+	return transfer(p)
+}
+
+func (c *Conn) block(change int) {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	now := time.Now()
+	c.waited, c.blockedAt = c.waitedBy(now), now
+	c.blocked += change
+}
+
+func (c *Conn) waitedBy(now time.Time) time.Duration {
+	if c.blocked == 0 {
+		return c.waited
+	}
+	return c.waited + now.Sub(c.blockedAt)
+}

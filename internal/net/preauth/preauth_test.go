@@ -1,0 +1,95 @@
+package preauth
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+const patience = 20 * time.Second
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// echo serves TLS in so many places. It returns the configuration of a client with a certificate.
+func echo(t *testing.T, places int) (*Listener, *tls.Config) {
+	dir := t.TempDir()
+	must(0, certs.Generate(dir, nil))
+	l := must(Listen("127.0.0.1:0"))
+	l.places = places
+	secure := l.TLS(must(certs.Load(dir, certs.Node)).Server(tls.VerifyClientCertIfGiven), time.Hour)
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for conn, err := secure.Accept(); err == nil; conn, err = secure.Accept() {
+			go func() { io.Copy(conn, conn); conn.Close() }()
+		}
+	}()
+	config := must(certs.ClientTLS(dir))
+	config.ServerName = "localhost"
+	return l, config
+}
+
+func dial(t *testing.T, l *Listener, from string) net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Skip(err) // not every system has all of 127/8
+	}
+	conn.SetDeadline(time.Now().Add(patience))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func roundTrip(conn net.Conn) error {
+	_, err := conn.Write([]byte{1})
+	if err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	return err
+}
+
+func TestStrangersMakeRoom(t *testing.T) {
+	const places, strangers = 8, 40
+	l, certified := echo(t, places)
+	established, distant := tls.Client(dial(t, l, "127.0.0.1"), certified), dial(t, l, "127.0.0.2")
+	must(0, roundTrip(established))
+	for i := range strangers {
+		if conn := dial(t, l, "127.0.0.1"); i%2 == 0 { // the others say nothing at all
+			go roundTrip(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}))
+		}
+	}
+	for name, conn := range map[string]net.Conn{
+		"a new client": tls.Client(dial(t, l, "127.0.0.3"), certified), "an established client": established,
+	} {
+		if err := roundTrip(conn); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if err := roundTrip(tls.Client(distant, certified)); err != nil {
+		t.Errorf("a slow client at another address: %v", err)
+	}
+	if kept := strangers - int(l.Evicted()); kept > places {
+		t.Errorf("%d strangers were kept, in %d places", kept, places)
+	}
+}
+
+func TestHandshakeIsBounded(t *testing.T) {
+	l, _ := echo(t, 8)
+	conn := dial(t, l, "127.0.0.1")
+	// Three full records of a hello that says it has 60 KiB.
+	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xf0, 0}, make([]byte, 1<<14-4)...)
+	conn.Write(bytes.Repeat(record, 3))
+	var timeout net.Error
+	if _, err := io.Copy(io.Discard, conn); errors.As(err, &timeout) && timeout.Timeout() {
+		t.Error("the listener waits for the rest")
+	}
+}

@@ -1,0 +1,243 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/internal/net/socket"
+)
+
+// dialTimeout covers connecting, TLS and the hellos.
+const dialTimeout = 3 * time.Second
+
+// Endpoint is one store's presence on a port. Outside the greeting lane it talks
+// only to stores of its own cluster that its gate admits.
+type Endpoint struct {
+	port  *Port
+	store uint64
+	addr  string
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+
+	mu       sync.RWMutex
+	cluster  string
+	handlers map[Lane]func(*Conn)
+	packets  func([]byte)
+	seal     *seal
+	addrs    map[uint64]string
+	gate     Gate
+	admitted map[*Conn]bool
+	resolved map[string]*resolution
+}
+
+// Attach makes the port answer for a store, which others reach at addr.
+func (p *Port) Attach(store uint64, addr string) *Endpoint {
+	e := &Endpoint{
+		port: p, store: store, addr: addr,
+		handlers: map[Lane]func(*Conn){},
+		addrs:    map[uint64]string{store: addr},
+		admitted: map[*Conn]bool{},
+		resolved: map[string]*resolution{},
+	}
+	e.ctx, e.cancel = context.WithCancel(p.ctx)
+	p.endpoint.Store(e)
+	return e
+}
+
+// Close drops every connection, and returns when every handler has.
+func (e *Endpoint) Close() {
+	e.port.endpoint.CompareAndSwap(e, nil)
+	e.mu.Lock()
+	e.cancel()
+	e.mu.Unlock()
+	e.wg.Wait()
+}
+
+// spawn runs fn in a goroutine that Close waits for, unless it is too late.
+func (e *Endpoint) spawn(fn func()) bool {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if e.ctx.Err() != nil {
+		return false
+	}
+	e.wg.Go(fn)
+	return true
+}
+
+// Store returns the ID of the endpoint's store.
+func (e *Endpoint) Store() uint64 { return e.store }
+
+// Addr returns the advertised address.
+func (e *Endpoint) Addr() string { return e.addr }
+
+// SetCluster opens the lanes to the stores of a cluster.
+func (e *Endpoint) SetCluster(id string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.cluster = id
+}
+
+// Handle serves a lane. Each connection gets a goroutine, and is closed when
+// handler returns.
+func (e *Endpoint) Handle(lane Lane, handler func(*Conn)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.handlers[lane] = handler
+}
+
+// SetAddrOf says where a store is. Hellos do so too, and the last word counts.
+func (e *Endpoint) SetAddrOf(store uint64, addr string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.addrs[store] = addr
+}
+
+// AddrOf returns where a store is, or "".
+func (e *Endpoint) AddrOf(store uint64) string {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.addrs[store]
+}
+
+func (e *Endpoint) hello(lane Lane) *Hello {
+	e.mu.RLock()
+	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr}, e.gate
+	e.mu.RUnlock()
+	if gate != nil {
+		hello.Credentials = gate.Credentials()
+	}
+	return hello
+}
+
+// accept answers the hello of a connection whose magic has been read.
+func (e *Endpoint) accept(c *Conn) error {
+	var err error
+	if c.Peer, err = readHello(c); err != nil {
+		if errors.As(err, new(versionError)) {
+			writeHello(c, new(Hello)) // so that the peer can report our version
+		}
+		return err
+	}
+	e.mu.RLock()
+	handler := e.handlers[c.Peer.Lane]
+	e.mu.RUnlock()
+	reply := e.hello(c.Peer.Lane)
+	if err = e.admit(c.Peer.Lane, c); err == nil && handler == nil {
+		err = fmt.Errorf("nothing serves lane %v", c.Peer.Lane)
+	}
+	if err != nil {
+		reply.Refusal = err.Error()
+	}
+	if err := errors.Join(err, writeHello(c, reply)); err != nil {
+		e.release(c)
+		return err
+	}
+	e.hold(c)
+	if !e.spawn(func() { defer c.Close(); handler(c) }) {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// hold ends a connection's opening, and ties its life to the endpoint's.
+func (e *Endpoint) hold(c *Conn) {
+	c.raw.SetDeadline(time.Time{})
+	stop := context.AfterFunc(e.ctx, func() { c.raw.Close() })
+	c.forget = func() { stop(); e.release(c) }
+}
+
+// Dial connects to a store at addr, or to whichever is there if store is 0.
+func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := socket.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	out := socket.Wrap(raw)
+	c := &Conn{Conn: out, raw: raw, out: out}
+	if e.port.certs != nil {
+		c.Conn = tls.Client(out, e.port.certs.Peer())
+	}
+	keep := context.AfterFunc(ctx, func() { raw.Close() })
+	err = e.introduce(c, lane, store)
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		e.release(c)
+		return nil, fmt.Errorf("dial %s: %w", addr, err)
+	}
+	e.hold(c)
+	return c, nil
+}
+
+func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
+	hello := e.hello(lane)
+	hello.To = store
+	if err := writeHello(c, hello); err != nil {
+		return err
+	}
+	head := make([]byte, len(magic))
+	if _, err := io.ReadFull(c, head); err != nil {
+		return fmt.Errorf("no hello (are both ends secure, or both insecure?): %w", err)
+	}
+	if string(head) != magic {
+		return errors.New("not a Seam node")
+	}
+	if c.Peer, err = readHello(c); err != nil {
+		return err
+	}
+	if c.Peer.Refusal != "" {
+		return errors.New("refused: " + c.Peer.Refusal)
+	}
+	return e.admit(lane, c)
+}
+
+// Redial connects to a store wherever it is now. While no attempt has ended it
+// starts another every so often, since TCP would wait a second and more to
+// repeat a lost SYN. The first to end decides.
+func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64) (*Conn, error) {
+	const stagger = 150 * time.Millisecond
+	type outcome struct {
+		conn *Conn
+		err  error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	for {
+		addr := e.AddrOf(store)
+		if addr == "" {
+			return nil, fmt.Errorf("no address is known for store %d", store)
+		}
+		attempts.Go(func() {
+			conn, err := e.Dial(ctx, lane, store, addr)
+			select {
+			case outcomes <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		})
+		select {
+		case first := <-outcomes:
+			return first.conn, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(stagger):
+		}
+	}
+}

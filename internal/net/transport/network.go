@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// storeIdle is how long a connection between stores outlasts its use.
+const storeIdle = 30 * time.Second
+
+// Network carries a store's batches. Snapshot data has connections of its own,
+// so that nothing else queues behind it.
+type Network struct {
+	Endpoint    *Endpoint
+	Store, Bulk *Links
+}
+
+// Store is what a Network serves.
+type Store interface {
+	Judge
+	// Receive may keep the batch.
+	Receive(*wire.Batch)
+}
+
+// NewNetwork opens the store's lanes.
+func NewNetwork(e *Endpoint, st Store) *Network {
+	deliver := func(from uint64, frame []byte) error {
+		b := new(wire.Batch)
+		if err := b.UnmarshalVT(frame); err != nil {
+			return err
+		}
+		if sender, receiver := b.Hop(); sender != from || receiver != e.store {
+			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
+		}
+		if b.Relayed && e.shuns(b) {
+			return nil
+		}
+		st.Receive(b)
+		return nil
+	}
+	e.Handle(Lane_TUNNEL, e.serveTunnel)
+	return &Network{
+		Endpoint: e,
+		Store:    (&Links{e: e, lane: Lane_STORE, idle: storeIdle, judge: st}).listen(deliver),
+		Bulk:     (&Links{e: e, lane: Lane_BULK, idle: storeIdle, judge: st}).listen(deliver),
+	}
+}
+
+// Send queues a batch for the next store on its way. It never blocks, and may drop.
+func (n *Network) Send(b *wire.Batch) {
+	if _, to := b.Hop(); b.Bulk {
+		n.Bulk.Send(to, b)
+	} else {
+		n.Store.Send(to, b)
+	}
+}

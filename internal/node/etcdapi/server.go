@@ -1,0 +1,110 @@
+// Package etcdapi serves the etcd v3 KV API on top of Seam's own client, so that
+// any node answers for any key. A revision is a Seam timestamp. docs/etcd.md
+// lists what is the same as in etcd and what is not.
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/rpc"
+)
+
+// Node is what the API must know of the node that serves it.
+type Node struct {
+	// Addr is the advertised address, by which the client knows the node.
+	Addr string
+	// TLS says whether the members' URLs are https.
+	TLS bool
+	// Budget bounds the bytes of the large calls that are being served. One response
+	// may be four times that, up to 1 GiB.
+	Budget int64
+	// IDs goes into every response, and must be cheap.
+	IDs       func() (cluster, store uint64)
+	DiskBytes func() int64
+	Members   func() []*seampb.Address
+}
+
+// Register adds the KV service to a server, and the parts of the Maintenance
+// and Cluster services that tools call before they start.
+func Register(s *rpc.Server, c *client.Client, node Node) {
+	kv := &kvServer{c: c, node: node, budget: &budget{limit: node.Budget}}
+	pb.RegisterKVServer(s, kv)
+	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func() rpc.Inline { return inline{kv, c.NewBatch()} })
+	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
+	pb.RegisterClusterServer(s, &clusterServer{node: node})
+}
+
+type kvServer struct {
+	pb.UnimplementedKVServer
+	c      *client.Client
+	node   Node
+	budget *budget
+}
+
+// Compact refuses rather than pretends: old versions would still be there.
+func (*kvServer) Compact(context.Context, *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "seam: history is dropped by age, not by request; see the history.keep setting")
+}
+
+// raftTerm stands in for what each range has its own of. Clients expect a term
+// to be positive and never to fall.
+const raftTerm = 1
+
+func (n Node) header(revision int64) *pb.ResponseHeader {
+	cluster, store := n.IDs()
+	return &pb.ResponseHeader{ClusterId: cluster, MemberId: store, Revision: revision, RaftTerm: raftTerm}
+}
+
+func keyValueOf(item client.Item) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{
+		Key: item.Key, Value: item.Value,
+		CreateRevision: item.Created, ModRevision: item.Modified, Version: item.Version,
+	}
+}
+
+// foundIn returns the item of a result, or nil.
+func foundIn(r client.Result) *mvccpb.KeyValue {
+	if !r.Found {
+		return nil
+	}
+	return keyValueOf(r.Item)
+}
+
+// statusOf translates an error of the client.
+//
+// etcd's clients repeat a read that ends in Unavailable, but a write only if
+// the message is one of two that gRPC itself gives before anything is sent. So
+// Unavailable is safe for a write whose outcome is unknown.
+func statusOf(ctx context.Context, err error) error {
+	code := codes.Unavailable
+	switch {
+	case ctx.Err() != nil:
+		code = status.FromContextError(ctx.Err()).Code()
+	case errors.Is(err, client.ErrInvalid):
+		code = codes.InvalidArgument
+	case errors.Is(err, client.ErrOverloaded):
+		code = codes.ResourceExhausted
+	}
+	return status.Error(code, "seam: "+err.Error())
+}
+
+// readStatusOf is statusOf for a read. Only a revision that the caller chose can
+// be compacted or in the future; if Seam chose it, another try will do better.
+func readStatusOf(ctx context.Context, r *pb.RangeRequest, err error) error {
+	switch {
+	case r.Revision > 0 && errors.Is(err, client.ErrTooOld):
+		return rpctypes.ErrGRPCCompacted
+	case r.Revision > 0 && errors.Is(err, client.ErrFuture):
+		return rpctypes.ErrGRPCFutureRev
+	}
+	return statusOf(ctx, err)
+}

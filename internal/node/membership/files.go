@@ -1,0 +1,214 @@
+package membership
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+// Both files are a CRC-32 of the rest, one byte of version, and a message.
+const (
+	identityFile = "CLUSTER"
+	recordsFile  = "PEERS"
+	fileVersion  = 1
+	keySize      = 32
+)
+
+var (
+	errDamaged = errors.New("damaged file")
+	// ErrNewerFormat means that a file was written by a later version.
+	ErrNewerFormat = errors.New("written in a newer format than this version of Seam can read")
+)
+
+// Folder is a node's data folder.
+type Folder struct {
+	FS  vfs.FS
+	Dir string
+}
+
+// Saved is what a data folder remembers of its cluster.
+type Saved struct {
+	identity *Identity
+	records  *Records
+}
+
+// Load reads a data folder. A file that is damaged or cannot be read back counts as
+// missing: both can be heard again from peers.
+func Load(disk vfs.FS, dir string) (*Saved, error) {
+	id, records := new(Identity), new(Records)
+	for i, m := range []message{id, records} {
+		err := readFile(disk, dir, []string{identityFile, recordsFile}[i], m)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !errors.Is(err, syscall.EIO) {
+			return nil, err
+		}
+	}
+	if !id.complete() {
+		id = nil
+	} else if records.Cluster != id.Cluster {
+		records = new(Records)
+	}
+	return &Saved{identity: id, records: records}, nil
+}
+
+// Identity returns that of the folder's cluster, or nil.
+func (s *Saved) Identity() *Identity { return s.identity }
+
+// Affiliation is what the folder's store must belong to.
+func (s *Saved) Affiliation() store.Affiliation {
+	a := store.Affiliation{Cluster: s.identity.GetCluster()}
+	if !s.alone() {
+		a.History = s.identity.GetHistory()
+	}
+	return a
+}
+
+// alone reports whether the folder is that of a founder who has let nobody in. Any node
+// knows only itself for a while, if its list of peers was lost.
+func (s *Saved) alone() bool {
+	return len(s.records.Records) == 1 && s.records.Store == s.identity.GetFounder()
+}
+
+// Peers returns the addresses of the known stores that were not declared gone.
+func (s *Saved) Peers() (addrs []string) {
+	for _, r := range s.records.Records {
+		if r.Facts != nil && !r.gone() {
+			addrs = append(addrs, r.Facts.Addr)
+		}
+	}
+	return addrs
+}
+
+func (s *Saved) record(store uint64) *Record {
+	for _, r := range s.records.Records {
+		if r.Store == store {
+			return r
+		}
+	}
+	return nil
+}
+
+// Disown durably declares the store that the folder last ran to be gone, since the node
+// at addr is setting it aside. A folder that ran at another address declares nothing:
+// it may be a bad copy of a store that is well. Nor does one whose store was fenced, since
+// another process may be running that.
+func (f Folder) Disown(addr string, cause error) error {
+	saved, err := Load(f.FS, f.Dir)
+	if err != nil || Fences(cause) {
+		return err
+	}
+	own := saved.record(saved.records.Store)
+	if own == nil || own.gone() || own.Facts.GetAddr() != addr {
+		return nil
+	}
+	own.Mark = &Mark{Kind: Mark_GONE}
+	return f.Save(saved.records)
+}
+
+// Save replaces the folder's list of stores.
+func (f Folder) Save(records *Records) error { return writeFile(f.FS, f.Dir, recordsFile, records) }
+
+// Bind durably puts the folder in a cluster.
+func (f Folder) Bind(id *Identity) error { return writeFile(f.FS, f.Dir, identityFile, id) }
+
+// Store is what joining a cluster, or founding one, does to a store.
+type Store interface {
+	Affiliate(store.Affiliation) error
+	// Bootstrap durably creates the first range.
+	Bootstrap() error
+	Replicas() []*seampb.ReplicaInfo
+}
+
+// Install binds the folder to a cluster, unless saved is that identity already, and
+// then the store. It finishes a founding, even one that a crash interrupted, and
+// returns the identity that others may be told.
+func (f Folder) Install(id, saved *Identity, st Store) (*Identity, error) {
+	if !id.EqualVT(saved) {
+		if err := f.Bind(id); err != nil {
+			return nil, err
+		}
+	}
+	if err := st.Affiliate(store.Affiliation{Cluster: id.Cluster, History: id.History}); err != nil || !id.Founding {
+		return id, err
+	}
+	if len(st.Replicas()) == 0 {
+		if err := st.Bootstrap(); err != nil {
+			return nil, fmt.Errorf("creating the first range: %w", err)
+		}
+	}
+	id = id.CloneVT()
+	id.Founding = false
+	return id, f.Bind(id)
+}
+
+func (id *Identity) complete() bool { return id.GetCluster() != "" && len(id.Key) == keySize }
+
+type message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+func readFile(disk vfs.FS, dir, name string, m message) error {
+	path := disk.PathJoin(dir, name)
+	f, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err == nil {
+		err = decodeFile(data, m)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func decodeFile(data []byte, m message) error {
+	switch {
+	case len(data) < 5 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]):
+		return errDamaged
+	case data[4] > fileVersion:
+		return ErrNewerFormat
+	}
+	return m.UnmarshalVT(data[5:])
+}
+
+func encodeFile(version byte, body []byte) []byte {
+	rest := append([]byte{version}, body...)
+	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(rest)), rest...)
+}
+
+// writeFile replaces a file durably and in one step.
+func writeFile(disk vfs.FS, dir, name string, m message) error {
+	body, err := m.MarshalVT()
+	if err != nil {
+		return err
+	}
+	path := disk.PathJoin(dir, name)
+	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(encodeFile(fileVersion, body))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	folder, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

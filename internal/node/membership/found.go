@@ -1,0 +1,257 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+)
+
+// Founding a cluster takes three steps. The founder surveys every node that it
+// can reach through seeds and visitors, and gives up if any is in a cluster or is
+// sought by one. It then claims each, in order of store ID, so that of two founders
+// who share any node one waits for the other, and they cannot both be waiting. Closed
+// it records the identity, and offers it to those that it claimed.
+//
+// A seed that does not answer is absent if the network says that nothing runs
+// there, and otherwise silent: it may be a paused or cut-off member of the
+// cluster that the founder was in before it was wiped. So while any is silent,
+// most seeds must say that they are in no cluster.
+const (
+	// seedPatience is how long a founder waits for seeds that it can do without,
+	// and silentPatience for those that it cannot.
+	seedPatience   = 3 * time.Second
+	silentPatience = 8 * time.Second
+	// surveyWidth is how many nodes are greeted at once.
+	surveyWidth = 64
+	// aheadAtMost is how far a founder's clock may be ahead of every other node's.
+	aheadAtMost = 10 * time.Second
+)
+
+var (
+	// ErrInCluster means that the node is in a cluster, or has just found one.
+	ErrInCluster = errors.New("the cluster is already initialized")
+	// ErrContested means that another node began founding, and has not finished.
+	ErrContested = errors.New("another init is under way")
+	// ErrSilentSeeds means that the node's seeds may be in a cluster.
+	ErrSilentSeeds = errors.New("most --join nodes do not answer, and may be in a cluster already")
+	// ErrClockAhead means that the founder would start the cluster's time in the future.
+	ErrClockAhead = errors.New("this node's clock is ahead of all the others")
+	// ErrSought means that the node, or one beside it, may be a wiped member of a cluster.
+	ErrSought = errors.New("these nodes may belong to a cluster already")
+)
+
+// Founding describes a cluster that has just been founded.
+type Founding struct {
+	// Nodes is how many are about to be in it.
+	Nodes int
+	// Missing are the seeds that did not answer.
+	Missing []string
+}
+
+// Found starts a new cluster. With force it takes silent seeds to be absent, and
+// minds neither that another cluster knows these addresses, nor the others' clocks.
+func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
+	m.founding.Lock()
+	defer m.founding.Unlock()
+	p, err := m.survey(ctx, force)
+	if err != nil {
+		return Founding{}, err
+	}
+	if err := p.checkClock(); err != nil && !force {
+		return Founding{}, err
+	}
+	if err := m.claimAll(ctx, p.present, force); err != nil {
+		return Founding{}, err
+	}
+	id := &Identity{Cluster: rand.Text()[:16], Key: make([]byte, keySize), Founding: true}
+	rand.Read(id.Key)
+	if first, err := m.adopt(id, 0); err != nil {
+		return Founding{}, err
+	} else if !first {
+		return Founding{}, ErrInCluster
+	}
+	m.offerAll(ctx, p.present)
+	return Founding{len(p.present), p.missing()}, nil
+}
+
+// poll is what a survey has found so far.
+type poll struct {
+	self     uint64
+	seeds    []string          // sorted and distinct
+	present  map[uint64]string // each store that was reached, this one included
+	answered map[string]uint64 // the store at each address that answered
+	silent   map[string]bool   // the others that have ever seemed to be occupied
+	leads    []time.Duration   // of this node's clock over each other's, or a little less
+	taken    bool              // some node that answered is in a cluster
+}
+
+func (p *poll) missing() []string {
+	return slices.DeleteFunc(slices.Clone(p.seeds), func(addr string) bool { return p.answered[addr] != 0 })
+}
+
+// doubt returns an error if the seeds that did not answer may hide a cluster.
+func (p *poll) doubt() error {
+	stores := map[uint64]bool{p.self: true} // one may have several addresses
+	for _, addr := range p.seeds {
+		if store := p.answered[addr]; store != 0 {
+			stores[store] = true
+		}
+	}
+	missing := p.missing()
+	if len(stores) > len(missing) || !slices.ContainsFunc(missing, func(addr string) bool { return p.silent[addr] }) {
+		return nil
+	}
+	return fmt.Errorf("%w (%s)", ErrSilentSeeds, strings.Join(missing, ", "))
+}
+
+// checkClock stands in for the vote on the time, which the founder's store cannot hold
+// before it has given out its first timestamps.
+func (p *poll) checkClock() error {
+	if len(p.leads) == 0 || slices.Min(p.leads) <= aheadAtMost {
+		return nil
+	}
+	return fmt.Errorf("%w, by %v: set it right, or run init on another node", ErrClockAhead, slices.Min(p.leads).Round(time.Second))
+}
+
+// isAbsent reports whether a greeting failed because no node runs at the address:
+// there is no such host, its port is closed, or a proxy there has nothing behind it.
+func isAbsent(err error) bool {
+	if dns, ok := errors.AsType[*net.DNSError](err); ok {
+		return dns.IsNotFound
+	}
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, io.EOF)
+}
+
+func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
+	p := &poll{
+		self: m.self.store, seeds: m.standing.self.Seeds,
+		present:  map[uint64]string{m.self.store: m.self.addr},
+		answered: map[string]uint64{m.self.addr: m.self.store}, silent: map[string]bool{},
+	}
+	for began := time.Now(); m.identity.Load() == nil; {
+		m.mu.Lock()
+		addrs := m.standing.contacts(time.Now())
+		m.mu.Unlock()
+		if m.canvass(ctx, addrs, p); p.taken {
+			break
+		}
+		var doubt error
+		patience := seedPatience
+		if !force {
+			if doubt = p.doubt(); doubt != nil {
+				patience = silentPatience
+			}
+		}
+		waiting := len(p.missing()) > 0 && time.Since(began) < patience
+		if !waiting && time.Since(m.started) >= noticeTime && m.identity.Load() == nil {
+			return p, cmp.Or(ctx.Err(), doubt)
+		}
+		if !sleep.For(ctx, tick/4) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, ErrInCluster
+}
+
+// canvass greets those of addrs that have not answered yet, their contacts, and so on.
+func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
+	var (
+		mu    sync.Mutex
+		wg    sync.WaitGroup
+		tried = map[string]bool{}
+		slots = make(chan struct{}, surveyWidth)
+		visit func(addrs []string) // the caller holds mu
+	)
+	visit = func(addrs []string) {
+		for _, addr := range addrs {
+			if tried[addr] || p.answered[addr] != 0 {
+				continue
+			}
+			tried[addr] = true
+			wg.Go(func() {
+				slots <- struct{}{}
+				asked := time.Now()
+				peer, w, err := m.greet(ctx, addr, new(Greeting))
+				<-slots
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					p.answered[addr], p.present[peer.Store] = peer.Store, addr
+					p.taken = p.taken || w.Identity != nil
+					if peer.Store != p.self {
+						p.leads = append(p.leads, asked.Sub(time.Unix(0, w.Wall)))
+					}
+					visit(w.Contacts)
+				} else if !isAbsent(err) {
+					p.silent[addr] = true
+				}
+			})
+		}
+	}
+	mu.Lock()
+	visit(addrs)
+	mu.Unlock()
+	wg.Wait()
+}
+
+func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, force bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, claimTerm/2, ErrContested)
+	defer cancel()
+	for _, store := range slices.Sorted(maps.Keys(present)) {
+		for {
+			w := m.claim(ctx, store, present[store])
+			if granted, err := w.Grants(force); err != nil {
+				return err
+			} else if granted {
+				break
+			}
+			if !sleep.For(ctx, tick/4) {
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// claim returns a node's answer to the founder. One that has died since the survey
+// does not hold it up.
+func (m *Membership) claim(ctx context.Context, store uint64, addr string) *Welcome {
+	g := &Greeting{Claim: true}
+	if store == m.self.store || m.identity.Load() != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.standing.Welcome(m.standing.Peer(), g, time.Now())
+	}
+	if _, w, err := m.greet(ctx, addr, g); err == nil {
+		return w
+	}
+	return &Welcome{ClaimGranted: true}
+}
+
+// offerAll tells the claimed nodes of the cluster, as their own seeds might not.
+func (m *Membership) offerAll(ctx context.Context, present map[uint64]string) {
+	ctx, cancel := context.WithTimeout(ctx, seedPatience)
+	defer cancel()
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, surveyWidth)
+	for _, addr := range present {
+		slots <- struct{}{}
+		wg.Go(func() {
+			m.meet(ctx, addr)
+			<-slots
+		})
+	}
+	wg.Wait()
+}

@@ -1,0 +1,87 @@
+package membership
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/net/transport/proxytest"
+)
+
+// A Kubernetes service leads to any pod, the caller included.
+func TestJoinNameThatLedToTheNodeItselfIsDialedAgain(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 3)
+	first, late, moved := form(hosts[:1])[0], hosts[1], hosts[2]
+	service := proxytest.Start(t, late.addr)
+	name := &host{addr: service.Addr()}
+	late.start(name)
+	time.Sleep(3 * tick)
+	service.SetTarget(first.addr)
+	allLive(hosts[:2])
+
+	// Both move, so that neither has the other's address.
+	elsewhere := newHosts(t, 1)[0]
+	for from, to := range map[*host]*host{first: elsewhere, late: moved} {
+		from.kill()
+		to.store, to.incarnation, to.disk = from.store, from.incarnation, from.disk
+	}
+	service.SetTarget(moved.addr)
+	moved.start(name)
+	elsewhere.start()
+	time.Sleep(3 * tick)
+	service.SetTarget(elsewhere.addr)
+	allLive([]*host{moved, elsewhere})
+}
+
+func TestWipedSeedsRejoinThoughInitIsRun(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 4)
+	seeds := hosts[:2]
+	for _, h := range hosts {
+		h.start(seeds...)
+	}
+	if _, err := hosts[0].Found(t.Context(), false); err != nil {
+		t.Fatal(err)
+	}
+	allLive(hosts)
+	for _, h := range seeds {
+		h.wipe()
+	}
+	for _, h := range seeds {
+		h.start(seeds...)
+	}
+	if _, err := seeds[0].Found(t.Context(), false); !errors.Is(err, ErrInCluster) {
+		t.Fatalf("init: %v", err)
+	}
+	allLive(hosts)
+}
+
+func TestStoreThatIsDeclaredGoneAsItRunsIsCutOff(t *testing.T) {
+	t.Parallel()
+	hosts := form(newHosts(t, 2))
+	ended := make(chan struct{})
+	hosts[0].cfg.Endpoint.Handle(transport.Lane_STORE, func(c *transport.Conn) {
+		c.Read(make([]byte, 1))
+		close(ended)
+	})
+	c, err := hosts[1].cfg.Endpoint.Dial(t.Context(), transport.Lane_STORE, hosts[0].store, hosts[0].addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	hosts[1].mu.Lock() // so that it does not hang up by itself
+	err = hosts[0].Mark(hosts[1].store, Mark_GONE)
+	select {
+	case <-ended:
+	case <-time.After(30 * time.Second):
+		err = errors.New("its connection is still open")
+	}
+	if hosts[1].mu.Unlock(); err != nil {
+		t.Fatal(err)
+	}
+	agree(hosts[:1], "the mark", hosts[1].store, has(placement.Gone))
+	eventually(t, "it to be told", func() bool { return len(hosts[1].Fenced()) > 0 })
+}

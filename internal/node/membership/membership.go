@@ -1,0 +1,304 @@
+// Package membership tells a node which cluster it is in, and what is known of
+// the other stores. It has three layers, none of which costs a node more as the
+// cluster grows:
+//
+//   - Greetings find the cluster, or found it (join.go, found.go).
+//   - memberlist's SWIM says which stores answer, and nothing else (detector.go).
+//   - News spreads routes and stores' records between a few neighbors (news.go).
+//
+// All of that is hints. The decisions that cannot be undone are Standing's: which
+// cluster a node is in, which process speaks for a store, and which stores are gone
+// (standing.go, lobby.go, tenure.go).
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/transport"
+)
+
+// tick is how often a node looks at itself and at who is missing.
+const tick = 200 * time.Millisecond
+
+// Config is what a Membership needs.
+type Config struct {
+	// FS and Dir are the data folder, and Saved is what Load found there.
+	FS    vfs.FS
+	Dir   string
+	Saved *Saved
+
+	Endpoint  *transport.Endpoint
+	Directory *directory.Table
+	// Self's store and address are the Endpoint's.
+	Self      Self
+	DeadAfter time.Duration
+	// Facts describes this store as it is now, with its Usage. Membership fills in
+	// the version, the address, and what it knows of UDP.
+	Facts  func() *Facts
+	Store  Store
+	Logger *slog.Logger
+}
+
+// Membership is one store's part in its cluster.
+type Membership struct {
+	cfg     Config
+	self    place
+	started time.Time
+	run     uint64 // names this run's positions in cursors
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+
+	view     atomic.Pointer[View]
+	identity atomic.Pointer[Identity] // nil outside a cluster
+	detector atomic.Pointer[detector] // likewise
+	joined   chan struct{}
+	fenced   chan error
+	fence    sync.Once
+	// These are warnings that would otherwise be logged at every greeting.
+	declined, estranged sync.Once
+	// review asks for the open connections to be checked again.
+	review  chan struct{}
+	poke    chan struct{} // asks for a refresh ahead of the tick
+	unsaved chan struct{}
+
+	// These each make one job exclusive, and are taken before mu.
+	founding, adopting, refreshing, saving sync.Mutex
+	// adopted is whether an identity is on disk. adopting guards it.
+	adopted bool
+
+	mu       sync.Mutex
+	standing *Standing
+	roster   *roster           // the standing's
+	own      *Facts            // as last published
+	pending  urgency           // of the changes that are not in the view yet
+	spread   chan struct{}     // closed when records should go out
+	seeds    map[string]uint64 // the store found at each, or 0
+	cursors  map[uint64]*Cursor
+	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
+	aliveHash uint64
+	stirredAt time.Time
+
+	// These belong to refresh.
+	publishedAt, contestedAt, spreadAt time.Time
+	routesSeen                         uint64
+	neighbors                          map[place]context.CancelFunc
+}
+
+// Start looks for the cluster, or rejoins the one that the folder is in.
+func Start(cfg Config) (*Membership, error) {
+	self := place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}
+	cfg.Self.Store, cfg.Self.Addr = self.store, self.addr
+	m := &Membership{
+		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
+		joined: make(chan struct{}), fenced: make(chan error, 1), spread: make(chan struct{}),
+		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
+		standing: NewStanding(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
+		adopted:  cfg.Saved.identity != nil,
+		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
+	}
+	m.roster = m.standing.roster
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for _, addr := range cfg.Self.Seeds {
+		m.seeds[addr] = 0
+	}
+	m.view.Store(m.roster.view(time.Now()))
+	cfg.Endpoint.SetGate(gate{m})
+	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
+	if id := cfg.Saved.identity; id != nil {
+		err := m.checkOriginal()
+		if err == nil {
+			err = m.enter(id, 0)
+		}
+		if err != nil {
+			m.Close()
+			return nil, err
+		}
+	} else {
+		m.Refresh()
+		for _, addr := range cfg.Self.Seeds {
+			m.wg.Go(func() { m.awaitCluster(addr) })
+		}
+	}
+	cfg.Endpoint.Handle(transport.Lane_GREETING, m.welcome)
+	m.wg.Go(m.maintain)
+	m.wg.Go(m.keepSaved)
+	m.wg.Go(m.keepReviewed)
+	return m, nil
+}
+
+// Close stops without a word to the others, and closes the endpoint. The last
+// view stays readable.
+func (m *Membership) Close() {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.cfg.Endpoint.Close()
+	m.wg.Wait()
+	m.adopting.Lock() // an adoption under way may yet start a detector
+	defer m.adopting.Unlock()
+	if d := m.detector.Load(); d != nil {
+		d.close()
+	}
+}
+
+// Leave tells the others that this node is about to stop, to save them finding out.
+func (m *Membership) Leave() {
+	if d := m.detector.Load(); d != nil {
+		d.leave()
+	}
+}
+
+// View returns the latest picture of the cluster.
+func (m *Membership) View() *View { return m.view.Load() }
+
+// ClusterID names the cluster, or is "" while the node is in none.
+func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
+
+// Fenced delivers the reason if this store turns out to be gone, ousted or outlived. Its
+// ranges may have gone on without it, so it must never take part again.
+func (m *Membership) Fenced() <-chan error { return m.fenced }
+
+// Mark records an operator's word about a store, durably, and spreads it.
+func (m *Membership) Mark(store uint64, kind Mark_Kind) error {
+	m.mu.Lock()
+	old := m.standing.record(store).Mark
+	m.mu.Unlock()
+	if old.GetKind() != kind {
+		m.hear([]*Record{{Store: store, Mark: &Mark{Kind: kind, Version: after(old.GetVersion())}}})
+	}
+	defer m.Refresh()
+	return m.save()
+}
+
+// after returns a version above old. The clock only makes it likely that no other is higher.
+func after(old int64) int64 { return max(old+1, time.Now().UnixNano()) }
+
+// hear takes in records from any source.
+func (m *Membership) hear(records []*Record) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range records {
+		change := m.standing.hear(r)
+		if change == unchanged {
+			continue
+		}
+		known := m.roster.entries[r.Store]
+		if known.Facts != nil && r.Store != m.self.store {
+			m.cfg.Endpoint.SetAddrOf(r.Store, known.Facts.Addr)
+		}
+		if change == urgent {
+			m.spreadRecords()
+			m.noteStanding()
+		}
+		if r.Facts.GetAddr() == m.self.addr && r.Facts != m.own {
+			change = urgent // to be contradicted
+		}
+		m.changed(change)
+	}
+}
+
+// followUp spreads whatever the roster has learned since a position, and reports whether
+// there was anything. The caller holds mu.
+func (m *Membership) followUp(position uint64) bool {
+	news := m.roster.position != position
+	if news {
+		m.spreadRecords()
+		m.noteStanding()
+		m.changed(urgent)
+	}
+	return news
+}
+
+// noteStanding follows a change to who is in the cluster. The caller holds mu.
+func (m *Membership) noteStanding() {
+	signal(m.unsaved)
+	signal(m.review)
+	if err := m.standing.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOutlived) {
+		m.fence.Do(func() { m.fenced <- err })
+	}
+}
+
+// changed notes that the view is out of date. The caller holds mu.
+func (m *Membership) changed(change urgency) {
+	if m.pending = max(m.pending, change); change == urgent {
+		signal(m.poke)
+	}
+}
+
+// spreadRecords wakes the senders of news. The caller holds mu.
+func (m *Membership) spreadRecords() {
+	close(m.spread)
+	m.spread = make(chan struct{})
+}
+
+func (m *Membership) keepSaved() {
+	for {
+		select {
+		case <-m.unsaved:
+		case <-m.ctx.Done():
+			return
+		}
+		pause := tick + time.Duration(len(m.View().Members))*5*time.Millisecond
+		if err := m.save(); err != nil {
+			m.cfg.Logger.Warn("cannot save the list of peers", "err", err)
+			signal(m.unsaved)
+			pause = 5 * time.Second
+		}
+		sleep.For(m.ctx, pause)
+	}
+}
+
+func (m *Membership) save() error { return m.saveIf(func() bool { return true }) }
+
+// saveVital returns once the folder holds what others are about to rely on.
+func (m *Membership) saveVital() error {
+	m.mu.Lock()
+	needed := m.standing.MustSave()
+	m.mu.Unlock()
+	if !needed {
+		return nil
+	}
+	return m.saveIf(m.standing.MustSave)
+}
+
+func (m *Membership) saveIf(needed func() bool) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.mu.Lock()
+	records, saved := m.standing.Unsaved()
+	wanted, vital := records != nil && needed(), m.standing.MustSave()
+	m.mu.Unlock()
+	if !wanted {
+		return nil
+	}
+	if err := m.folder().Save(records); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if saved(); vital {
+		m.changed(urgent)
+	}
+	return nil
+}
+
+func (m *Membership) folder() Folder { return Folder{m.cfg.FS, m.cfg.Dir} }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,141 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// Pauses that grow with the cluster, so that the work for each node does not.
+const (
+	// usagePause is between two reports of one store's usage. Every node hears
+	// every report: some 70 a second at most, whatever the cluster's size.
+	usagePause = 15 * time.Millisecond
+	// A report that others should act on goes so many times sooner.
+	startledSooner = 5
+	// leisurePause is between two rounds of passing such reports on.
+	leisurePause = 2 * time.Millisecond
+	// mendPause is before exchanging the failure detector's whole state.
+	mendPause = 5 * time.Millisecond
+	// viewPause is between two views, however urgent the changes.
+	viewPause = time.Millisecond
+)
+
+func (m *Membership) maintain() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.seekMissing()
+		case <-m.poke:
+		case <-m.ctx.Done():
+			return
+		}
+		m.Refresh()
+		sleep.For(m.ctx, time.Duration(len(m.View().Members))*viewPause)
+	}
+}
+
+// Refresh publishes this store's facts and brings the view up to date, which
+// would otherwise happen within a fraction of a second.
+func (m *Membership) Refresh() {
+	m.refreshing.Lock()
+	defer m.refreshing.Unlock()
+	now := time.Now()
+	m.publish(now)
+	routes, next := m.cfg.Directory.Changes(m.routesSeen, 0)
+	m.routesSeen = next
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.standing.Notice(routes) {
+		m.pending = urgent
+		signal(m.unsaved)
+	}
+	old := m.View()
+	expired := old != nil && !old.expires.IsZero() && now.After(old.expires)
+	due := m.pending == atLeisure && now.Sub(m.spreadAt) >= time.Duration(len(m.roster.entries))*leisurePause
+	if m.pending != urgent && !expired && !due || m.ctx.Err() != nil {
+		return
+	}
+	view := m.roster.view(now)
+	m.view.Store(view)
+	m.pending, m.spreadAt = unchanged, now
+	m.spreadRecords()
+	m.keepNeighbors()
+	if old != nil {
+		m.logChanges(old, view)
+	}
+}
+
+// publish gives this store's facts a new version, if they have changed enough or
+// if a rumor has a higher one.
+func (m *Membership) publish(now time.Time) {
+	facts := m.cfg.Facts()
+	if d := m.detector.Load(); d != nil {
+		facts.Usage.NeedsTcp = d.needsTCP()
+	}
+
+	m.mu.Lock()
+	own, rival := m.own, m.roster.rival
+	m.standing.locate(facts)
+	pause := time.Duration(len(m.roster.entries)) * usagePause
+	if own != nil && startles(facts.Usage, own.Usage) {
+		pause /= startledSooner
+	}
+	rested := now.Sub(m.publishedAt) >= pause
+	// Pausing between contradictions keeps two nodes with one address from flooding the rest.
+	contested := own != nil && rival > own.Version && now.Sub(m.contestedAt) >= tick
+	if contested {
+		m.contestedAt = now
+		m.cfg.Logger.Warn("contradicting a rumor about this store or its address; if this repeats, another node shares one of them")
+	}
+	fresh := own == nil || contested || !sameButForUsage(facts, own) || rested && differs(facts.Usage, own.Usage)
+	if fresh {
+		facts.Version = after(rival)
+		m.own, m.publishedAt = facts, now
+	}
+	m.mu.Unlock()
+	if fresh {
+		m.hear([]*Record{{Store: m.self.store, Facts: facts}})
+	}
+}
+
+// startles reports whether a peer has been missed or found, a trouble has begun or ended,
+// or the replicas have doubled or halved, as they do only while a cluster grows.
+func startles(now, was *Usage) bool {
+	return len(now.Troubles) != len(was.Troubles) || now.Stalled != was.Stalled ||
+		!slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
+}
+
+// differs ignores a change of load within a twentieth, of delay within a quarter and a
+// few milliseconds, of data within a fiftieth, and of room within a hundredth of the disk.
+func differs(now, was *Usage) bool {
+	now = now.CloneVT()
+	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
+		now.Load = was.Load
+	}
+	if high := max(now.DelayMicros, was.DelayMicros); high-min(now.DelayMicros, was.DelayMicros) <= high/4+2000 {
+		now.DelayMicros = was.DelayMicros
+	}
+	if high := max(now.DataBytes, was.DataBytes); high-min(now.DataBytes, was.DataBytes) <= high/50 {
+		now.DataBytes = was.DataBytes
+	}
+	if max(now.FreeBytes-was.FreeBytes, was.FreeBytes-now.FreeBytes) <= now.DiskBytes/100 {
+		now.FreeBytes = was.FreeBytes
+	}
+	return !now.EqualVT(was)
+}
+
+// logChanges reports stores that fall silent and what becomes of them.
+func (m *Membership) logChanges(old, view *View) {
+	words := map[placement.Status]string{placement.Live: "live", placement.Silent: "silent", placement.Dead: "dead", placement.Gone: "gone"}
+	for _, member := range view.Members {
+		if was, known := old.Member(member.Store); known && was.Status != member.Status {
+			m.cfg.Logger.Info("a peer is now "+words[member.Status], "peer", member.Store, "addr", member.Facts.GetAddr())
+		}
+	}
+}

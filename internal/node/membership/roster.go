@@ -1,0 +1,289 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// roster is all that a node has heard about stores. It is pure, and Membership's
+// lock guards it. Merging records is commutative and idempotent, and a record is
+// never changed once it is in the roster.
+type roster struct {
+	self      place
+	deadAfter time.Duration
+	entries   map[uint64]*entry
+	// alive is the failure detector's opinion. A store that has moved can be
+	// there under both addresses for a while.
+	alive map[place]bool
+	// position counts the changes to records.
+	position uint64
+	// saved is the position up to which they are on disk.
+	saved uint64
+	// rival is the highest version of any facts about our store or our address.
+	rival int64
+}
+
+// place is a store at an address.
+type place struct {
+	store uint64
+	addr  string
+}
+
+type entry struct {
+	*Record
+	position uint64
+	// goneAt is the position at which the store was heard to be gone.
+	goneAt uint64
+	// silentSince is zero while the store is live, and not missed.
+	silentSince time.Time
+	// rumored is set for its first moments of silence, while only the failure detector says so.
+	rumored bool
+	// met is set once the store has been live since this node started.
+	met bool
+	// absent is set while it is lost or missed, by anyone's account. Its own account
+	// of others counts again from credibleAt.
+	absent     bool
+	credibleAt time.Time
+}
+
+// Stores that were cut off return with the news that all others are lost.
+const (
+	// credibleAfter is long enough for one to have found its peers again, and said so.
+	credibleAfter = 5 * time.Second
+	// refutedWithin is long enough for a live store to answer a rumor of its death.
+	refutedWithin = 2 * time.Second
+)
+
+// urgency says how soon a change must spread.
+type urgency int
+
+const (
+	unchanged urgency = iota
+	atLeisure
+	urgent
+)
+
+func newRoster(self place, deadAfter time.Duration) *roster {
+	return &roster{self: self, deadAfter: deadAfter, entries: map[uint64]*entry{}, alive: map[place]bool{}}
+}
+
+// mention makes sure that a store has an entry, so that one known only by its ID
+// still turns silent and then dead, and all rosters come to agree. It reports whether the store was new.
+func (r *roster) mention(store uint64) bool {
+	if r.entries[store] != nil {
+		return false
+	}
+	r.position++
+	r.entries[store] = &entry{Record: &Record{Store: store}, position: r.position}
+	return true
+}
+
+// merge keeps the newer parts of a record.
+func (r *roster) merge(heard *Record) urgency {
+	if heard.Store == 0 {
+		return unchanged
+	}
+	change := unchanged
+	if r.mention(heard.Store) {
+		change = urgent
+	}
+	e := r.entries[heard.Store]
+	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure}
+	if heard.Facts.GetVersion() > e.Facts.GetVersion() {
+		merged.Facts, change = heard.Facts, max(change, atLeisure)
+		if !sameButForUsage(heard.Facts, e.Facts) {
+			change = urgent
+		}
+		if e.Store == r.self.store || heard.Facts.Addr == r.self.addr {
+			r.rival = max(r.rival, heard.Facts.Version)
+		}
+	}
+	if heard.Mark.overrides(e.Mark) {
+		merged.Mark, change = heard.Mark, urgent
+	}
+	if heard.Tenure.supersedes(e.Tenure) {
+		merged.Tenure, change = heard.Tenure, urgent
+	}
+	if change != unchanged {
+		r.position++
+		if merged.gone() && !e.gone() {
+			e.goneAt = r.position
+		}
+		e.Record, e.position = merged, r.position
+	}
+	return change
+}
+
+func sameButForUsage(a, b *Facts) bool {
+	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
+		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full
+}
+
+func (m *Mark) overrides(old *Mark) bool {
+	for _, final := range []Mark_Kind{Mark_GONE, Mark_RETIRED} {
+		if is, was := m.GetKind() == final, old.GetKind() == final; is != was {
+			return is
+		}
+	}
+	return cmp.Or(cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
+}
+
+func (r *Record) gone() bool { return r.Mark.GetKind() == Mark_GONE }
+
+// changes returns the records that changed after a position.
+func (r *roster) changes(since uint64) (records []*Record) {
+	if since == r.position {
+		return nil
+	}
+	for _, e := range r.entries {
+		if e.position > since {
+			records = append(records, e.Record)
+		}
+	}
+	return records
+}
+
+// Member is one store in a View.
+type Member struct {
+	Store uint64
+	// Facts is nil for a store that is known only by its ID.
+	Facts   *Facts
+	Status  placement.Status
+	Leaving bool
+	// Unusable is set if the failure detector hears the store, and its peers miss it.
+	Unusable bool
+	// Displaced is a hint that the store was wiped: a new one has its address.
+	Displaced bool
+}
+
+// Address says where clients find the store.
+func (m Member) Address() *seampb.Address {
+	return &seampb.Address{Store: m.Store, Addr: m.Facts.GetAddr(), Zone: m.Facts.GetZone(), Live: m.Status == placement.Live}
+}
+
+// View is an immutable picture of the cluster.
+type View struct {
+	// Members are in order of ID.
+	Members []Member
+	Cluster *placement.Cluster
+	// expires is when time alone will next change it, or zero.
+	expires time.Time
+}
+
+// Member returns a store's entry, if it has one.
+func (v *View) Member(store uint64) (Member, bool) {
+	i, ok := slices.BinarySearchFunc(v.Members, store, func(m Member, id uint64) int { return cmp.Compare(m.Store, id) })
+	if !ok {
+		return Member{}, false
+	}
+	return v.Members[i], true
+}
+
+func (r *roster) live(e *entry) bool {
+	return e.Store == r.self.store || e.Facts != nil && r.alive[place{e.Store, e.Facts.Addr}]
+}
+
+// missed returns the stores that cannot be used, by this store's own
+// account or by that of two witnesses. One alone may itself be the one cut off.
+func (r *roster) missed(witness func(*entry) bool) map[uint64]bool {
+	once, missed := map[uint64]bool{}, map[uint64]bool{}
+	for _, e := range r.entries {
+		own := e.Store == r.self.store
+		for _, store := range e.Facts.GetUsage().GetMissed() {
+			if store != r.self.store && (own || witness(e)) {
+				missed[store], once[store] = once[store] || own, true
+			}
+		}
+	}
+	return missed
+}
+
+// credible returns a test for the witnesses that have not lately been absent themselves.
+func (r *roster) credible(now time.Time, v *View) func(*entry) bool {
+	accused := r.missed(r.live)
+	for _, e := range r.entries {
+		absent := !r.live(e) || accused[e.Store]
+		if e.absent && !absent {
+			e.credibleAt = now.Add(credibleAfter)
+		}
+		if e.absent = absent; now.Before(e.credibleAt) && len(e.Facts.GetUsage().GetMissed()) > 0 {
+			v.expireBy(e.credibleAt)
+		}
+	}
+	return func(e *entry) bool { return !e.absent && !now.Before(e.credibleAt) }
+}
+
+func (v *View) expireBy(at time.Time) {
+	if v.expires.IsZero() || at.Before(v.expires) {
+		v.expires = at
+	}
+}
+
+// view judges every store as of now. One that is missed is silent, and in time dead,
+// whatever the failure detector says.
+//
+// A store is Gone only once its mark is on disk: what ranges do without it must not
+// outlive the knowledge that keeps it out.
+//
+// Being displaced is worked out afresh each time, never recorded: only a running
+// store raises its version, so it wins in the end, even when it is an old disk that
+// has come back. And only a store that this run has met displaces another: the saved
+// records may be from an old copy of the disk.
+func (r *roster) view(now time.Time) *View {
+	holders := make(map[string]int64, len(r.entries))
+	for _, e := range r.entries {
+		e.met = e.met || r.live(e)
+		if f := e.Facts; f != nil && !f.Moved && e.met {
+			holders[f.Addr] = max(holders[f.Addr], f.Version)
+		}
+	}
+	v := &View{Members: make([]Member, 0, len(r.entries))}
+	missed := r.missed(r.credible(now, v))
+	for _, e := range r.entries {
+		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
+		m.Unusable = r.live(e) && missed[e.Store]
+		if r.live(e) && !missed[e.Store] {
+			e.silentSince = time.Time{}
+		} else if e.silentSince.IsZero() {
+			e.silentSince, e.rumored = now, e.met
+		}
+		e.rumored = e.rumored && !missed[e.Store] && now.Before(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
+		switch death := e.silentSince.Add(r.deadAfter); {
+		case e.gone() && e.goneAt <= r.saved:
+			m.Status = placement.Gone
+		case e.Mark.GetKind() == Mark_RETIRED:
+			m.Status, m.Leaving = placement.Gone, true
+		case e.gone(), e.Store != r.self.store && e.Facts != nil && holders[e.Facts.Addr] > e.Facts.Version:
+			m.Status, m.Displaced = placement.Dead, true
+		case e.silentSince.IsZero():
+			m.Status = placement.Live
+		case e.rumored:
+			m.Status = placement.Live
+			v.expireBy(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
+		case now.Before(death):
+			m.Status = placement.Silent
+			v.expireBy(death)
+		default:
+			m.Status = placement.Dead
+		}
+		v.Members = append(v.Members, m)
+	}
+	slices.SortFunc(v.Members, func(a, b Member) int { return cmp.Compare(a.Store, b.Store) })
+	stores := make([]placement.Store, len(v.Members))
+	for i, m := range v.Members {
+		f, u := m.Facts, m.Facts.GetUsage()
+		stores[i] = placement.Store{
+			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
+			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
+			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
+			Delay: time.Duration(u.GetDelayMicros()) * time.Microsecond, ClockFloor: u.GetClockFloor(),
+			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
+		}
+	}
+	v.Cluster = placement.NewCluster(stores)
+	return v
+}

@@ -1,0 +1,271 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+// The reasons why a store may never take part again.
+var (
+	ErrGone     = errors.New("this store was declared gone")
+	ErrOusted   = errors.New("another process, started on a copy of this data folder, has taken this store's place")
+	ErrOutlived = errors.New("this data folder is an old copy, from before its cluster had other nodes")
+)
+
+// Fences reports whether an error means that a store, though it may be intact, can have
+// no part in the cluster.
+func Fences(err error) bool {
+	return errors.Is(err, ErrGone) || errors.Is(err, ErrOusted) || errors.Is(err, ErrOutlived) || errors.Is(err, store.ErrOrphaned)
+}
+
+// Self is one process, as its store and its command line describe it.
+type Self struct {
+	Store, Incarnation, Boot uint64
+	Addr                     string
+	// Seeds is the --join list. Cluster, if set, is the only one that it may join.
+	Seeds   []string
+	Cluster string
+}
+
+// Peer is another process, as it introduces itself.
+type Peer struct {
+	Store uint64
+	// Cluster is empty if it is in none.
+	Addr, Cluster string
+	Credentials   *Credentials
+}
+
+// Standing makes every decision about who is in a cluster: which one a node joins, when
+// it may found one, and which processes it listens to. It has no clock, network or
+// lock, so the simulator runs it as Membership does.
+type Standing struct {
+	self     Self
+	saved    *Saved
+	identity *Identity // nil outside a cluster
+	roster   *roster
+	tenure   *Tenure
+	lobby    lobby
+	fenced   error
+	// vital is the roster's position at the last change that a restart must not forget.
+	vital uint64
+}
+
+// NewStanding returns that of a process which is in no cluster yet, even if its folder is.
+func NewStanding(self Self, saved *Saved, deadAfter time.Duration, now time.Time) *Standing {
+	self.Seeds = slices.Compact(slices.Sorted(slices.Values(self.Seeds)))
+	return &Standing{
+		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
+		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation},
+		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
+	}
+}
+
+// Prepare takes in what the folder remembers of a cluster, and returns the identity to
+// install. from is the store that told of the cluster, or 0.
+//
+// A founder that has let nobody in cannot tell whether it is an old copy of one that
+// has. So each of its incarnations is a history of its own, until a second node joins.
+func (s *Standing) Prepare(id *Identity, from uint64) *Identity {
+	if s.saved.records.Cluster == id.Cluster {
+		s.Hear(s.saved.records.Records...)
+		s.roster.saved = s.roster.position
+	}
+	if s.tenure.Epoch == 0 && s.fenced == nil {
+		s.succeed(new(Tenure))
+	}
+	s.meetStore(from)
+	if id.Founding || from == 0 && s.saved.alone() {
+		id = id.CloneVT()
+		id.History, id.Founder = s.self.Incarnation, s.self.Store
+	}
+	return id
+}
+
+// Enter puts the process in the cluster whose identity has been installed.
+func (s *Standing) Enter(id *Identity) { s.identity, s.vital = id, s.roster.position }
+
+// Identity returns that of the process's cluster, or nil.
+func (s *Standing) Identity() *Identity { return s.identity }
+
+// Fenced returns why the store may never take part again, or nil.
+func (s *Standing) Fenced() error { return s.fenced }
+
+// Peer is how the process introduces itself.
+func (s *Standing) Peer() Peer {
+	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure}}
+}
+
+// Hear takes in records from the process's own cluster.
+func (s *Standing) Hear(records ...*Record) {
+	for _, r := range records {
+		s.hear(r)
+	}
+}
+
+func (s *Standing) hear(r *Record) urgency {
+	was := s.record(r.Store)
+	change := s.roster.merge(r)
+	now := s.record(r.Store)
+	if now.gone() != was.gone() || len(now.Tenure.GetEndedIncarnations()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
+		s.vital = s.roster.position
+	}
+	switch holder := now.Tenure; {
+	case r.Store != s.self.Store || s.fenced != nil:
+	case now.gone():
+		s.fenced = ErrGone
+	case holder.ends(s.tenure):
+		s.fenced = ErrOusted
+	case holder != nil && holder.Boot != s.self.Boot:
+		s.succeed(holder)
+	case !s.tenure.accountsFor(r.Tenure):
+		s.succeed(r.Tenure)
+		return urgent
+	}
+	return change
+}
+
+// HearOfSelf takes in what a peer knows of the process's store, if they share a history.
+func (s *Standing) HearOfSelf(p Peer, own *Record) {
+	if s.kin(p) && own.GetStore() == s.self.Store {
+		s.hear(own)
+	}
+}
+
+// locate fills in where the store is.
+func (s *Standing) locate(facts *Facts) {
+	last := s.record(s.self.Store).Facts
+	facts.Addr, facts.Moved = s.self.Addr, last != nil && (last.Moved || last.Addr != s.self.Addr)
+}
+
+// Publish makes facts the store's own, with a version above any that rivals them.
+func (s *Standing) Publish(facts *Facts, wall int64) {
+	s.locate(facts)
+	facts.Version = max(s.roster.rival+1, wall)
+	s.hear(&Record{Store: s.self.Store, Facts: facts})
+}
+
+// Notice adds the stores that routes name to the roster, and reports whether any was new.
+func (s *Standing) Notice(routes []*seampb.Route) (news bool) {
+	for _, route := range routes {
+		for _, member := range route.Range.Members {
+			news = s.roster.mention(member.Store) || news
+		}
+	}
+	return news
+}
+
+// succeed takes the tenure that follows another.
+func (s *Standing) succeed(last *Tenure) {
+	s.tenure = s.tenure.succeed(last)
+	s.roster.merge(&Record{Store: s.self.Store, Tenure: s.tenure})
+}
+
+// record returns what is known of a store, which may be nothing.
+func (s *Standing) record(store uint64) *Record {
+	if e := s.roster.entries[store]; e != nil {
+		return e.Record
+	}
+	return &Record{Store: store}
+}
+
+// meetStore notes that a store is in the cluster, though nothing else is known of it yet.
+func (s *Standing) meetStore(store uint64) {
+	if store != 0 && s.roster.mention(store) {
+		s.vital = s.roster.position
+	}
+}
+
+// kin reports whether a peer shares the process's cluster and its history.
+func (s *Standing) kin(p Peer) bool {
+	return s.identity != nil && p.Cluster == s.identity.Cluster && p.Credentials.GetHistory() == s.identity.History
+}
+
+// Admit returns an error unless the two processes may exchange more than greetings.
+func (s *Standing) Admit(p Peer) error {
+	if tenure := p.Credentials.GetTenure(); s.kin(p) && p.Store != s.self.Store && tenure.accountsFor(s.record(p.Store).Tenure) {
+		s.hear(&Record{Store: p.Store, Tenure: tenure})
+	}
+	return s.Check(p)
+}
+
+// Check is Admit, but learns nothing from the peer.
+func (s *Standing) Check(p Peer) error {
+	switch known, tenure := s.record(p.Store), p.Credentials.GetTenure(); {
+	case s.fenced != nil:
+		return s.fenced
+	case !s.kin(p):
+		return fmt.Errorf("%s and %s are in different clusters, or different histories of one", s.self.Addr, p.Addr)
+	case known.gone():
+		return fmt.Errorf("store %d was declared gone", p.Store)
+	case p.Store == s.self.Store, known.Tenure.GetBoot() != tenure.GetBoot() && known.Tenure.supersedes(tenure):
+		return fmt.Errorf("another process than the one at %s speaks for store %d", p.Addr, p.Store)
+	case !tenure.accountsFor(known.Tenure):
+		return fmt.Errorf("the process at %s has yet to learn what it succeeds as store %d", p.Addr, p.Store)
+	}
+	return nil
+}
+
+// Shuns reports whether a process is known to have no part any more. It is for one that
+// speaks through a third, which has checked its credentials.
+func (s *Standing) Shuns(store, incarnation, boot uint64) bool {
+	known := s.record(store)
+	return known.gone() || known.Tenure.ends(&Tenure{Boot: boot, Incarnation: incarnation})
+}
+
+// Outlived returns the identity to bind the folder to, if a peer proves it to be an old
+// copy: somebody let that peer into the cluster, and this disk has let in nobody.
+// The caller must then Yield.
+func (s *Standing) Outlived(p Peer) *Identity {
+	if s.identity == nil || p.Cluster != s.identity.Cluster || s.kin(p) || p.Store == s.self.Store || len(s.roster.entries) > 1 {
+		return nil
+	}
+	id := s.identity.CloneVT()
+	id.History = p.Credentials.GetHistory()
+	return id
+}
+
+// Yield ends the store's part, and leaves the way to the peer for the store that follows it.
+func (s *Standing) Yield(p Peer) {
+	s.hear(&Record{Store: p.Store, Facts: &Facts{Version: 1, Addr: p.Addr}})
+	s.fenced, s.vital = ErrOutlived, s.roster.position
+}
+
+// MustSave reports whether the folder lacks something that others are about to rely on:
+// that a store is gone, that an incarnation has ended, or that the founder has company.
+func (s *Standing) MustSave() bool { return s.identity != nil && s.roster.saved < s.vital }
+
+// Unsaved returns what the folder should hold, and what to call once it does. Outside a
+// cluster there is nothing to save.
+func (s *Standing) Unsaved() (records *Records, saved func()) {
+	if s.identity == nil {
+		return nil, nil
+	}
+	position := s.roster.position
+	return &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store}, func() { s.roster.saved = position }
+}
+
+// Records returns all that is known of the stores, in order of ID.
+func (s *Standing) Records() (records []*Record) {
+	for _, id := range slices.Sorted(maps.Keys(s.roster.entries)) {
+		records = append(records, s.roster.entries[id].Record)
+	}
+	return records
+}
+
+// SetAlive takes the failure detector's word about a store at an address.
+func (s *Standing) SetAlive(store uint64, addr string, alive bool) {
+	if alive {
+		s.roster.alive[place{store, addr}] = true
+	} else {
+		delete(s.roster.alive, place{store, addr})
+	}
+}
+
+// View judges every store as of now.
+func (s *Standing) View(now time.Time) *View { return s.roster.view(now) }

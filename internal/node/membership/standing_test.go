@@ -1,0 +1,198 @@
+package membership
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+func identityOf(cluster string) *Identity {
+	return &Identity{Cluster: cluster, Key: make([]byte, keySize), History: 1}
+}
+
+// started returns a process of cluster "c", whose folder held the given records.
+func started(store, incarnation uint64, saved ...*Record) *Standing {
+	id := identityOf("c")
+	folder := &Saved{id, &Records{Cluster: "c", Records: append(saved[:len(saved):len(saved)], &Record{Store: 98}, &Record{Store: 99})}}
+	s := NewStanding(Self{Store: store, Incarnation: incarnation, Boot: rand.Uint64() | 1}, folder, time.Minute, time.Time{})
+	s.Enter(s.Prepare(id, 0))
+	return s
+}
+
+// call has a process greet a peer and then connect to it, and reports whether it got in.
+func call(from, to *Standing) bool {
+	from.HearOfSelf(to.Peer(), to.Welcome(from.Peer(), new(Greeting), time.Time{}).Yours)
+	return from.Fenced() == nil && to.Admit(from.Peer()) == nil
+}
+
+func TestStoreThatRunsOnceIsNeverShutOut(t *testing.T) {
+	for seed := range uint64(200) {
+		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Standing{started(2, 2), started(3, 3)}
+		folders, incarnation := [][]*Record{nil}, uint64(100)
+		for range 40 {
+			// Its list of peers may be an old one, whether or not the store beside it is.
+			incarnation += uint64(rnd.IntN(2))
+			s := started(1, incarnation, folders[rnd.IntN(len(folders))]...)
+			for range rnd.IntN(3) { // it may crash before anyone has heard of it
+				if !call(s, peers[rnd.IntN(2)]) {
+					t.Fatalf("seed %d: shut out (%v)", seed, s.Fenced())
+				}
+				folders = append(folders, s.Records())
+			}
+			if rnd.IntN(3) == 0 {
+				peers[0].Hear(peers[1].Records()...)
+			}
+		}
+	}
+}
+
+func TestOneOfTwoCopiesCountsForGood(t *testing.T) {
+	for seed := range uint64(200) {
+		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Standing{started(2, 2), started(3, 3)}
+		original := started(1, 100)
+		folder := original.Records()[:rnd.IntN(2)]
+		// Half the time the copy was made with the machine's memory, and keeps the incarnation.
+		twins := []*Standing{original, started(1, 100+seed%2, folder...)}
+		for range 60 {
+			call(twins[rnd.IntN(2)], peers[rnd.IntN(2)])
+			from := rnd.IntN(2)
+			peers[1-from].Hear(peers[from].Records()...)
+		}
+		winner, loser := twins[0], twins[1]
+		if winner.Fenced() != nil {
+			winner, loser = loser, winner
+		}
+		if winner.Fenced() != nil || !errors.Is(loser.Fenced(), ErrOusted) {
+			t.Fatalf("seed %d: one has %v, and the other %v", seed, winner.Fenced(), loser.Fenced())
+		}
+		for _, peer := range peers {
+			if peer.Admit(winner.Peer()) != nil || peer.Admit(loser.Peer()) == nil || !peer.Shuns(1, loser.self.Incarnation, loser.self.Boot) {
+				t.Fatalf("seed %d: a peer does not prefer the one that is left", seed)
+			}
+		}
+	}
+}
+
+func TestEndedIncarnationStaysOutHoweverOftenItRestarts(t *testing.T) {
+	peer, original := started(2, 2), started(1, 100)
+	call(original, peer)
+	if !call(started(1, 101), peer) || !peer.MustSave() {
+		t.Fatal("the copy was not admitted, or that need not be saved")
+	}
+	peer = started(2, 2, peer.Records()...)
+	for range 10 {
+		original = started(1, 100, original.Records()...)
+	}
+	if peer.Admit(original.Peer()) == nil || call(original, peer) || !errors.Is(original.Fenced(), ErrOusted) {
+		t.Errorf("the original is back (%v)", original.Fenced())
+	}
+}
+
+func TestGoneCountsOnlyOnceItIsSaved(t *testing.T) {
+	s, other := started(1, 1), started(2, 2)
+	s.Hear(&Record{Store: 2, Mark: &Mark{Kind: Mark_GONE}})
+	if s.Admit(other.Peer()) == nil || !s.Shuns(2, 2, other.self.Boot) {
+		t.Error("a store that is gone was let in")
+	}
+	expectStatus(t, s.View(time.Now()), 2, placement.Dead)
+	_, saved := s.Unsaved()
+	saved()
+	expectStatus(t, s.View(time.Now()), 2, placement.Gone)
+	if call(other, s); !errors.Is(other.Fenced(), ErrGone) {
+		t.Errorf("it was told %v", other.Fenced())
+	}
+}
+
+func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
+	for _, c := range []struct {
+		addr  string
+		cause error
+		gone  bool
+	}{{"here", store.ErrCorrupt, true}, {"elsewhere", store.ErrCorrupt, false}, {"here", ErrOusted, false}} {
+		f := Folder{FS: vfs.NewMem()}
+		err := errors.Join(f.Bind(identityOf("c")), f.Save(&Records{Cluster: "c", Store: 1, Records: []*Record{facts(1, "here", 1)}}), f.Disown(c.addr, c.cause))
+		saved, loadErr := Load(f.FS, "")
+		if err != nil || loadErr != nil || saved.record(1).gone() != c.gone {
+			t.Errorf("%+v: got %v (%v, %v)", c, saved.record(1), err, loadErr)
+		}
+	}
+}
+
+func TestPeersOfAnotherClusterAreForgotten(t *testing.T) {
+	saved := &Saved{records: &Records{Cluster: "old", Records: []*Record{facts(7, "x", 1)}}}
+	s := NewStanding(Self{Store: 1, Incarnation: 1, Boot: 1}, saved, time.Minute, time.Time{})
+	s.Enter(s.Prepare(identityOf("c"), 2))
+	if _, known := s.View(time.Now()).Member(7); known {
+		t.Error("a store of the old cluster is in the new one's roster")
+	}
+}
+
+func TestEmptyNodeThatIsSought(t *testing.T) {
+	list := func(addrs ...string) []string { return addrs }
+	for _, c := range []struct {
+		name          string
+		own, theirs   []string
+		cluster       string
+		joins, founds bool
+	}{
+		{"all the seeds were wiped", list("b", "a"), list("a", "b"), "", true, false},
+		{"the only seed, which has no --join, was wiped", nil, list("a"), "", true, false},
+		{"a new cluster has a dead node's address", list("a", "x"), list("a", "b"), "", false, true},
+		{"it may be either", list("a"), list("a", "b"), "", false, false},
+		{"it was told this cluster", list("x"), list("a", "b"), "c", true, false},
+		{"it was told another", list("a", "b"), list("a", "b"), "d", false, false},
+	} {
+		now := time.Now()
+		s := NewStanding(Self{Store: 1, Addr: "a", Seeds: c.own, Cluster: c.cluster}, &Saved{records: new(Records)}, time.Minute, now.Add(-noticeTime))
+		joins := s.Visit(Peer{Store: 2, Cluster: "c"}, &Greeting{Identity: identityOf("c"), Seeds: c.theirs, Dialed: "a"}, now)
+		founds, err := s.Welcome(s.Peer(), &Greeting{Claim: true}, now).Grants(false)
+		if joins != c.joins || founds != c.founds {
+			t.Errorf("%s: joins is %v, and founds %v (%v)", c.name, joins, founds, err)
+		}
+	}
+}
+
+func TestNoPromiseBeforeOldPeersCouldHaveCalled(t *testing.T) {
+	began := time.Now()
+	s := NewStanding(Self{Store: 1}, &Saved{records: new(Records)}, time.Minute, began)
+	for _, age := range []time.Duration{noticeTime - 1, noticeTime} {
+		if got := s.Welcome(Peer{Store: 2}, &Greeting{Claim: true}, began.Add(age)).ClaimGranted; got != (age == noticeTime) {
+			t.Errorf("after %v: %v", age, got)
+		}
+	}
+}
+
+func TestEmptyNodeJoinsWhereMostSeedsAre(t *testing.T) {
+	c, d := identityOf("c"), identityOf("d")
+	for i, test := range []struct {
+		offers     []Offer
+		only, want string
+	}{
+		{[]Offer{{1, d}, {2, c}, {3, c}, {4, nil}}, "", "c"},
+		{[]Offer{{1, d}, {2, c}, {2, c}}, "", ""}, // two names for one node
+		{[]Offer{{1, d}, {2, c}, {3, c}}, "d", "d"},
+		{[]Offer{{2, c}}, "d", ""},
+	} {
+		if got, _ := (Self{Cluster: test.only}).Choose(test.offers); got.Identity.GetCluster() != test.want {
+			t.Errorf("case %d: chose %v", i, got)
+		}
+	}
+}
+
+func TestOnlyTheFounderBeginsAHistory(t *testing.T) {
+	for self, want := range map[uint64]uint64{1: 100, 2: 1} {
+		id := identityOf("c")
+		id.Founder = 1
+		folder := &Saved{id, &Records{Cluster: "c", Store: self, Records: []*Record{{Store: self}}}}
+		s := NewStanding(Self{Store: self, Incarnation: 100, Boot: 1}, folder, time.Minute, time.Time{})
+		if got := s.Prepare(id, 0).History; got != want {
+			t.Errorf("store %d, which knows no other, is in history %d, not %d", self, got, want)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/node/membership"
+)
+
+// Remove marks a store as leaving, as gone, or as neither.
+func (s *Server) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
+	if !isAdmin(ctx) {
+		return nil, errNotAdmin
+	}
+	members, err := s.cluster()
+	if err != nil {
+		return nil, err
+	} else if !s.withStore(func(Store) {}) {
+		return nil, errNoStore
+	}
+	m, known := members.View().Member(req.Store)
+	if !known {
+		return nil, status.Errorf(codes.NotFound, "no node has the ID %d", req.Store)
+	}
+	mark, refusal := markFor(m, req)
+	if refusal != "" {
+		return nil, status.Error(codes.FailedPrecondition, refusal)
+	}
+	if err := members.Mark(m.Store, mark); err != nil {
+		return nil, status.Errorf(codes.Internal, "recording the removal: %v", err)
+	}
+	return &seampb.RemoveResponse{}, nil
+}
+
+func markFor(m membership.Member, req *seampb.RemoveRequest) (_ membership.Mark_Kind, refusal string) {
+	gone := m.Status == placement.Gone
+	switch {
+	case req.Cancel && gone:
+		return 0, "a store that is gone cannot be brought back"
+	case req.Cancel:
+		return membership.Mark_NONE, ""
+	case req.Force && m.Status == placement.Live:
+		return 0, m.Facts.GetAddr() + " is running: remove it without --force, or stop it first"
+	case req.Force:
+		return membership.Mark_GONE, ""
+	case req.Retire && !m.Leaving && !gone:
+		return 0, "the removal was called off"
+	case req.Retire:
+		return membership.Mark_RETIRED, ""
+	}
+	return membership.Mark_LEAVING, ""
+}
+
+// writeOffLasts is time enough for an operator's mark to be made, and to spread.
+const writeOffLasts = time.Minute
+
+// writeOffs are the stores that operators are about to declare gone.
+type writeOffs struct {
+	mu    sync.Mutex
+	until map[uint64]time.Time
+}
+
+// note adds a store, unless it is 0, and returns them all.
+func (w *writeOffs) note(store uint64, now time.Time) []uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(w.until, func(_ uint64, until time.Time) bool { return now.After(until) })
+	if store != 0 {
+		if w.until == nil {
+			w.until = map[uint64]time.Time{}
+		}
+		w.until[store] = now.Add(writeOffLasts)
+	}
+	return slices.Collect(maps.Keys(w.until))
+}

@@ -1,0 +1,217 @@
+// Package server is a node's services: KV for clients, Admin for operators, and gRPC's
+// standard health and reflection. KV is also served in plain frames, to the Go client.
+package server
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/rpc"
+	"github.com/seamkv/seam/internal/node/membership"
+)
+
+// Store is what the services need of a store.
+type Store interface {
+	ID() uint64
+	Now() int64
+	Submit(reqs []*seampb.Request, to Responder)
+	Leaders() int
+	Lagging() bool
+	Hung() bool
+	Stalled() bool
+	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
+	Unrecorded() int
+	// Inspect fills in all but the address and the latencies.
+	Inspect(audit bool) (*seampb.InspectResponse, error)
+}
+
+// Responder takes responses from any goroutine, and never blocks.
+type Responder interface {
+	Respond(*seampb.Response)
+}
+
+// Config is what a Server needs.
+type Config struct {
+	// Addr is the node's advertised address.
+	Addr      string
+	Directory *directory.Table
+	// Budget bounds the memory of requests in flight, and again of those that are arriving
+	// and of unsent responses.
+	Budget int64
+	// MaxConnections bounds the clients, each of which has buffers outside Budget.
+	// Those with the certificate of a node or an admin are never turned away.
+	MaxConnections int64
+	// Insecure makes everyone an admin.
+	Insecure bool
+	// Rebuild restarts the store, which carries out the request as it opens.
+	Rebuild func(context.Context, *seampb.RecoverRequest) error
+	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
+	Relay func(*seampb.Read, *seampb.Response)
+}
+
+// Server outlives the node's stores: while there is none, it refuses requests.
+type Server struct {
+	seampb.UnimplementedKVServer
+	seampb.UnimplementedAdminServer
+
+	cfg     Config
+	rpc     *rpc.Server
+	epoch   time.Time
+	budget  budget
+	backlog atomic.Int64 // the size of all unsent responses
+	// arriving bounds the large frames that are partly read.
+	arriving *semaphore.Weighted
+	metrics  Metrics
+	readers  chan func()
+
+	// mu is held for reading during every call to the store.
+	mu      sync.RWMutex
+	store   Store
+	members atomic.Pointer[membership.Membership]
+
+	draining  atomic.Bool
+	readiness readiness
+	writeOffs writeOffs
+	// closing ends when no more requests are taken, and life when connections are dropped.
+	closing, life context.Context
+	close, drop   context.CancelFunc
+	// accepting orders the start of a connection against the end of closing.
+	accepting sync.Mutex
+	conns     sync.WaitGroup
+}
+
+// New returns a server with no store.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Budget}, readers: make(chan func())}
+	s.arriving = semaphore.NewWeighted(cfg.Budget)
+	s.closing, s.close = context.WithCancel(context.Background())
+	s.life, s.drop = context.WithCancel(context.Background())
+	s.rpc = rpc.NewServer(codec{}, cfg.Budget)
+	seampb.RegisterKVServer(s.rpc, s)
+	seampb.RegisterAdminServer(s.rpc, s)
+	grpc_health_v1.RegisterHealthServer(s.rpc, healthService{s: s})
+	registerReflection(s.rpc)
+	for range runtime.GOMAXPROCS(0) {
+		go s.read()
+	}
+	return s
+}
+
+// RPC returns the gRPC server, to add services to.
+func (s *Server) RPC() *rpc.Server { return s.rpc }
+
+// Attach starts serving from a store.
+func (s *Server) Attach(st Store, members *membership.Membership) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.store = st
+	s.members.Store(members)
+}
+
+// Detach returns once no call to the store is under way, and none can begin. The
+// last view of the cluster stays, to send clients elsewhere.
+func (s *Server) Detach() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.store = nil
+}
+
+// withStore calls fn with the store, and reports whether there was one.
+func (s *Server) withStore(fn func(Store)) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.store != nil {
+		fn(s.store)
+	}
+	return s.store != nil
+}
+
+// Stop takes no more requests, and lets those under way finish until ctx ends.
+func (s *Server) Stop(ctx context.Context) {
+	s.accepting.Lock()
+	s.close()
+	s.accepting.Unlock()
+	defer context.AfterFunc(ctx, s.drop)()
+	s.conns.Wait()
+}
+
+// Now returns the cluster's clock, or failing that the machine's.
+func (s *Server) Now() (now int64) {
+	if !s.withStore(func(st Store) { now = st.Now() }) {
+		now = time.Now().UnixNano()
+	}
+	return now
+}
+
+func (s *Server) lagging() (lagging bool) {
+	s.withStore(func(st Store) { lagging = st.Lagging() })
+	return lagging
+}
+
+func (s *Server) hung() (hung bool) {
+	s.withStore(func(st Store) { hung = st.Hung() })
+	return hung
+}
+
+// Addr returns the node's advertised address.
+func (s *Server) Addr() string { return s.cfg.Addr }
+
+var (
+	errNoStore   = status.Error(codes.Unavailable, "the node's store is not running")
+	errHung      = status.Error(codes.Unavailable, "the node's disk does not answer")
+	errNoCluster = status.Error(codes.FailedPrecondition, `the node is in no cluster yet: run "seam init", or check --join`)
+	errNotAdmin  = status.Error(codes.PermissionDenied, "this needs an admin certificate")
+)
+
+// cluster returns the node's membership, once it is in a cluster.
+func (s *Server) cluster() (*membership.Membership, error) {
+	switch m := s.members.Load(); {
+	case m == nil:
+		return nil, errNoStore
+	case m.ClusterID() == "":
+		return nil, errNoCluster
+	default:
+		return m, nil
+	}
+}
+
+func (s *Server) clusterID() string {
+	if m := s.members.Load(); m != nil {
+		return m.ClusterID()
+	}
+	return ""
+}
+
+// Ready says why the node should get no new clients, or returns nil.
+func (s *Server) Ready() error {
+	members, err := s.cluster()
+	if err != nil {
+		return err
+	}
+	stalled, unrecorded := false, 0
+	switch {
+	case !s.withStore(func(st Store) { stalled, unrecorded = st.Stalled(), st.Unrecorded() }):
+		return errNoStore
+	case stalled:
+		return errHung
+	case unrecorded > 0: // until then, the reboot of another node would stop those ranges
+		return status.Errorf(codes.Unavailable, "%d ranges have yet to record that the node restarted", unrecorded)
+	case s.Draining() || s.closing.Err() != nil:
+		return status.Error(codes.Unavailable, "the node is draining")
+	case s.cfg.Directory.Lookup(nil) == nil:
+		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
+	}
+	var self uint64
+	s.withStore(func(st Store) { self = st.ID() })
+	return s.serving(members, self)
+}

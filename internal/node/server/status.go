@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/health"
+)
+
+var nodeStates = map[placement.Status]seampb.NodeStatus_State{
+	placement.Live: seampb.NodeStatus_LIVE, placement.Silent: seampb.NodeStatus_SILENT,
+	placement.Dead: seampb.NodeStatus_DEAD, placement.Gone: seampb.NodeStatus_GONE,
+}
+
+// judge describes the cluster as a view of its stores and the directory have it.
+func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
+	nodes := make([]*health.Node, len(view.Members))
+	for i, m := range view.Members {
+		nodes[i] = describe(m)
+	}
+	return health.Judge(nodes, s.cfg.Directory, view.Cluster)
+}
+
+func describe(m membership.Member) *health.Node {
+	f, u := m.Facts, m.Facts.GetUsage()
+	node := &health.Node{Troubles: u.GetTroubles(), Stalled: u.GetStalled(), NodeStatus: &seampb.NodeStatus{
+		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
+		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
+	}}
+	if m.Status == placement.Live {
+		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
+		node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
+		node.Kept, node.KeptBytes = u.GetKept(), u.GetKeptBytes()
+	}
+	return node
+}
+
+func count[T any](all []T, ok func(T) bool) (n int) {
+	for _, each := range all {
+		if ok(each) {
+			n++
+		}
+	}
+	return n
+}
+
+// readiness remembers a judgment for a moment, since anyone may probe a node, and as often
+// as they like.
+type readiness struct {
+	mu    sync.Mutex
+	until time.Time
+	why   string
+}
+
+// serving returns an error if the ranges leave the node of no use to clients.
+func (s *Server) serving(members *membership.Membership, self uint64) error {
+	r := &s.readiness
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if began := time.Now(); began.After(r.until) {
+		r.why = health.Useless(s.judge(members.View()), self)
+		r.until = began.Add(min(100*time.Since(began), time.Second)) // so it takes a hundredth of a processor
+	}
+	if r.why != "" {
+		return status.Error(codes.Unavailable, r.why)
+	}
+	return nil
+}
+
+// Status describes the cluster as this node knows it.
+func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusResponse, error) {
+	members, err := s.cluster()
+	if err != nil {
+		return nil, err
+	}
+	resp := s.judge(members.View())
+	resp.Cluster = members.ClusterID()
+	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
+		return nil, errNoStore // its view of the cluster has stopped too
+	}
+	return resp, nil
+}
+
+// Inspect describes this node's replicas.
+func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
+	if req.WriteOff != 0 && !isAdmin(ctx) {
+		return nil, errNotAdmin
+	}
+	if !s.withStore(func(st Store) { resp, err = st.Inspect(req.Audit) }) {
+		return nil, errNoStore
+	} else if err != nil {
+		return nil, err
+	}
+	if req.Brief {
+		resp.Replicas = nil
+	}
+	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
+	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds = s.metrics.Reads.Histogram(), s.metrics.Writes.Histogram()
+	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
+	for _, m := range s.members.Load().View().Members {
+		if m.Status == placement.Gone {
+			resp.WrittenOff = append(resp.WrittenOff, m.Store)
+		}
+		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
+	}
+	return resp, nil
+}

@@ -1,0 +1,183 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// maxInFlight is how many requests the budget holds, however small they are.
+// More would only wait, and be answered after their callers have given up.
+const maxInFlight = 64 << 10
+
+// budget bounds the requests that the store has not answered yet.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// share returns what each of some requests costs, on average.
+func (b *budget) share(reqs []*seampb.Request) int64 {
+	total := 0
+	for _, req := range reqs {
+		total += req.SizeVT()
+	}
+	return int64(total/len(reqs)) + b.limit/maxInFlight
+}
+
+// take reserves cost if the budget is not used up, so it is overdrawn by one at most.
+func (b *budget) take(cost int64) bool {
+	if b.used.Add(cost)-cost >= b.limit {
+		b.used.Add(-cost)
+		return false
+	}
+	return true
+}
+
+// ticket follows some requests of one kind through the store.
+type ticket struct {
+	s       *Server
+	to      Responder
+	writes  bool
+	arrived time.Duration
+	// share is what each response gives back to the budget.
+	share int64
+}
+
+// admit returns a ticket for n requests that cost share each, or nil.
+func (s *Server) admit(n int, share int64, writes bool, to Responder) *ticket {
+	if !s.budget.take(int64(n) * share) {
+		return nil
+	}
+	return &ticket{s: s, to: to, writes: writes, arrived: time.Since(s.epoch), share: share}
+}
+
+func (t *ticket) Respond(resp *seampb.Response) {
+	t.s.budget.used.Add(-t.share)
+	latency := &t.s.metrics.Reads
+	if t.writes {
+		latency = &t.s.metrics.Writes
+	}
+	latency.observe(time.Since(t.s.epoch) - t.arrived)
+	t.to.Respond(resp)
+}
+
+// submit keeps for this goroutine the last group of reads, and any that no other is free for.
+func (t *ticket) submit(reqs []*seampb.Request) {
+	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
+		group := slices.Clone(reqs[:readGroup])
+		select {
+		case t.s.readers <- func() { t.submitGroup(group) }:
+		default:
+			t.submitGroup(group)
+		}
+	}
+	t.submitGroup(reqs)
+}
+
+func (t *ticket) submitGroup(reqs []*seampb.Request) {
+	if !t.s.withStore(func(st Store) { st.Submit(reqs, t) }) {
+		t.s.refuse(reqs, t, seampb.Error_UNAVAILABLE, "the node's store is not running")
+	}
+}
+
+// submitRelayed keeps the ticket until the other ranges have answered too.
+func (t *ticket) submitRelayed(req *seampb.Request) {
+	reqs := []*seampb.Request{req}
+	to := relayed{t, req.Read.CloneVT()}
+	if !t.s.withStore(func(st Store) { st.Submit(reqs, to) }) {
+		t.submitGroup(reqs)
+	}
+}
+
+type relayed struct {
+	t    *ticket
+	read *seampb.Read
+}
+
+func (r relayed) Respond(resp *seampb.Response) {
+	go func() {
+		r.t.s.cfg.Relay(r.read, resp)
+		r.t.Respond(resp)
+	}()
+}
+
+func (s *Server) refuse(reqs []*seampb.Request, to Responder, code seampb.Error_Code, why string) {
+	for _, req := range reqs {
+		refusal := &seampb.Error{Code: code, Message: why}
+		if code == seampb.Error_UNAVAILABLE {
+			refusal.Route = s.cfg.Directory.Lookup(req.Key())
+		}
+		to.Respond(&seampb.Response{Tag: req.Tag, Error: refusal})
+	}
+}
+
+func (s *Server) refuseExcess(reqs []*seampb.Request, to Responder) {
+	s.metrics.Overloaded.Add(uint64(len(reqs)))
+	s.refuse(reqs, to, seampb.Error_OVERLOADED, "too many requests are in flight")
+}
+
+// Submit starts requests from inside the process, and answers each exactly once. It
+// reorders the slice, and does not keep it.
+func (s *Server) Submit(reqs []*seampb.Request, to Responder) {
+	writes := 0
+	for i, req := range reqs {
+		if req.Write != nil {
+			reqs[i], reqs[writes] = reqs[writes], req
+			writes++
+		}
+	}
+	for i, part := range [...][]*seampb.Request{reqs[:writes], reqs[writes:]} {
+		if len(part) == 0 {
+			continue
+		}
+		if t := s.admit(len(part), s.budget.share(part), i == 0, to); t != nil {
+			t.submit(part)
+		} else {
+			s.refuseExcess(part, to)
+		}
+	}
+}
+
+// read lends a goroutine, with a stack that has already grown, to streams that
+// have more reads than one core should take.
+func (s *Server) read() {
+	for {
+		select {
+		case work := <-s.readers:
+			work()
+		case <-s.closing.Done():
+			return
+		}
+	}
+}
+
+// Routes reads the node's copy of the directory.
+func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	members, err := s.cluster()
+	if err != nil {
+		return nil, err
+	}
+	resp := &seampb.RoutesResponse{
+		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
+		Now:     s.Now(),
+		Cluster: members.ClusterID(),
+	}
+	view, named := members.View(), map[uint64]bool{}
+	for _, route := range resp.Routes {
+		for _, replica := range route.Range.Members {
+			if named[replica.Store] {
+				continue
+			}
+			named[replica.Store] = true
+			if m, _ := view.Member(replica.Store); m.Facts != nil {
+				resp.Addresses = append(resp.Addresses, m.Address())
+			}
+		}
+	}
+	return resp, nil
+}

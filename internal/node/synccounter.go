@@ -1,0 +1,97 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/storage/synccounter"
+)
+
+// syncCounterNote begins syncCounterFile, which goes on to name the folder of the counter
+// that the store last raised.
+const syncCounterNote = "seam witness 1\n"
+
+// openSyncCounter returns nil if the store must do without one.
+//
+// A counter that stays behind while the disk goes on would vouch for a copy from
+// before this run (R19). So the store runs only once every counter of its own is
+// either in use or gone, wherever the last run kept it.
+func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
+	n := in.n
+	last, err := n.lastSyncCounterDir()
+	if err != nil {
+		return nil, err
+	}
+	dir := n.cfg.SyncCounterDir
+	if dir != "" {
+		if dir, err = filepath.Abs(dir); err != nil {
+			return nil, err
+		}
+	}
+	if last != dir {
+		if err := retireSyncCounter(last, id); err != nil {
+			return nil, err
+		}
+	}
+	if dir == "" {
+		return nil, nil
+	}
+	if last != dir {
+		err = n.noteSyncCounterDir(dir)
+	}
+	if err == nil {
+		in.witness, err = synccounter.Open(dir, id)
+	}
+	if err != nil {
+		n.cfg.Logger.Warn("no witness: after each restart, replicas will wait for all their peers", "err", err)
+		return nil, retireSyncCounter(dir, id)
+	}
+	return in.witness, nil
+}
+
+func retireSyncCounter(dir string, id uint64) error {
+	if dir == "" {
+		return nil
+	}
+	if err := synccounter.Remove(dir, id); err != nil {
+		return fmt.Errorf("a counter that this run cannot raise must be deleted first: %w", err)
+	}
+	return nil
+}
+
+// lastSyncCounterDir returns "" if no run has noted one, or the note is damaged.
+func (n *Node) lastSyncCounterDir() (string, error) {
+	f, err := n.cfg.FS.Open(n.path(syncCounterFile))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	note, err := io.ReadAll(f)
+	if errors.Is(err, syscall.EIO) {
+		return "", nil
+	}
+	if dir, ok := strings.CutPrefix(string(note), syncCounterNote); ok {
+		return dir, err
+	}
+	return "", err
+}
+
+// noteSyncCounterDir does not sync: a power cut that lost the note would end the counter too.
+func (n *Node) noteSyncCounterDir(dir string) error {
+	f, err := n.cfg.FS.Create(n.path(syncCounterFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(syncCounterNote + dir))
+	return errors.Join(err, f.Close())
+}

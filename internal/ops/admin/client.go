@@ -1,0 +1,238 @@
+// Package admin is the operator's client. Unlike the data client it speaks to
+// particular nodes, and puts what they say of themselves into one picture.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/hedge"
+)
+
+const (
+	// hedgeAfter is how long an endpoint has before the next is asked as well.
+	hedgeAfter = 200 * time.Millisecond
+	// anyWithin is how long they all have, even if the caller would wait for ever.
+	anyWithin = 10 * time.Second
+	// idleAfter is how long an unused connection stays open.
+	idleAfter = 30 * time.Second
+	// scheme has gRPC dial an address as it is given.
+	scheme = "passthrough:///"
+)
+
+// Client connects to nodes as it needs them. It is safe for concurrent use.
+type Client struct {
+	endpoints []string
+	creds     credentials.TransportCredentials
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn
+}
+
+// New returns a client that asks endpoints about the cluster. Without a TLS
+// configuration it connects in the clear.
+func New(endpoints []string, config *tls.Config) *Client {
+	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}
+	if config != nil {
+		c.creds = credentials.NewTLS(config)
+	}
+	return c
+}
+
+// Close ends all connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+	c.conns = nil
+}
+
+func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns == nil {
+		return nil, errors.New("the client is closed")
+	}
+	if conn := c.conns[addr]; conn != nil {
+		return conn, nil
+	}
+	conn, err := grpc.NewClient(scheme+addr,
+		grpc.WithTransportCredentials(c.creds),
+		grpc.WithNoProxy(),
+		grpc.WithIdleTimeout(idleAfter),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err == nil {
+		c.conns[addr] = conn
+	}
+	return conn, err
+}
+
+// Error is a node's refusal or silence.
+type Error struct {
+	Addr    string
+	Code    codes.Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Addr + ": " + e.Message }
+
+// Code returns the gRPC code of an error from this package.
+func Code(err error) codes.Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return status.Code(err)
+}
+
+// call runs fn on a connection to addr, and names addr in its error.
+func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (result T, err error) {
+	conn, err := c.conn(addr)
+	if err != nil {
+		return result, err
+	}
+	if result, err = fn(conn); err != nil {
+		s := status.Convert(err)
+		if s.Code() == codes.DeadlineExceeded && strings.Contains(s.Message(), "context deadline") {
+			return result, &Error{addr, s.Code(), "no answer in time"}
+		}
+		return result, &Error{addr, s.Code(), Plain(s.Message())}
+	}
+	return result, nil
+}
+
+// callAny returns the first answer from an endpoint. If there is none, it
+// prefers a refusal to a silence, as the more telling.
+func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *grpc.ClientConn) (T, error)) (result T, _ error) {
+	if len(c.endpoints) == 0 {
+		return result, errors.New("there are no endpoints")
+	}
+	ctx, cancel := context.WithTimeout(ctx, anyWithin)
+	defer cancel()
+	result, failures := hedge.First(ctx, len(c.endpoints), hedgeAfter, func(ctx context.Context, i int) (T, error) {
+		return call(c, c.endpoints[i], func(conn *grpc.ClientConn) (T, error) { return fn(ctx, conn) })
+	})
+	for _, failure := range failures {
+		if code := Code(failure); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return result, failure
+		}
+	}
+	return result, cmp.Or(failures...)
+}
+
+// Init founds a cluster. Only one node is ever asked to: the first that answers.
+func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, error) {
+	addr, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (string, error) {
+		_, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+		if status.Code(err) == codes.FailedPrecondition {
+			err = nil
+		}
+		return strings.TrimPrefix(conn.Target(), scheme), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InitResponse, error) {
+		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{Force: force})
+	})
+}
+
+// Status describes the cluster as one of the endpoints knows it.
+func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
+	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
+		return seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+	})
+}
+
+// Inspect describes the replicas of the node at addr.
+func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error) {
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InspectResponse, error) {
+		return seampb.NewAdminClient(conn).Inspect(ctx, req)
+	})
+}
+
+// Read makes one attempt at a read on the node at addr, and nowhere else.
+func (c *Client) Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+	responses, err := c.exchange(ctx, addr, []*seampb.Request{{Read: read}})
+	if err != nil {
+		return nil, err
+	}
+	if e := responses[0].Error; e != nil {
+		return nil, &Error{addr, codes.Unavailable, e.Message}
+	}
+	return responses[0], nil
+}
+
+// exchange sends requests to one node, and returns the responses in their order.
+func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.Request) ([]*seampb.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return call(c, addr, func(conn *grpc.ClientConn) ([]*seampb.Response, error) {
+		stream, err := seampb.NewKVClient(conn).Stream(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for i, r := range requests {
+			r.Tag = uint64(i)
+		}
+		_ = stream.Send(&seampb.RequestBatch{Requests: requests}) // Recv tells why it failed.
+		responses := make([]*seampb.Response, len(requests))
+		for left := len(requests); left > 0; {
+			batch, err := stream.Recv()
+			if err != nil {
+				return nil, err
+			}
+			for _, r := range batch.Responses {
+				if r.Tag < uint64(len(responses)) && responses[r.Tag] == nil {
+					responses[r.Tag] = r
+					left--
+				}
+			}
+		}
+		return responses, nil
+	})
+}
+
+func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
+	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
+		return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+	})
+}
+
+// Plain words a client's account of a failed connection for an operator, and leaves
+// any other message as it is.
+func Plain(message string) string {
+	before, reason, ok := strings.Cut(message, "connection error: desc = ")
+	switch {
+	case !ok: // the Go client's words, if any
+		return strings.NewReplacer(
+			"tls: first record does not look like a TLS handshake", "the node does not use TLS: use --insecure",
+			"hung up on plain text", "hung up: if it uses TLS, use --certs").Replace(message)
+	case strings.Contains(reason, "connection refused"):
+		reason = "connection refused"
+	case strings.Contains(reason, "does not look like a TLS handshake"):
+		reason = "the node does not use TLS: use --insecure"
+	case strings.Contains(reason, "error reading server preface") && !strings.Contains(reason, "tls:"):
+		reason = "the node hung up: if it uses TLS, use --certs"
+	}
+	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "").Replace(reason)
+}

@@ -1,0 +1,240 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/ops/inquiry"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// missedWithin is how long gossip may take to miss a node that has just stopped.
+	missedWithin = 10 * time.Second
+	// retirementCopies is how many other nodes record a retirement: as many as hold a range.
+	retirementCopies = 3
+)
+
+var brief = &seampb.InspectRequest{Brief: true}
+
+// inquire has every range confirm its descriptor, and asks the stores what they are doing.
+func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	canvass, err := c.canvass(ctx, status, brief)
+	if err != nil {
+		return nil, nil, err
+	}
+	tiling, err := c.Confirm(ctx, keys.Span{})
+	return tiling, canvass, err
+}
+
+// MayStop returns nil if every range would go on serving without a node. It waits a
+// few seconds for other replicas to catch up.
+func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
+	// It is the address that gets drained and stopped, so the answer must be about its store.
+	if other := c.inspectNode(ctx, node, brief).GetStore(); other != 0 && other != node.Store {
+		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
+	}
+	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
+		tiling, canvass, err := c.inquire(ctx)
+		if err != nil {
+			return err
+		}
+		if err = inquiry.MayStop(node.Store, tiling, canvass); err == nil || errors.Is(err, inquiry.ErrOthersDrain) || time.Since(began) > answerWithin {
+			return err
+		}
+	}
+}
+
+// Drain moves leaders off the node at addr, or lets them return.
+func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
+	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.DrainResponse, error) {
+		return seampb.NewAdminClient(conn).Drain(ctx, req)
+	})
+}
+
+func (c *Client) markAt(ctx context.Context, addr string, req *seampb.RemoveRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, anyWithin)
+	defer cancel()
+	_, err := call(c, addr, func(conn *grpc.ClientConn) (*seampb.RemoveResponse, error) {
+		return seampb.NewAdminClient(conn).Remove(ctx, req)
+	})
+	return err
+}
+
+// mark records a step of a removal at the node itself if it answers, so that it is the
+// first to know, and otherwise at an endpoint. Only one node is asked: its refusal stands.
+func (c *Client) mark(ctx context.Context, node *seampb.NodeStatus, req *seampb.RemoveRequest) error {
+	req.Store = node.Store
+	if node.Addr != "" && c.inspectNode(ctx, node, brief).GetStore() == node.Store {
+		return c.markAt(ctx, node.Addr, req)
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.markAt(ctx, Addr(status, status.Store), req)
+}
+
+// Stay calls off a removal.
+func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
+	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true})
+}
+
+// Leave sets a node's replicas moving off it, unless they have nowhere to go.
+func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
+	if node.Leaving || node.State == seampb.NodeStatus_GONE {
+		return nil
+	}
+	// Removing nobody fails either way, but tells a caller with no right to it that first.
+	if err := c.mark(ctx, &seampb.NodeStatus{}, &seampb.RemoveRequest{}); Code(err) == codes.PermissionDenied {
+		return err
+	}
+	tiling, canvass, err := c.inquire(ctx)
+	if err == nil {
+		err = inquiry.MayLeave(node.Store, tiling, canvass)
+	}
+	if err == nil {
+		err = c.mark(ctx, node, &seampb.RemoveRequest{})
+	}
+	if err != nil {
+		return err
+	}
+	// Another operator may have counted on this node meanwhile.
+	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes}, brief); err != nil {
+		return err
+	}
+	if err := inquiry.MayLeave(node.Store, tiling, canvass); err != nil {
+		return errors.Join(err, c.Stay(ctx, node))
+	}
+	return nil
+}
+
+// Retire waits until the ranges confirm that a leaving node holds nothing, and ends its
+// removal. It tells progress how many replicas are left. If ctx ends first, it returns
+// what it was waiting for.
+func (c *Client) Retire(ctx context.Context, node *seampb.NodeStatus, progress func(left uint32)) error {
+	for waiting := error(nil); ; sleep.For(ctx, pollEvery) {
+		over, err := c.tryRetire(ctx, node, progress)
+		if over {
+			return err
+		}
+		if waiting == nil || ctx.Err() == nil {
+			waiting = err
+		}
+		if ctx.Err() != nil {
+			return waiting
+		}
+	}
+}
+
+func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progress func(left uint32)) (over bool, _ error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return false, err
+	}
+	answer := c.inspectNode(ctx, node, brief)
+	if answer.GetStore() == node.Store && !answer.Leaving {
+		return true, errors.New("the removal was called off")
+	}
+	for _, n := range status.Nodes {
+		if n.Store == node.Store && n.Replicas > 0 {
+			progress(n.Replicas)
+			return false, fmt.Errorf("the node still has replicas of %d ranges", n.Replicas)
+		}
+	}
+	// The node has just said that it is leaving, if it is there to take a replica at all.
+	tiling, err := c.Confirm(ctx, keys.Span{})
+	if err == nil {
+		err = inquiry.MayRetire(node.Store, tiling)
+	}
+	if err != nil {
+		return false, err
+	}
+	if now := c.inspectNode(ctx, node, brief); now.GetStore() != answer.GetStore() {
+		return false, errors.New("the node has just restarted")
+	}
+	if err := c.mark(ctx, node, &seampb.RemoveRequest{Retire: true}); err != nil {
+		return Code(err) == codes.FailedPrecondition, err
+	}
+	if err := c.spreadRetirement(ctx, status, node.Store); err != nil {
+		return false, err
+	}
+	if other := answer.GetStore(); other != 0 && other != node.Store {
+		return true, fmt.Errorf("store %d is removed, but %s now runs store %d, which may hold replicas: remove that too before you shut it down", node.Store, node.Addr, other)
+	}
+	return true, nil
+}
+
+// spreadRetirement has other nodes record it too. The retired one may be shut down before
+// it has told any, and if the news were lost, surveys would wait for it.
+func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (failure error) {
+	told := 0
+	for _, n := range status.Nodes {
+		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == store {
+			continue
+		}
+		if err := c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: store, Retire: true}); err != nil {
+			failure = err
+		} else if told++; told == retirementCopies {
+			return nil
+		}
+	}
+	return failure
+}
+
+// DeclareGone records that a node which is down will never return, unless a range needs it.
+func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error {
+	if node.State == seampb.NodeStatus_GONE {
+		return nil
+	}
+	// The first round tells nobody, so that a refusal gets in no other operator's way.
+	for _, writeOff := range []uint64{0, node.Store} {
+		if err := c.mayDeclareGone(ctx, node.Store, writeOff); err != nil {
+			return err
+		}
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.markGone(ctx, Addr(status, status.Store), node.Store)
+}
+
+// mayDeclareGone asks a few times, since a store may answer in the midst of a split.
+func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) error {
+	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{WriteOff: writeOff})
+		if err != nil {
+			return err
+		}
+		if err = inquiry.MayDeclareGone(store, canvass); err == nil || time.Since(began) > silentWithin {
+			return err
+		}
+	}
+}
+
+// markGone gives the node at addr time to notice that a store has stopped.
+func (c *Client) markGone(ctx context.Context, addr string, store uint64) error {
+	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
+		err := c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true})
+		if Code(err) != codes.FailedPrecondition || time.Since(began) > missedWithin {
+			return err
+		}
+	}
+}

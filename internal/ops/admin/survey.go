@@ -1,0 +1,243 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+)
+
+const (
+	// answerWithin is how long a survey waits for one node.
+	answerWithin = 3 * time.Second
+	// A survey that catches a range in the middle of a change is repeated.
+	surveyTries = 4
+	surveyPause = 100 * time.Millisecond
+	// describeAtOnce bounds the questions that wait at one node.
+	describeAtOnce = 256
+)
+
+// Survey is what the nodes said of themselves, at about the same time.
+type Survey struct {
+	Status *seampb.StatusResponse
+	// Nodes are in the order of Status.Nodes.
+	Nodes []*Node
+	// Ranges are in key order, without those known to have been absorbed.
+	Ranges []*Range
+
+	byStore map[uint64]*Node
+}
+
+// Node is one node's part in a survey.
+type Node struct {
+	*seampb.NodeStatus
+	// Exactly one of Report and Err is set.
+	Report *seampb.InspectResponse
+	Err    error
+}
+
+// Range is one range's part in a survey.
+type Range struct {
+	*seampb.Descriptor
+	// Leader is the store that says it leads in the highest term known, or 0.
+	Leader uint64
+	// Info is the leader's account, or else the furthest replica's, or nil.
+	Info *seampb.ReplicaInfo
+	// Replicas are by store. They include those of stores that are members no longer.
+	Replicas map[uint64]*seampb.ReplicaInfo
+}
+
+// Survey asks every live node for its replicas. Nodes answer at different
+// moments, so it tries a few times for ranges that all have leaders and tile the
+// keyspace.
+func (c *Client) Survey(ctx context.Context) (*Survey, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]*Node, len(status.Nodes))
+	for i, n := range status.Nodes {
+		nodes[i] = &Node{NodeStatus: n}
+		if n.State != seampb.NodeStatus_LIVE {
+			nodes[i].Err = errors.New(State(n))
+		}
+	}
+	var hints *seampb.RoutesResponse
+	for try := 1; ; try++ {
+		c.inspectAll(ctx, nodes)
+		s := Assemble(status, nodes, hints.GetRoutes())
+		if s.settled() || try == surveyTries {
+			return s, ctx.Err()
+		}
+		// A range with no replica in reach is known only to the directory.
+		if len(s.Seams()) > 0 {
+			if hints, err = c.routes(ctx); err != nil {
+				return nil, err
+			}
+		}
+		time.Sleep(surveyPause)
+	}
+}
+
+func (c *Client) inspectAll(ctx context.Context, nodes []*Node) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, n := range nodes {
+		if n.Err != nil {
+			continue
+		}
+		wg.Go(func() {
+			n.Report, n.Err = c.Inspect(ctx, n.Addr, &seampb.InspectRequest{})
+			if n.Err == nil && n.Report.Store != n.Store {
+				n.Report, n.Err = nil, fmt.Errorf("%s is now store %d", n.Addr, n.Report.Store)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Assemble makes a survey of the nodes' reports, and of routes known otherwise.
+func Assemble(status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Route) *Survey {
+	s := &Survey{Status: status, Nodes: nodes, byStore: map[uint64]*Node{}}
+	newest := map[uint64]*seampb.Route{}
+	learn := func(r *seampb.Route) {
+		// An uninitialized replica knows its range's ID and no more.
+		if d := r.GetRange(); len(d.GetMembers()) > 0 && (newest[d.Id] == nil || directory.Newer(r, newest[d.Id])) {
+			newest[d.Id] = r
+		}
+	}
+	replicas := map[uint64]map[uint64]*seampb.ReplicaInfo{}
+	for _, n := range nodes {
+		s.byStore[n.Store] = n
+		for _, info := range n.Report.GetReplicas() {
+			id := info.GetRoute().GetRange().GetId()
+			if replicas[id] == nil {
+				replicas[id] = map[uint64]*seampb.ReplicaInfo{}
+			}
+			replicas[id][n.Store] = info
+			learn(info.Route)
+		}
+	}
+	for _, r := range hints {
+		learn(r)
+	}
+	routes := slices.SortedFunc(maps.Values(newest), func(a, b *seampb.Route) int {
+		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(b.Range.Generation, a.Range.Generation))
+	})
+	var left *seampb.Descriptor
+	for _, r := range routes {
+		// A range is no more once a newer one holds its first key (R6).
+		if d := r.Range; left == nil || left.Generation <= d.Generation || !left.Span().Contains(d.Start) {
+			s.Ranges, left = append(s.Ranges, newRange(d, replicas[d.Id])), d
+		}
+	}
+	return s
+}
+
+func newRange(d *seampb.Descriptor, replicas map[uint64]*seampb.ReplicaInfo) *Range {
+	r := &Range{Descriptor: d, Replicas: replicas}
+	var term uint64
+	for _, m := range d.Members {
+		if info := replicas[m.Store]; info != nil {
+			term = max(term, info.Route.Term)
+			if r.Info == nil || info.Applied > r.Info.Applied {
+				r.Info = info
+			}
+		}
+	}
+	for _, m := range d.Members {
+		if info := replicas[m.Store]; info != nil && info.Route.Leader == m.Store && info.Route.Term == term {
+			r.Leader, r.Info = m.Store, info
+		}
+	}
+	return r
+}
+
+// MergeStatus asks the leaders of some of a survey's ranges why each is not
+// absorbing its right neighbor. The answers are in the order of the ranges.
+func (c *Client) MergeStatus(ctx context.Context, s *Survey, ranges []*Range) []string {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	answers, byLeader := make([]string, len(ranges)), map[uint64][]int{}
+	for i, r := range ranges {
+		if answers[i] = "has no leader"; r.Leader != 0 {
+			answers[i], byLeader[r.Leader] = "unknown: its leader did not say", append(byLeader[r.Leader], i)
+		}
+	}
+	var wg sync.WaitGroup
+	for leader, led := range byLeader {
+		wg.Go(func() {
+			for batch := range slices.Chunk(led, describeAtOnce) {
+				var requests []*seampb.Request
+				for _, i := range batch {
+					requests = append(requests, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: ranges[i].Start}})
+				}
+				responses, _ := c.exchange(ctx, s.Addr(leader), requests)
+				for j, resp := range responses {
+					switch i, id := batch[j], resp.Replica.GetRoute().GetRange().GetId(); {
+					case id == ranges[i].Id:
+						answers[i] = resp.Replica.MergeStatus
+					case id != 0:
+						answers[i] = fmt.Sprintf("just absorbed by range %d", id)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// Node returns the node that has a store, or nil.
+func (s *Survey) Node(store uint64) *Node { return s.byStore[store] }
+
+// Addr returns a store's address, as the function Addr does.
+func (s *Survey) Addr(store uint64) string {
+	if n := s.Node(store); n != nil && n.Addr != "" {
+		return n.Addr
+	}
+	return Addr(nil, store)
+}
+
+// Seams describes each place where one range does not start at the end of the last.
+func (s *Survey) Seams() (faults []string) {
+	if len(s.Ranges) == 0 {
+		return []string{"there are no ranges"}
+	}
+	gap := func(start, end []byte) {
+		faults = append(faults, fmt.Sprintf("no range holds %v", keys.Span{Start: start, End: end}))
+	}
+	if first := s.Ranges[0]; len(first.Start) > 0 {
+		gap(nil, first.Start)
+	}
+	for i, right := range s.Ranges[1:] {
+		if left := s.Ranges[i]; left.Span().Overlaps(right.Span()) {
+			faults = append(faults, fmt.Sprintf("range %d %v overlaps range %d %v", left.Id, left.Span(), right.Id, right.Span()))
+		} else if bytes.Compare(left.End, right.Start) < 0 {
+			gap(left.End, right.Start)
+		}
+	}
+	if last := s.Ranges[len(s.Ranges)-1]; len(last.End) > 0 {
+		gap(last.End, nil)
+	}
+	return faults
+}
+
+func (s *Survey) settled() bool {
+	for _, r := range s.Ranges {
+		if r.Leader == 0 {
+			return false
+		}
+	}
+	return len(s.Seams()) == 0
+}

@@ -1,0 +1,184 @@
+// Package audit checks a running cluster: that its ranges tile the keyspace,
+// that their replicas hold the same data, and that nothing on a disk lacks an
+// owner.
+//
+// There is no moment at which the whole cluster can be seen, so the audit
+// works on keys and not on ranges. It keeps the spans that are not verified
+// yet, and surveys the cluster again for as long as that list shrinks. A split
+// or a merge under way can only put a span off to the next round. Only two
+// findings are final at first sight, because no change explains them: two
+// digests of one span at one timestamp that differ, and two overlapping
+// descriptors of one generation.
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
+)
+
+// roundPause lets a change finish before the cluster is surveyed again.
+const roundPause = 200 * time.Millisecond
+
+// Cluster is the part of admin.Client that an audit uses.
+type Cluster interface {
+	Survey(ctx context.Context) (*admin.Survey, error)
+	Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error)
+	Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error)
+}
+
+// Options tune an audit.
+type Options struct {
+	// Patience is how long to go on without verifying anything more.
+	Patience time.Duration
+	// Progress, if set, hears how many spans have been compared and how many are
+	// known to be left. Calls do not overlap.
+	Progress func(done, left int)
+}
+
+// Report is the outcome of an audit.
+type Report struct {
+	// OK means that there are no problems in what could be seen.
+	OK bool `json:"ok"`
+	// Complete means that every voter of every range was compared. A node that is
+	// down does not prevent that once its replicas have been rebuilt elsewhere.
+	Complete bool `json:"complete"`
+	Ranges   int  `json:"ranges"`
+	// Replicas is how many were compared, and Keys how many the leaders held.
+	Replicas int    `json:"replicas"`
+	Keys     uint64 `json:"keys"`
+	// Skipped counts the replicas left out because their nodes are Unreachable.
+	// Those nodes' disks were not searched for data without an owner either.
+	Skipped     int      `json:"skipped_replicas"`
+	Unreachable []string `json:"unreachable"`
+	StagedBytes int64    `json:"staged_bytes"`
+	Problems    []string `json:"problems"`
+}
+
+// Run audits a cluster. An error means that it could not be examined at all.
+func Run(ctx context.Context, c Cluster, opts Options) (*Report, error) {
+	a := &audit{cluster: c, opts: opts, report: Report{Unreachable: []string{}, Problems: []string{}}}
+	pending := []task{{Span: keys.Span{}}}
+	tiled := false
+	var s *admin.Survey
+	for progressed := time.Now(); ; time.Sleep(roundPause) {
+		var err error
+		if s, err = c.Survey(ctx); err != nil {
+			return nil, err
+		}
+		a.problem(conflicts(s)...)
+		tiled = tiled || len(s.Seams()) == 0
+		before := a.done
+		pending = a.compare(ctx, s, pending)
+		if a.done > before {
+			progressed = time.Now()
+		}
+		if tiled && len(pending) == 0 || time.Since(progressed) >= opts.Patience {
+			break
+		}
+	}
+	if !tiled {
+		a.problem(s.Seams()...)
+	}
+	for _, f := range pending {
+		a.problem(fmt.Sprintf("%v could not be verified: %v", f.Span, f.why))
+	}
+	a.disks(ctx, s)
+	slices.Sort(a.report.Problems)
+	a.report.Problems = slices.Compact(a.report.Problems)
+	a.report.Ranges, a.report.OK = len(s.Ranges), len(a.report.Problems) == 0
+	a.report.Complete = len(pending) == 0 && a.report.Skipped == 0
+	return &a.report, ctx.Err()
+}
+
+type audit struct {
+	cluster Cluster
+	opts    Options
+
+	mu     sync.Mutex
+	report Report
+	// done and left count spans.
+	done, left int
+}
+
+func (a *audit) problem(problems ...string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.report.Problems = append(a.report.Problems, problems...)
+}
+
+// conflicts finds replicas whose descriptors cannot both have been committed.
+// Each change to the range of a key raises the generation (R6), so no key has two
+// descriptors of one generation.
+func conflicts(s *admin.Survey) (problems []string) {
+	type claim struct {
+		*seampb.Descriptor
+		addr string
+	}
+	generations := map[uint64][]claim{}
+	for _, n := range s.Nodes {
+		for _, info := range n.Report.GetReplicas() {
+			if d := info.GetRoute().GetRange(); len(d.GetMembers()) > 0 {
+				generations[d.Generation] = append(generations[d.Generation], claim{d, n.Addr})
+			}
+		}
+	}
+	for _, claims := range generations {
+		slices.SortStableFunc(claims, func(a, b claim) int { return bytes.Compare(a.Start, b.Start) })
+		for i, b := range claims[1:] {
+			if a := claims[i]; a.Span().Overlaps(b.Span()) && !a.EqualVT(b.Descriptor) {
+				problems = append(problems, fmt.Sprintf("range %d %v on %s contradicts range %d %v on %s, at generation %d",
+					a.Id, a.Span(), a.addr, b.Id, b.Span(), b.addr, a.Generation))
+			}
+		}
+	}
+	return problems
+}
+
+// disks has each node look for what no replica owns. A change under way can
+// make something look so for a moment, so it must be found twice.
+func (a *audit) disks(ctx context.Context, s *admin.Survey) {
+	var wg sync.WaitGroup
+	for _, n := range s.Nodes {
+		if n.Report == nil {
+			if n.State != seampb.NodeStatus_GONE || n.Replicas > 0 {
+				a.report.Unreachable = append(a.report.Unreachable, s.Addr(n.Store))
+			}
+			continue
+		}
+		a.report.StagedBytes += n.Report.StagedBytes
+		wg.Go(func() {
+			first := a.orphans(ctx, n.Addr)
+			if len(first) == 0 {
+				return
+			}
+			time.Sleep(roundPause)
+			for _, p := range a.orphans(ctx, n.Addr) {
+				if slices.Contains(first, p) {
+					a.problem(p)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (a *audit) orphans(ctx context.Context, addr string) (problems []string) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	resp, err := a.cluster.Inspect(ctx, addr, &seampb.InspectRequest{Audit: true})
+	if err != nil {
+		return []string{fmt.Sprintf("a disk could not be examined: %v", err)}
+	}
+	for _, p := range resp.Problems {
+		problems = append(problems, addr+": "+p)
+	}
+	return problems
+}

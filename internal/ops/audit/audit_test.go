@@ -1,0 +1,201 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
+)
+
+// model is three stores, a to c, that hold one key for each letter. Store a leads.
+type model struct {
+	mu     sync.Mutex
+	ranges []*seampb.Descriptor
+	down   string
+	// report, read and orphans each tamper with what a store says.
+	report  func(addr string, r *seampb.InspectResponse)
+	read    func(addr string, read *seampb.Read, r *seampb.Response) error
+	orphans func(addr string) []string
+}
+
+// tile gives the model ranges that start at the given keys.
+func (m *model) tile(generation uint64, starts ...string) *model {
+	m.ranges = nil
+	starts = append([]string{""}, starts...)
+	for i, start := range starts {
+		d := &seampb.Descriptor{Id: generation*10000 + uint64(i), Start: []byte(start), Generation: generation,
+			Members: []*seampb.Member{{Store: 1}, {Store: 2}, {Store: 3}}}
+		if i+1 < len(starts) {
+			d.End = []byte(starts[i+1])
+		}
+		m.ranges = append(m.ranges, d)
+	}
+	return m
+}
+
+func (m *model) Survey(context.Context) (*admin.Survey, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var nodes []*admin.Node
+	for i, addr := range []string{"a", "b", "c"} {
+		n := &admin.Node{NodeStatus: &seampb.NodeStatus{Store: uint64(i + 1), Addr: addr}}
+		nodes = append(nodes, n)
+		if addr == m.down {
+			n.Err = errors.New("silent")
+			continue
+		}
+		n.Report = &seampb.InspectResponse{}
+		for _, d := range m.ranges {
+			n.Report.Replicas = append(n.Report.Replicas, &seampb.ReplicaInfo{Route: &seampb.Route{Range: d.CloneVT(), Leader: 1}})
+		}
+		if m.report != nil {
+			m.report(addr, n.Report)
+		}
+	}
+	return admin.Assemble(&seampb.StatusResponse{}, nodes, nil), nil
+}
+
+func (m *model) Inspect(_ context.Context, addr string, _ *seampb.InspectRequest) (*seampb.InspectResponse, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.orphans == nil {
+		return &seampb.InspectResponse{}, nil
+	}
+	return &seampb.InspectResponse{Problems: m.orphans(addr)}, nil
+}
+
+func (m *model) Read(_ context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i, exact := slices.BinarySearchFunc(m.ranges, read.Key, func(d *seampb.Descriptor, key []byte) int { return bytes.Compare(d.Start, key) })
+	if !exact {
+		i--
+	}
+	span, resp := keys.Span{Start: read.Key, End: read.End}, &seampb.Response{Timestamp: 42}
+	if end := m.ranges[i].End; keys.CompareEnds(end, span.End) < 0 {
+		span.End, resp.Resume = end, end
+	}
+	for key := byte('a'); key <= 'z'; key++ {
+		if span.Contains([]byte{key}) {
+			resp.Count, resp.Digest = resp.Count+1, resp.Digest*31+uint64(key)
+		}
+	}
+	if m.read != nil {
+		return resp, m.read(addr, read, resp)
+	}
+	return resp, nil
+}
+
+func run(t *testing.T, m *model) *Report {
+	t.Helper()
+	r, err := Run(t.Context(), m, Options{Patience: 500 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestSoundCluster(t *testing.T) {
+	var starts []string
+	for i := range 7999 {
+		starts = append(starts, fmt.Sprintf("m%04d", i))
+	}
+	if r := run(t, new(model).tile(1, starts...)); !r.OK || !r.Complete || r.Ranges != 8000 || r.Replicas != 24000 || r.Keys != 26 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestNodeDown(t *testing.T) {
+	r := run(t, (&model{down: "c"}).tile(1, "m"))
+	if !r.OK || r.Complete || r.Replicas != 4 || r.Skipped != 2 || !slices.Equal(r.Unreachable, []string{"c"}) {
+		t.Errorf("%+v", r)
+	}
+	m := (&model{down: "c"}).tile(1)
+	m.ranges[0].Members = m.ranges[0].Members[:2]
+	if r := run(t, m); !r.OK || !r.Complete || !slices.Equal(r.Unreachable, []string{"c"}) {
+		t.Errorf("with nothing left on the node: %+v", r)
+	}
+}
+
+// Whichever read a change comes before, every key is counted exactly once.
+func TestRangesChangeMeanwhile(t *testing.T) {
+	for at := range 12 {
+		t.Run(fmt.Sprint(at), func(t *testing.T) {
+			t.Parallel()
+			m, reads := new(model).tile(1, "f", "m", "t"), 0
+			m.read = func(string, *seampb.Read, *seampb.Response) error {
+				if reads++; reads == at {
+					m.tile(2, "c", "p", "q", "w")
+				}
+				return nil
+			}
+			if r := run(t, m); !r.OK || r.Keys != 26 {
+				t.Errorf("%+v", r)
+			}
+		})
+	}
+}
+
+func TestPassingTroubleIsNoProblem(t *testing.T) {
+	m, surveys, audits := new(model).tile(2, "m"), 0, 0
+	stale := new(model).tile(1).ranges[0]
+	m.report = func(addr string, r *seampb.InspectResponse) {
+		if addr == "c" {
+			r.Replicas = []*seampb.ReplicaInfo{{Route: &seampb.Route{Range: stale}}, {Route: &seampb.Route{Range: &seampb.Descriptor{Id: 9}}}}
+			surveys++
+		} else if surveys == 0 {
+			r.Replicas = r.Replicas[:1]
+		}
+	}
+	m.orphans = func(string) []string { audits++; return []string{fmt.Sprint("file ", audits)} }
+	if r := run(t, m); !r.OK || r.Keys != 26 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestFindings(t *testing.T) {
+	for want, m := range map[string]*model{
+		`replicas disagree on ["f", "m") at 42`: {read: func(addr string, read *seampb.Read, r *seampb.Response) error {
+			if addr == "c" && string(read.Key) == "f" {
+				r.Digest++
+			}
+			return nil
+		}},
+		`["m", "") could not be verified: c is lagging`: {read: func(addr string, read *seampb.Read, _ *seampb.Response) error {
+			if addr == "c" && string(read.Key) == "m" {
+				return errors.New("c is lagging")
+			}
+			return nil
+		}},
+		`no range holds ["f", "m")`: {report: func(_ string, r *seampb.InspectResponse) {
+			r.Replicas = slices.Delete(r.Replicas, 1, 2)
+		}},
+		`["", "f") overlaps range 10001`: {report: func(_ string, r *seampb.InspectResponse) {
+			d := r.Replicas[1].Route.Range
+			d.Start, d.Generation = []byte("c"), 2
+		}},
+		`["", "h") on b`: {report: func(addr string, r *seampb.InspectResponse) {
+			if addr == "b" {
+				r.Replicas[0].Route.Range.End = []byte("h")
+			}
+		}},
+		"its range has no leader": {down: "a"},
+		"b: a stray file":         {orphans: func(string) []string { return []string{"a stray file"} }},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			if r := run(t, m.tile(1, "f", "m")); r.OK || !strings.Contains(strings.Join(r.Problems, "\n"), want) {
+				t.Errorf("%+v", r)
+			}
+		})
+	}
+}

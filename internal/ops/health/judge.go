@@ -1,0 +1,232 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// examples is how many ranges a finding names.
+const examples = 8
+
+// Node is what gossip says of a store.
+type Node struct {
+	*seampb.NodeStatus
+	Troubles []*seampb.Trouble
+	// Stalled is set while its disk does not answer.
+	Stalled bool
+}
+
+func (n *Node) live() bool { return n.State == seampb.NodeStatus_LIVE }
+
+// listed leaves out the stores that have gone for good and hold nothing.
+func (n *Node) listed() bool {
+	return n.Replicas > 0 || n.State != seampb.NodeStatus_GONE && !n.Displaced && n.Addr != ""
+}
+
+// others returns the other stores of a kind of trouble that the store has with a range.
+func (n *Node) others(kind seampb.Trouble_Kind, rangeID uint64) (stores []uint64) {
+	for _, t := range n.Troubles {
+		if t.Kind != kind {
+			continue
+		}
+		if _, found := slices.BinarySearch(t.Ranges, rangeID); found {
+			stores = append(stores, t.Other)
+		}
+	}
+	return stores
+}
+
+func (n *Node) has(kind seampb.Trouble_Kind, rangeID uint64) bool {
+	return len(n.others(kind, rangeID)) > 0
+}
+
+type judge struct {
+	*seampb.StatusResponse
+	nodes   map[uint64]*Node
+	cluster *placement.Cluster
+	// usable is how many stores could hold a replica, now or when they return.
+	usable   int
+	findings map[finding]*seampb.Finding
+}
+
+type finding struct {
+	effect seampb.Finding_Effect
+	reason string
+}
+
+// Judge describes a cluster, in time that is linear in its stores and ranges. It keeps
+// the nodes, and fills in their counts of replicas and leaders.
+func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster) *seampb.StatusResponse {
+	routes := table.Span(keys.Span{}, 0)
+	j := judge{
+		StatusResponse: &seampb.StatusResponse{Ranges: uint32(len(routes))},
+		nodes:          make(map[uint64]*Node, len(nodes)), cluster: cluster, findings: map[finding]*seampb.Finding{},
+	}
+	for _, n := range nodes {
+		j.nodes[n.Store] = n
+	}
+	for _, route := range routes {
+		for _, m := range route.Range.Members {
+			n := j.node(m.Store)
+			if n.Replicas++; m.Store == route.Leader && n.live() {
+				n.Leaders++
+			}
+		}
+	}
+	j.listNodes()
+	for _, gap := range table.Gaps(keys.Span{}) {
+		j.Unavailable++
+		j.find(seampb.Finding_UNAVAILABLE, 0, fmt.Sprintf("no node that is up is known to hold %v", gap))
+	}
+	for _, route := range routes {
+		j.judgeRange(route)
+	}
+	slices.SortStableFunc(j.Findings, func(a, b *seampb.Finding) int {
+		return cmp.Or(cmp.Compare(a.Effect, b.Effect), cmp.Compare(b.Count, a.Count))
+	})
+	return j.StatusResponse
+}
+
+// node makes up a silent node for a store that gossip has not told of.
+func (j *judge) node(store uint64) *Node {
+	if j.nodes[store] == nil {
+		j.nodes[store] = &Node{NodeStatus: &seampb.NodeStatus{Store: store, State: seampb.NodeStatus_SILENT}}
+	}
+	return j.nodes[store]
+}
+
+func (j *judge) listNodes() {
+	for _, n := range j.nodes {
+		if !n.listed() {
+			j.Departed = append(j.Departed, n.NodeStatus)
+			continue
+		}
+		if j.Nodes = append(j.Nodes, n.NodeStatus); n.State != seampb.NodeStatus_GONE && !n.Displaced && !n.Leaving {
+			j.usable++
+		}
+	}
+	slices.SortFunc(j.Nodes, func(a, b *seampb.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(b.State, a.State), cmp.Compare(a.Store, b.Store))
+	})
+}
+
+func (j *judge) find(effect seampb.Finding_Effect, rangeID uint64, reason string) {
+	f := j.findings[finding{effect, reason}]
+	if f == nil {
+		f = &seampb.Finding{Effect: effect, Reason: reason}
+		j.findings[finding{effect, reason}], j.Findings = f, append(j.Findings, f)
+	}
+	if f.Count++; rangeID != 0 && len(f.Ranges) < examples {
+		f.Ranges = append(f.Ranges, rangeID)
+	}
+}
+
+func (j *judge) judgeRange(route *seampb.Route) {
+	// A leader that is not live is still believed: its followers may be unable to replace it.
+	d, leader := route.Range, cmp.Or(j.nodes[route.Leader], &Node{})
+	var voters []uint64
+	var faults []string
+	behind := leader.others(seampb.Trouble_BEHIND, d.Id)
+	for _, m := range d.Members {
+		if m.Learner {
+			continue
+		}
+		voters = append(voters, m.Store)
+		if why := j.absence(m.Store, d.Id); why != "" {
+			faults = append(faults, why)
+		} else if slices.Contains(behind, m.Store) {
+			faults = append(faults, j.node(m.Store).Name()+" is behind, or out of its leader's reach")
+		}
+	}
+	short := len(voters)-len(faults) < min(placement.Replication, max(j.usable, len(voters)))
+	if leader.has(seampb.Trouble_DISPUTED, d.Id) {
+		short, faults = true, append(faults, "the replicas hold different data, and nothing shows which is right")
+	}
+	if short {
+		j.UnderReplicated++
+	}
+	slices.Sort(faults)
+
+	switch {
+	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
+	case leader.has(seampb.Trouble_STALLED, d.Id):
+		faults = append(faults, "the leader gets nothing committed and applied")
+	case leader.has(seampb.Trouble_FROZEN, d.Id):
+		faults = append(faults, "frozen for a merge that does not end")
+	default:
+		j.judgeServing(d.Id, leader, voters, short, faults)
+		return
+	}
+	for _, m := range d.Members {
+		j.node(m.Store).Stranded++
+	}
+	j.Unavailable++
+	j.find(seampb.Finding_UNAVAILABLE, d.Id, strings.Join(faults, "; "))
+}
+
+func (j *judge) judgeServing(rangeID uint64, leader *Node, voters []uint64, short bool, faults []string) {
+	if leader.has(seampb.Trouble_FULL, rangeID) {
+		j.Full++
+		j.find(seampb.Finding_FULL, rangeID, "most of the replicas are on full disks")
+	}
+	if short {
+		j.find(seampb.Finding_UNDER_REPLICATED, rangeID, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
+	}
+	if shared := j.cluster.Shared(voters); shared != "" {
+		j.BadlySpread++
+		j.find(seampb.Finding_BADLY_SPREAD, rangeID, "replicas share "+shared)
+	}
+}
+
+// absence says why a store's replica of a range takes no part, or "".
+func (j *judge) absence(store, rangeID uint64) string {
+	n := j.node(store)
+	switch waitsFor := n.others(seampb.Trouble_WAITING, rangeID); {
+	case n.Unusable:
+		return n.Name() + " does not answer its peers"
+	case !n.live():
+		return n.Name() + " is " + strings.ToLower(n.State.String())
+	case n.Stalled:
+		return "the disk of " + n.Name() + " does not answer"
+	case n.has(seampb.Trouble_HALTED, rangeID):
+		return n.Name() + " has stopped at an entry that it cannot apply"
+	case n.has(seampb.Trouble_OUTVOTED, rangeID):
+		return n.Name() + " holds wrong data"
+	case len(waitsFor) > 0:
+		names := make([]string, len(waitsFor))
+		for i, other := range waitsFor {
+			names[i] = j.node(other).Name()
+		}
+		return n.Name() + " waits for " + strings.Join(names, " and ")
+	case n.has(seampb.Trouble_LEADERLESS, rangeID):
+		return n.Name() + " finds no leader"
+	}
+	return ""
+}
+
+// Useless says why the node that made a judgment should be sent no clients, or "". It does
+// not give up over some ranges, since every other node would do the same. But if none of its
+// own can serve, it may well be the one that is cut off.
+func Useless(status *seampb.StatusResponse, self uint64) string {
+	var serving uint32
+	for _, n := range status.Nodes {
+		serving += n.Replicas - n.Stranded
+		if n.Store == self && n.Replicas > 0 && n.Stranded == n.Replicas {
+			return "none of the node's ranges can serve: " + status.Findings[0].Reason
+		}
+	}
+	switch {
+	case slices.ContainsFunc(status.Departed, func(n *seampb.NodeStatus) bool { return n.Store == self }):
+		return "the node has been removed"
+	case serving == 0:
+		return "no range can serve: " + status.Findings[0].Reason
+	}
+	return ""
+}

@@ -1,0 +1,87 @@
+// Package health says which ranges fall short, and why. It is pure.
+//
+// Whether a store answers gossip says little of whether its ranges serve. So each store
+// also watches its own replicas (Watch), and gossips what has ailed them for a while.
+// Any node can then judge the whole cluster without asking another (Judge).
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// patience is how long a symptom that elections, merges and bursts of writes show in
+// passing must last to be a trouble.
+const patience = 2 * time.Second
+
+// Watch turns one store's accounts of its replicas into troubles.
+type Watch struct {
+	since map[symptom]time.Duration
+}
+
+type symptom struct {
+	kind           seampb.Trouble_Kind
+	other, rangeID uint64
+	// stage changes when the range gets somewhere, which starts the clock again.
+	stage uint64
+}
+
+// Look takes a reading of a monotonic clock, and all the store's replicas. It should
+// be called a few times a second.
+func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.ReplicaInfo) (troubles []*seampb.Trouble) {
+	seen := map[symptom]time.Duration{}
+	var lasting []symptom
+	for _, info := range replicas {
+		note := func(kind seampb.Trouble_Kind, other, stage uint64, wait time.Duration) {
+			s := symptom{kind, other, info.Route.GetRange().GetId(), stage}
+			since, known := w.since[s]
+			if !known {
+				since = now
+			}
+			if seen[s] = since; now-since >= wait {
+				lasting = append(lasting, s)
+			}
+		}
+		for _, other := range info.WaitingFor {
+			note(seampb.Trouble_WAITING, other, 0, 0)
+		}
+		for _, other := range info.Behind {
+			note(seampb.Trouble_BEHIND, other, 0, patience)
+		}
+		switch leader := info.Route.GetLeader(); {
+		case info.Halted != "":
+			note(seampb.Trouble_HALTED, 0, 0, 0)
+		case info.Diverged:
+			note(seampb.Trouble_OUTVOTED, 0, 0, 0)
+		case leader == 0:
+			note(seampb.Trouble_LEADERLESS, 0, 0, patience)
+		case leader != store:
+		case info.State == "frozen":
+			note(seampb.Trouble_FROZEN, 0, info.Route.Range.Generation, patience)
+		case info.Proposed > info.Applied:
+			note(seampb.Trouble_STALLED, 0, info.Applied, patience)
+		}
+		if info.Disputed && info.Route.GetLeader() == store {
+			note(seampb.Trouble_DISPUTED, 0, 0, 0)
+		}
+		if info.Full {
+			note(seampb.Trouble_FULL, 0, 0, 0)
+		}
+	}
+	w.since = seen
+
+	slices.SortFunc(lasting, func(a, b symptom) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.other, b.other), cmp.Compare(a.rangeID, b.rangeID))
+	})
+	for i, s := range lasting {
+		if i == 0 || s.kind != lasting[i-1].kind || s.other != lasting[i-1].other {
+			troubles = append(troubles, &seampb.Trouble{Kind: s.kind, Other: s.other})
+		}
+		last := troubles[len(troubles)-1]
+		last.Ranges = append(last.Ranges, s.rangeID)
+	}
+	return troubles
+}

@@ -1,0 +1,143 @@
+// Package inquiry decides whether an operator's command may go ahead. It is pure:
+// the caller puts the questions, and this package says what the answers prove.
+//
+// The directory and gossip only say whom to ask. A node may be drained or removed
+// on a Tiling, whose descriptors the ranges have confirmed. Where ranges may be
+// unable to confirm anything, a Canvass of the stores takes its place.
+package inquiry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// Tiling collects confirmed descriptors. Each was its range's newest at some moment
+// after the Tiling was made. They may overlap, since ranges change meanwhile.
+type Tiling struct {
+	table *directory.Table
+	infos map[*seampb.Route]*seampb.ReplicaInfo
+}
+
+// NewTiling returns a Tiling with nothing confirmed.
+func NewTiling() *Tiling {
+	return &Tiling{directory.New(), map[*seampb.Route]*seampb.ReplicaInfo{}}
+}
+
+// Question asks the range that holds key to confirm its descriptor.
+func Question(key []byte) *seampb.Request {
+	return &seampb.Request{Read: &seampb.Read{Key: key, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true}}
+}
+
+// Take records the response to a Question.
+func (t *Tiling) Take(response *seampb.Response) {
+	if info := response.GetReplica(); response.GetError() == nil && t.table.Learn(info.GetRoute()) {
+		t.infos[info.Route] = info
+	}
+}
+
+// Gaps returns the parts of a span that no range has confirmed yet.
+func (t *Tiling) Gaps(span keys.Span) []keys.Span { return t.table.Gaps(span) }
+
+// Ranges returns the leaders' accounts of the ranges that hold a span, unless there is a gap.
+func (t *Tiling) Ranges(span keys.Span) (ranges []*seampb.ReplicaInfo, _ error) {
+	if gaps := t.Gaps(span); len(gaps) > 0 {
+		return nil, fmt.Errorf("no range has confirmed that it holds %v", gaps[0])
+	}
+	for _, route := range t.table.Span(span, 0) {
+		ranges = append(ranges, t.infos[route])
+	}
+	return ranges, nil
+}
+
+// Replicated returns nil if every key of a span is in a range with a full set of
+// caught-up voters, not counting the given store.
+func (t *Tiling) Replicated(span keys.Span, without uint64) error {
+	ranges, err := t.Ranges(span)
+	for _, r := range ranges {
+		d := r.Route.Range
+		idle := func(m *seampb.Member) bool {
+			return m.Learner || m.Store == without || slices.Contains(r.Behind, m.Store)
+		}
+		if n := len(slices.DeleteFunc(slices.Clone(d.Members), idle)); n < placement.Replication {
+			return fmt.Errorf("range %d has only %d replicas that are up to date", d.Id, n)
+		}
+	}
+	return err
+}
+
+// Canvass is what the stores said of themselves when each was asked.
+type Canvass struct {
+	Cluster string
+	// Nodes are those that one of them knows of, and Hints its directory.
+	Nodes []*seampb.NodeStatus
+	Hints []*seampb.Route
+	// Answers are by store.
+	Answers map[uint64]*seampb.InspectResponse
+}
+
+// name is what the operator calls a store.
+func (c *Canvass) name(store uint64) string {
+	if i := slices.IndexFunc(c.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == store }); i >= 0 {
+		return c.Nodes[i].Name()
+	}
+	return fmt.Sprint(store)
+}
+
+// writtenOff returns the stores that anyone knows to be gone, or about to be.
+func (c *Canvass) writtenOff() map[uint64]bool {
+	off := map[uint64]bool{}
+	for _, n := range c.Nodes {
+		off[n.Store] = n.State == seampb.NodeStatus_GONE
+	}
+	for _, answer := range c.Answers {
+		for _, store := range answer.WrittenOff {
+			off[store] = true
+		}
+	}
+	return off
+}
+
+// newest returns the newest descriptor of each key that anyone has shown.
+func (c *Canvass) newest() *directory.Table {
+	table := directory.New()
+	for _, route := range c.Hints {
+		table.Learn(route)
+	}
+	for _, n := range c.Nodes {
+		for _, info := range c.Answers[n.Store].GetReplicas() {
+			if len(info.Route.GetRange().GetMembers()) > 0 { // one that is not initialized knows no end
+				table.Learn(info.Route)
+			}
+		}
+	}
+	return table
+}
+
+// witnesses returns a test for the members whose answers bear a descriptor out: those that
+// have its replica, or an older one of its first key. A store that has moved on, or has
+// nothing, may have helped to commit a later descriptor that nobody here knows of.
+func (c *Canvass) witnesses() func(*seampb.Descriptor, *seampb.Member) bool {
+	type replica struct{ store, rangeID uint64 }
+	generations, holders := map[replica]uint64{}, map[uint64]*directory.Table{}
+	for store, answer := range c.Answers {
+		holders[store] = directory.New()
+		for _, info := range answer.Replicas {
+			d := info.Route.GetRange()
+			if generations[replica{store, d.GetId()}] = d.GetGeneration(); len(d.GetMembers()) > 0 {
+				holders[store].Learn(info.Route)
+			}
+		}
+	}
+	return func(d *seampb.Descriptor, m *seampb.Member) bool {
+		if generation, held := generations[replica{m.Store, d.Id}]; held || holders[m.Store] == nil {
+			return held && generation <= d.Generation
+		}
+		older := holders[m.Store].Lookup(d.Start)
+		return older != nil && older.Range.Generation <= d.Generation
+	}
+}

@@ -1,0 +1,219 @@
+package inquiry
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// A range that has lost its majority is never revived. Its keys are given to a new range,
+// with one voter, which takes over the data of the best replica that is left. The new
+// range's generation is above any that the lost stores can have reached, so by R6 and R7
+// every older replica of those keys is obsolete, whatever split, merge or change of members
+// it was in the midst of. Nothing but the ranges records how far a recovery has got: to go
+// on after an interruption, plan again.
+
+const (
+	// leap is more generations, and more range IDs, than the lost stores can have used unseen.
+	leap = 1 << 32
+	// New ranges draw their IDs between this and twice as much, which the first range's
+	// counter never reaches. It may itself be lost, so it cannot be asked.
+	firstRecoveredID = 1 << 48
+	firstRange       = 1
+)
+
+// ErrUnsettled marks a recovery that cannot go on yet, but soon may.
+var ErrUnsettled = errors.New("is still catching up")
+
+// Loss is a span that no range with a majority holds.
+type Loss struct {
+	keys.Span
+	// Survivor is the replica on Store that the span is rebuilt from. If it is nil, there
+	// is none, and the span starts empty there.
+	Store    uint64
+	Survivor *seampb.ReplicaInfo
+	// Stale is set if the survivor is known to have missed a change to its range.
+	Stale bool
+}
+
+// Recovery is what must be rebuilt if some stores are lost for good.
+type Recovery struct {
+	// Losses are in key order.
+	Losses []Loss
+
+	canvass  *Canvass
+	bearsOut func(*seampb.Descriptor, *seampb.Member) bool
+	newest   *keys.Map[*seampb.Descriptor]
+	// These are the highest that anyone has shown.
+	generation, rangeID uint64
+}
+
+type survivor struct {
+	store uint64
+	*seampb.ReplicaInfo
+}
+
+// PlanRecovery needs an answer from every store that is neither lost nor gone, since any
+// might hold a newer replica.
+func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
+	var spare uint64
+	for _, n := range c.Nodes {
+		switch named, answer := slices.Contains(lost, n.Store), c.Answers[n.Store]; {
+		case named && answer != nil:
+			return nil, fmt.Errorf("%s is running, so it is not lost", c.name(n.Store))
+		case !named && answer == nil && n.State != seampb.NodeStatus_GONE:
+			return nil, fmt.Errorf("%s does not answer, and may hold newer data: bring it back, or name it as lost too", c.name(n.Store))
+		case answer != nil && (spare == 0 || c.Answers[spare].Leaving):
+			spare = n.Store
+		}
+	}
+	r := &Recovery{canvass: c, bearsOut: c.witnesses(), newest: keys.NewMap[*seampb.Descriptor]()}
+	best := r.rank()
+	for _, span := range r.lostSpans() {
+		for p := range best.Overlapping(span) {
+			loss := Loss{Span: p.Intersect(span), Store: spare}
+			if s := p.Value; s != nil {
+				loss.Store, loss.Survivor = s.store, s.ReplicaInfo
+				for known := range r.newest.Overlapping(loss.Span) {
+					loss.Stale = loss.Stale || known.Value.Generation > s.Route.Range.Generation
+				}
+			}
+			r.Losses = append(r.Losses, loss)
+		}
+	}
+	return r, nil
+}
+
+// rank finds each key's newest descriptor, and returns its best replica.
+func (r *Recovery) rank() *keys.Map[*survivor] {
+	var all []*survivor
+	var known []*seampb.Descriptor
+	for _, route := range r.canvass.Hints {
+		known = append(known, route.Range)
+	}
+	for _, n := range r.canvass.Nodes {
+		for _, info := range r.canvass.Answers[n.Store].GetReplicas() {
+			if d := info.Route.GetRange(); len(d.GetMembers()) > 0 {
+				all, known = append(all, &survivor{n.Store, info}), append(known, d)
+			}
+		}
+	}
+	slices.SortStableFunc(known, func(a, b *seampb.Descriptor) int { return cmp.Compare(a.Generation, b.Generation) })
+	for _, d := range known {
+		r.newest, r.generation = r.newest.Assign(d.Span(), d), d.Generation
+		if d.Id < firstRecoveredID {
+			r.rangeID = max(r.rangeID, d.Id)
+		}
+	}
+	slices.SortFunc(all, func(a, b *survivor) int { return slices.Compare(a.merit(), b.merit()) })
+	best := keys.NewMap[*survivor]()
+	for _, s := range all {
+		best = best.Assign(s.Route.Range.Span(), s)
+	}
+	return best
+}
+
+// merit orders replicas that overlap. Those of one generation are of one range, in which a
+// voter's log may hold acknowledged writes that no learner has. The older member wins a tie.
+func (s *survivor) merit() []uint64 {
+	d, sound, votes := s.Route.Range, uint64(1), uint64(0)
+	if s.Diverged {
+		sound = 0
+	}
+	m := d.OnStore(s.store)
+	if m != nil && !m.Learner {
+		votes = 1
+	}
+	return []uint64{sound, d.Generation, s.Applied, votes, d.NextReplica - m.GetReplica(), s.store}
+}
+
+func (r *Recovery) lostSpans() (spans []keys.Span) {
+	for p := range r.newest.Overlapping(keys.Span{}) {
+		switch last := len(spans) - 1; {
+		case r.lives(p.Value):
+		case last >= 0 && bytes.Equal(spans[last].End, p.Start):
+			spans[last].End = p.End
+		default:
+			spans = append(spans, p.Span)
+		}
+	}
+	return spans
+}
+
+func (r *Recovery) lives(d *seampb.Descriptor) bool {
+	return d != nil && d.HasMajority(func(m *seampb.Member) bool { return r.bearsOut(d, m) })
+}
+
+// Same reports whether two plans rebuild the same spans from the same replicas. Stores
+// answer at different moments, so a plan counts only if the next canvass bears it out.
+func (r *Recovery) Same(other *Recovery) bool {
+	return other != nil && slices.EqualFunc(r.Losses, other.Losses, func(a, b Loss) bool {
+		return a.Covers(b.Span) && b.Covers(a.Span) && a.Store == b.Store && a.Survivor.GetRoute().GetRange().EqualVT(b.Survivor.GetRoute().GetRange())
+	})
+}
+
+// Next returns requests that may all be carried out at once. Plan again after them.
+//
+// A replica is collected as soon as a newer range holds its first key. So a survivor whose
+// first key is to be rebuilt from another goes before that one, and so from right to left.
+func (r *Recovery) Next(random *rand.Rand) (requests []*seampb.RecoverRequest, _ error) {
+	ownsStart := map[*seampb.ReplicaInfo]bool{nil: true}
+	for _, loss := range r.Losses {
+		if err := r.usable(loss); err != nil {
+			return nil, err
+		}
+		ownsStart[loss.Survivor] = ownsStart[loss.Survivor] || bytes.Equal(loss.Start, loss.Survivor.Route.Range.Start)
+	}
+	var first *seampb.ReplicaInfo
+	for _, loss := range r.Losses {
+		if s := loss.Survivor; !ownsStart[s] && (first == nil || bytes.Compare(s.Route.Range.Start, first.Route.Range.Start) > 0) {
+			first = s
+		}
+	}
+	for _, loss := range r.Losses {
+		if first != nil && loss.Survivor != first {
+			continue
+		}
+		i := slices.IndexFunc(requests, func(req *seampb.RecoverRequest) bool { return req.Store == loss.Store })
+		if i < 0 {
+			i, requests = len(requests), append(requests, &seampb.RecoverRequest{Store: loss.Store, RangeIdLeap: leap, HighestRangeId: r.rangeID})
+		}
+		requests[i].Rebuilds = append(requests[i].Rebuilds, &seampb.Rebuild{Range: r.successor(loss, random), From: loss.Survivor.GetRoute().GetRange()})
+	}
+	return requests, nil
+}
+
+// usable refuses a survivor that a living range counts on. It has yet to apply the split
+// that would give the lost range a replica of its own.
+func (r *Recovery) usable(loss Loss) error {
+	d := loss.Survivor.GetRoute().GetRange()
+	if d == nil {
+		return nil
+	}
+	owner := r.newest.At(d.Start)
+	if loss.Survivor.State == "installing" || r.lives(owner) && owner.OnStore(loss.Store) != nil {
+		return fmt.Errorf("range %d on %s %w", d.Id, r.canvass.name(loss.Store), ErrUnsettled)
+	}
+	return nil
+}
+
+// successor describes the range that takes over a lost span. The first range keeps its ID,
+// by which stores find the counter, and so needs a replica ID that it has never used.
+func (r *Recovery) successor(loss Loss, random *rand.Rand) *seampb.Descriptor {
+	d := &seampb.Descriptor{
+		Cluster: r.canvass.Cluster, Id: firstRecoveredID + random.Uint64N(firstRecoveredID),
+		Start: loss.Start, End: loss.End, Generation: r.generation + leap,
+	}
+	replica := uint64(1)
+	if len(loss.Start) == 0 {
+		d.Id, replica = firstRange, d.Generation
+	}
+	d.Members, d.NextReplica = []*seampb.Member{{Store: loss.Store, Replica: replica}}, replica+1
+	return d
+}

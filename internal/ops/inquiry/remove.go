@@ -1,0 +1,126 @@
+package inquiry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// Two operators may act at once. So each command first tells the stores what it means
+// to do, and then asks them what else is under way: of two that would together cost a
+// majority, at least one sees the other.
+
+// ErrOthersDrain marks a refusal that is only because other nodes may be stopped too.
+var ErrOthersDrain = errors.New("has been drained too")
+
+// MayStop returns nil if every range would go on serving without a store.
+func MayStop(store uint64, t *Tiling, c *Canvass) (drained error) {
+	ranges, err := t.Ranges(keys.Span{})
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		d := r.Route.Range
+		if d.OnStore(store) == nil {
+			continue
+		}
+		works := func(m *seampb.Member) bool { return m.Store != store && !slices.Contains(r.Behind, m.Store) }
+		stays := func(m *seampb.Member) bool { return works(m) && !c.Answers[m.Store].GetDraining() }
+		if !d.HasMajority(works) {
+			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, works, ", as %s is down or behind"))
+		}
+		if drained == nil && !d.HasMajority(stays) {
+			drained = fmt.Errorf("range %d needs this node or%s, which %w", d.Id, c.blame(d, store, stays, " %s"), ErrOthersDrain)
+		}
+	}
+	return drained
+}
+
+// blame puts into format the other voters that are not ok, if there are any.
+func (c *Canvass) blame(d *seampb.Descriptor, store uint64, ok func(*seampb.Member) bool, format string) string {
+	var names []string
+	for _, m := range d.Members {
+		if !m.Learner && m.Store != store && !ok(m) {
+			names = append(names, c.name(m.Store))
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, strings.Join(names, " and "))
+}
+
+// MayLeave returns nil if a store's replicas may begin to move off it. One that does
+// not answer is no loss, so it may leave even if they have nowhere to go yet.
+func MayLeave(store uint64, t *Tiling, c *Canvass) error {
+	if _, err := t.Ranges(keys.Span{}); err != nil {
+		return err
+	}
+	staying, off := 0, c.writtenOff()
+	for _, n := range c.Nodes {
+		if answer := c.Answers[n.Store]; n.Store != store && answer != nil && !answer.Leaving && !n.Leaving && !off[n.Store] {
+			staying++
+		}
+	}
+	if c.Answers[store] != nil && staying < placement.Replication {
+		return fmt.Errorf("only %d working nodes would be left for %d replicas of each range: add a node first", staying, placement.Replication)
+	}
+	return nil
+}
+
+// MayRetire returns nil if no range has a replica on a store. That stays true if the
+// store knew that it was leaving before the Tiling was begun: it then takes no learner,
+// and only a learner that has caught up is given a vote.
+func MayRetire(store uint64, t *Tiling) error {
+	ranges, err := t.Ranges(keys.Span{})
+	for _, r := range ranges {
+		if r.Route.Range.OnStore(store) != nil {
+			return fmt.Errorf("range %d still has a replica there", r.Route.Range.Id)
+		}
+	}
+	return err
+}
+
+// MayDeclareGone returns nil if every range could do without a store for good.
+//
+// Ranges need not be serving. It is enough that, for every key, most voters of the newest
+// descriptor bear it out: no later one can have been committed without them.
+func MayDeclareGone(store uint64, c *Canvass) error {
+	if c.Answers[store] != nil {
+		return fmt.Errorf("%s is running: remove it without --force, or stop it first", c.name(store))
+	}
+	newest, off := c.newest(), c.writtenOff()
+	if gaps := newest.Gaps(keys.Span{}); len(gaps) > 0 {
+		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
+	}
+	off[store] = true
+	bearsOut := c.witnesses()
+	for _, route := range newest.Span(keys.Span{}, 0) {
+		d := route.Range
+		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
+		switch {
+		case !d.HasMajority(remains) && d.OnStore(store) != nil:
+			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a replica"))
+		case !d.HasMajority(remains):
+			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
+		case d.OnStore(store) != nil && promotionCouldCost(d, off):
+			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
+		}
+	}
+	return nil
+}
+
+// promotionCouldCost reports whether a range could lose its majority to stores that are
+// written off, if a learner's promotion is in its log already.
+func promotionCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
+	var voter, learner bool
+	for _, m := range d.Members {
+		voter, learner = voter || off[m.Store] && !m.Learner, learner || off[m.Store] && m.Learner
+	}
+	return voter && learner
+}

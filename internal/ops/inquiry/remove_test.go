@@ -1,0 +1,117 @@
+package inquiry
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// route parses "a-m 3 ABd": a span, a generation, and a letter for each member, which
+// is small for a learner. The range's ID is its first key's, or 1.
+func route(text string) *seampb.Route {
+	var span, members string
+	d := &seampb.Descriptor{Id: 1}
+	fmt.Sscan(text, &span, &d.Generation, &members)
+	start, end, _ := strings.Cut(span, "-")
+	if d.Start, d.End = []byte(start), []byte(end); start != "" {
+		d.Id = uint64(start[0])
+	}
+	for _, letter := range members {
+		d.NextReplica++
+		d.Members = append(d.Members, &seampb.Member{Store: uint64(letter &^ ' '), Replica: d.NextReplica, Learner: letter >= 'a'})
+	}
+	return &seampb.Route{Range: d}
+}
+
+func confirmed(behind uint64, routes ...string) *Tiling {
+	t := NewTiling()
+	for _, text := range routes {
+		t.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: route(text), Behind: []uint64{behind}}})
+	}
+	return t
+}
+
+// canvass has stores A to F, of which those named answer, each with its replicas of the ranges.
+func canvass(answering string, routes ...string) *Canvass {
+	c := &Canvass{Answers: map[uint64]*seampb.InspectResponse{}}
+	for _, letter := range "ABCDEF" {
+		c.Nodes = append(c.Nodes, &seampb.NodeStatus{Store: uint64(letter), Addr: string(letter)})
+	}
+	for _, letter := range answering {
+		c.Answers[uint64(letter)] = &seampb.InspectResponse{Store: uint64(letter)}
+		for _, text := range routes {
+			if route(text).Range.OnStore(uint64(letter)) != nil {
+				c.hold(uint64(letter), text)
+			}
+		}
+	}
+	return c
+}
+
+func (c *Canvass) hold(store uint64, text string) *Canvass {
+	c.Answers[store].Replicas = append(c.Answers[store].Replicas, &seampb.ReplicaInfo{Route: route(text), State: "live"})
+	return c
+}
+
+func (c *Canvass) hinted(text string) *Canvass {
+	c.Hints = append(c.Hints, route(text))
+	return c
+}
+
+func (c *Canvass) but(store uint64, edit func(*seampb.InspectResponse)) *Canvass {
+	edit(c.Answers[store])
+	return c
+}
+
+func writesOff(store uint64) func(*seampb.InspectResponse) {
+	return func(r *seampb.InspectResponse) { r.WrittenOff = []uint64{store} }
+}
+
+func TestDecisions(t *testing.T) {
+	drains, leaves := func(r *seampb.InspectResponse) { r.Draining = true }, func(r *seampb.InspectResponse) { r.Leaving = true }
+	whole := confirmed(0, "-m 2 ABC", "m- 2 BCD")
+	for name, c := range map[string]struct {
+		err     error
+		refusal string
+	}{
+		"stop one of three":        {MayStop('A', whole, canvass("ABCD")), ""},
+		"stop the second":          {MayStop('A', confirmed('C', "- 1 ABC"), canvass("AB")), "as C is down or behind"},
+		"stop one with no replica": {MayStop('D', confirmed('C', "- 1 ABC"), canvass("ABD")), ""},
+		"stop two at once":         {MayStop('A', whole, canvass("ABCD").but('B', drains)), "B, which has been drained too"},
+		"stop two that share none": {MayStop('A', whole, canvass("ABCD").but('D', drains)), ""},
+		"stop across a gap":        {MayStop('A', confirmed(0, "m- 2 BCD"), canvass("ABCD")), `holds ["", "m")`},
+
+		"leave with a spare":      {MayLeave('A', whole, canvass("ABCD")), ""},
+		"leave with a dead spare": {MayLeave('A', whole, canvass("ABC")), "only 2 working nodes"},
+		"leave two at once":       {MayLeave('A', whole, canvass("ABCD").but('B', leaves)), "only 2 working nodes"},
+		"leave while down":        {MayLeave('A', whole, canvass("BC")), ""},
+		"leave across a gap":      {MayLeave('A', NewTiling(), canvass("BCDE")), "no range has confirmed"},
+
+		"retire":              {MayRetire('E', whole), ""},
+		"retire a learner":    {MayRetire('E', confirmed(0, "- 2 ABCe")), "still has a replica"},
+		"retire across a gap": {MayRetire('A', confirmed(0, "m- 2 BCD")), "no range has confirmed"},
+
+		"force one of three":          {MayDeclareGone('A', canvass("BC", "- 1 ABC")), ""},
+		"force one that runs":         {MayDeclareGone('A', canvass("ABC", "- 1 ABC")), "is running"},
+		"force one of two that sleep": {MayDeclareGone('A', canvass("C", "- 1 ABC")), "as B is down, gone"},
+		"force two at once":           {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('C', writesOff('B'))), "as B is down, gone"},
+		"force across a gap":          {MayDeclareGone('A', canvass("DEF", "-m 2 ABC", "m- 2 DEF")), `where ["", "m") is kept`},
+		"force on an old descriptor":  {MayDeclareGone('A', canvass("DE").hold('D', "- 1 BCD")), "may have moved to A"},
+		"force on the newest":         {MayDeclareGone('A', canvass("CD", "- 9 ABD").hold('C', "- 1 ACD")), "as B is down, gone"},
+		"force past a split":          {MayDeclareGone('D', canvass("AB", "-m 3 ABC").hinted("- 1 ABC")), "may have moved to D"},
+		"force past a move":           {MayDeclareGone('D', canvass("ABC").hold('C', "- 1 ABC")), "may have moved to D"},
+		"force amid a split":          {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC")), ""},
+		"force before a promotion":    {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', writesOff('D'))), "changing its members"},
+
+		"replicated":           {whole.Replicated(keys.Span{Start: []byte("m")}, 'A'), ""},
+		"replicated but there": {whole.Replicated(keys.Span{}, 'A'), "only 2 replicas"},
+		"replicated but late":  {confirmed('C', "- 1 ABCd").Replicated(keys.Span{}, 0), "only 2 replicas"},
+	} {
+		if (c.err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(c.err), c.refusal) {
+			t.Errorf("%s: got %v, want %q", name, c.err, c.refusal)
+		}
+	}
+}

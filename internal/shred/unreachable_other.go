@@ -1,9 +1,0 @@
-//go:build !linux
-
-package shred
-
-import "os"
-
-// Neither can be told here, so no file is shrunk.
-func onlyName(os.FileInfo) bool { return false }
-func unreachable(*os.File) bool { return false }

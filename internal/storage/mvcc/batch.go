@@ -1,0 +1,243 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// maxPointClear is the most entries that Clear deletes one by one. A range
+// deletion slows every read until it is flushed, so small spans do without.
+const maxPointClear = 2048
+
+// maxIdleBatch is the most memory that a batch keeps for its next use.
+const maxIdleBatch = 1 << 20
+
+// Batch is a set of changes that commit atomically. Its reads see its own
+// writes. It is used by one goroutine; batches that are open at the same time
+// must change different keys.
+type Batch struct {
+	e *Engine
+	changes
+	cleared []clearing
+	added   int64 // how many keys and records are new
+	grown   int64
+	nonces  map[string]*nonceIndex
+	// vacant is the last key that was found to have no version, as of vacantAt.
+	vacant   []byte
+	vacantAt int64
+	finder
+	stored, encoded []byte // scratch
+}
+
+type clearing struct {
+	span keys.Span
+	removal
+}
+
+// NewBatch returns an empty batch, which holds nothing that must be released.
+func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
+
+// Empty reports whether Commit would do nothing.
+func (b *Batch) Empty() bool { return len(b.list) == 0 }
+
+// Large reports whether the batch had better be committed before it takes more.
+func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
+
+// Grown is the size, as an export would carry them, of all the versions and
+// records that the batch has ever been given.
+func (b *Batch) Grown() int64 { return b.grown }
+
+// Commit makes the changes visible, though not yet durable, and empties b. It is
+// cheap, unless b clears a span or the engine has fallen behind.
+func (b *Batch) Commit() (err error) {
+	b.nonces, b.vacantAt = nil, 0
+	switch {
+	case b.Empty():
+		return nil
+	case len(b.cleared) > 0:
+		err = b.writeThrough(pebble.NoSync)
+	default:
+		err = b.e.buffer(&b.changes)
+	}
+	if err == nil {
+		b.announce()
+		b.reset(maxIdleBatch)
+		b.cleared, b.added = nil, 0
+	}
+	return err
+}
+
+// writeThrough gives the changes straight to Pebble, after all earlier ones. The
+// cache has yet to be told.
+func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
+	if err := b.e.drain(); err != nil {
+		return err
+	}
+	through := b.e.db.NewBatch()
+	defer through.Close()
+	for i := range b.list {
+		b.write(through, &b.list[i])
+	}
+	if err := b.e.commit(through, durability); err != nil {
+		return err
+	}
+	position, err := b.e.position()
+	b.e.shortcut.changed.noteKeys(&b.changes, position)
+	for _, c := range b.cleared {
+		b.e.shortcut.changed.noteSpan(c.span, position)
+		b.e.deleted.add(c.removal)
+	}
+	return err
+}
+
+// announce tells the cache and the census what was committed.
+func (b *Batch) announce() {
+	for i := range b.list {
+		c := &b.list[i]
+		stored := b.key(c)
+		at := kindOffset(stored)
+		if c.op != opSet || at < 0 {
+			continue
+		}
+		b.e.census.add(c.hash)
+		if stored[at] == kindVersion {
+			b.e.gaps.written(stored, at)
+			b.stored = appendUserKey(b.stored[:0], stored[:at])
+			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
+		}
+	}
+	if b.added > 0 {
+		b.e.census.count.Add(b.added)
+	}
+	for _, c := range b.cleared {
+		b.e.cache.void(c.span)
+	}
+}
+
+// SetMeta stores a value in a small keyspace apart from the versioned one.
+func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(opSet, key, value) }
+
+// DeleteMeta undoes SetMeta.
+func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
+
+func (b *Batch) changeMeta(op op, key, value []byte) {
+	b.stored = appendMetaKey(b.stored[:0], key)
+	b.add(op, b.e.cache.hash(b.stored), b.stored, value)
+}
+
+// Put adds a version, which must be the key's newest.
+func (b *Batch) Put(key []byte, v Version) {
+	if x := b.nonces[string(key)]; x != nil {
+		x.latest[v.Nonce] = v.Timestamp
+	}
+	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
+	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
+	b.grown += entrySize(len(b.stored), len(b.encoded))
+	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
+	b.vacantAt = 0
+	if v.Count == 1 {
+		b.added++
+	}
+}
+
+// Get returns what key held at a timestamp, or the zero Version. Its Value is
+// valid until the next read from b.
+func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error) {
+	v, err := b.newest(key, at)
+	return tombstones.visible(key, v, at), err
+}
+
+func (b *Batch) newest(key []byte, at int64) (Version, error) {
+	hash := b.e.cache.hash(key)
+	b.target = appendVersionKey(b.target[:0], key, at)
+	if ts, settled, err := b.seekOwn(hash); settled {
+		return b.decode(ts, err)
+	}
+	v, err := b.committed(b.e, hash, key, at)
+	if err == nil && v.Timestamp == 0 {
+		b.vacant, b.vacantAt = append(b.vacant[:0], key...), at
+	}
+	return v, err
+}
+
+// seekOwn is seek, if the batch's own changes have a say in the answer.
+func (b *Batch) seekOwn(hash uint64) (ts int64, settled bool, err error) {
+	if len(b.cleared) == 0 {
+		ts = b.seekChanges(&b.changes, hash)
+		return ts, ts != 0, nil
+	}
+	it, err := b.e.iterate(b.target, prefixEnd(b.target[:prefixLen(b.target)]), &b.changes)
+	if err != nil {
+		return 0, true, err
+	}
+	return b.take(it.Iterator, it.First()), true, it.Close()
+}
+
+// LiveKey is a key that has a value.
+type LiveKey struct {
+	Key  []byte
+	Size int64 // as LiveSize counts it
+}
+
+// LiveKeys lists the keys in span that have a value now. It gives up, and ok is
+// false, if anything is stored under more than limit keys, live or not. It does not
+// even look where a span was deleted before: Pebble would step over all that was swept there.
+func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
+	if tombstones.covers(span.Start) {
+		return nil, false, nil
+	}
+	lower, upper := storedSpan(span)
+	it, err := b.e.iterateOften(lower, upper, &b.changes)
+	if err != nil {
+		return nil, false, err
+	}
+	c := cursor{it: it}
+	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
+		if tombstones.visible(key, v, never).Live() {
+			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
+		}
+		limit--
+		return limit >= 0
+	})
+	return live, limit >= 0, errors.Join(err, it.Close())
+}
+
+// Clear deletes everything that is stored under span by now.
+func (b *Batch) Clear(span keys.Span) error {
+	b.nonces, b.vacantAt = nil, 0
+	lower, upper := storedSpan(span)
+	it, err := b.e.iterate(lower, upper, &b.changes)
+	if err != nil {
+		return err
+	}
+	var stored [][]byte
+	var size int64
+	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
+		stored = append(stored, bytes.Clone(it.Key()))
+		size += int64(len(it.Key()) + len(it.Value()))
+	}
+	if err := it.Close(); err != nil {
+		return err
+	}
+	if len(stored) == 0 {
+		return b.e.spanChanged(span) // the cache and the shortcut may still hold what a sweep removed
+	}
+	if len(stored) > maxPointClear {
+		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
+		if err != nil {
+			return err
+		}
+		size = max(size, int64(onDisk))
+		b.add(opDeleteRange, 0, lower, upper)
+	} else {
+		for _, key := range stored {
+			b.add(opDelete, 0, key, nil)
+		}
+	}
+	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})
+	return nil
+}

@@ -1,0 +1,201 @@
+// Package mvcc stores the versions of keys on Pebble. It knows nothing of
+// ranges: callers name spans, and keep each span's Tombstones themselves.
+//
+// A Batch writes, Engine.Get reads one key, and a View pins a span to scan,
+// export or sweep it. An Import receives an export, and Engine.Install puts it
+// in place of whatever was there.
+//
+// Commits are not synced, since the Raft log can repeat them, and reach Pebble
+// only later, many at a time. But they become durable in order: a crash loses
+// only a suffix.
+package mvcc
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+var (
+	// ErrCorrupt is wrapped by errors about bytes that cannot be decoded.
+	ErrCorrupt = errors.New("mvcc: corrupt data")
+	// ErrDamaged means that the files do not hold what was written to them.
+	ErrDamaged = errors.New("the engine is damaged")
+)
+
+// Options configure an Engine. The zero value is a small one.
+type Options struct {
+	// CacheBytes is the memory for cached data.
+	CacheBytes int64
+	// MemTableBytes is the size of one of Pebble's memtables. A few exist at a time.
+	MemTableBytes int64
+	// KeepFree is the disk space that compactions leave to the logs and the flushes.
+	KeepFree int64
+	Logger   *slog.Logger
+	// Fatal is called once, from any goroutine, if the disk fails or is found
+	// corrupt. It must not block. From then on every write returns that error.
+	Fatal func(error)
+	// Go runs some milliseconds of work in the background. Nobody waits for it to
+	// begin. By default the caller does the work.
+	Go func(work func())
+	// Vouched is what Durable returned in an earlier run. An engine that has not got that
+	// far is damaged, though it would look like one whose tail a crash has torn.
+	Vouched uint64
+	// Stamp gives a number to store with each step, by which the engine vouches in turn.
+	Stamp func() uint64
+}
+
+// Engine is one store's data. It is safe for concurrent use.
+type Engine struct {
+	db                 *pebble.DB
+	behind             writeBehind
+	cache              *cache
+	census             *census
+	shortcut           *shortcut
+	fs                 vfs.FS
+	dir                string
+	opts               Options
+	tuning             *pebble.Options
+	failure            atomic.Pointer[error]
+	syncs              atomic.Uint64
+	lookups, shortcuts atomic.Int64
+	gaps               gaps
+	removed, deleted   removals
+	prefaulted         sync.Once
+	janitor            janitor
+	backoff            backoff
+	wal                *walFS
+	// writtenAtReclaim is how much had been logged at the last Reclaim.
+	writtenAtReclaim atomic.Int64
+	unflushed        atomic.Int64
+	// syncing counts the callers that are waiting for durability.
+	syncing atomic.Int32
+	// reshaped is set when the tree has changed since lastSublevels was.
+	reshaped      atomic.Bool
+	lastSublevels atomic.Int32
+
+	receipts       receipts
+	failed, wedged chan struct{}
+	failedFlushes  int
+	interrupted    atomic.Bool
+}
+
+// Close closes the engine. Every View must have been closed.
+func (e *Engine) Close() error {
+	e.Interrupt()
+	_ = e.drain() // an error has failed the engine
+	e.shortcut.replace(listing{}, nil)
+	e.janitor.stop()
+	err := e.closePebble()
+	return errors.Join(err, e.err())
+}
+
+func (e *Engine) closePebble() error {
+	e.backoff.end(true)
+	defer e.wal.settle()
+	return e.db.Close()
+}
+
+// Sync makes durable everything that was committed before the call.
+func (e *Engine) Sync() error {
+	if err := e.drain(); err != nil {
+		return err
+	}
+	return e.syncSteps()
+}
+
+// syncSteps makes durable all that Pebble has been given.
+func (e *Engine) syncSteps() error {
+	step := e.receipts.last.Load()
+	e.syncing.Add(1)
+	defer e.syncing.Add(-1)
+	e.try(func() error { return e.db.LogData(nil, pebble.Sync) })
+	if err := e.err(); err != nil {
+		return err
+	}
+	e.syncs.Add(1)
+	e.receipts.synced(step)
+	return nil
+}
+
+// commit is the only way in which changes reach Pebble, but for an ingest.
+func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
+	e.unflushed.Add(int64(b.Len()))
+	e.janitor.committed(int64(b.Len()), e.opts.MemTableBytes)
+	if b.Count() == 0 {
+		e.try(func() error { return b.Commit(pebble.NoSync) })
+	} else {
+		e.awaitCompactions()
+		e.receipts.mu.Lock()
+		e.try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
+		e.receipts.mu.Unlock()
+	}
+	if durability.Sync {
+		return e.syncSteps()
+	}
+	return e.err()
+}
+
+// Unflushed is about how many bytes the memtables will take on disk.
+func (e *Engine) Unflushed() int64 {
+	return min(e.unflushed.Load(), stallMemTables*e.opts.MemTableBytes)
+}
+
+// Syncs counts the times that a caller has waited for durability. Whatever else
+// has become durable did so by chance, and nobody may rely on it.
+func (e *Engine) Syncs() uint64 { return e.syncs.Load() }
+
+func (e *Engine) fail(err error) {
+	if e.failure.CompareAndSwap(nil, &err) {
+		close(e.failed)
+		e.opts.Fatal(err)
+	}
+}
+
+func (e *Engine) err() error {
+	if err := e.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// ScanMeta calls fn, in order, for the metadata whose keys have a prefix. The
+// arguments are valid only during the call.
+func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
+	lower := appendMetaKey(nil, prefix)
+	it, err := e.iterateOften(lower, prefixEnd(lower), nil)
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = fn(it.Key()[1:], it.Value())
+	}
+	return errors.Join(err, it.Close())
+}
+
+// prefixEnd returns the first key after all that have a prefix, which must not
+// be all 0xff.
+func prefixEnd(prefix []byte) []byte {
+	last := len(prefix) - 1
+	for prefix[last] == 0xff {
+		last--
+	}
+	return append(prefix[:last:last], prefix[last]+1)
+}
+
+// HasData reports whether anything at all is stored under span.
+func (e *Engine) HasData(span keys.Span) (bool, error) {
+	lower, upper := storedSpan(span)
+	it, err := e.iterate(lower, upper, nil)
+	if err != nil {
+		return false, err
+	}
+	found := it.First()
+	return found, it.Close()
+}

@@ -1,0 +1,186 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// maxSmallImport is the most that is installed as a batch, during which other
+// commits wait. An ingest makes them wait less, but forces a flush.
+const maxSmallImport = 1 << 20
+
+var errImportClosed = errors.New("mvcc: the import takes no more chunks")
+
+type importState int
+
+const (
+	importOpen importState = iota
+	importFinished
+	importEnded // failed, installed or discarded
+)
+
+// Import receives a view's export. It changes nothing until it is installed, and
+// is used by one goroutine at a time.
+type Import struct {
+	e            *Engine
+	span         keys.Span
+	lower, upper []byte
+	path         string
+	state        importState
+
+	chunks   int64
+	sawLast  bool
+	previous []byte   // the last stored key
+	hashes   []uint64 // for the census
+
+	// The entries are kept in small until they outgrow it and spill to a table.
+	small   []byte
+	spilled bool
+	table   *sstable.Writer
+}
+
+// NewImport prepares to receive a span. The names of all the files that the
+// import makes begin with path. It must be installed or discarded.
+func (e *Engine) NewImport(span keys.Span, path string) *Import {
+	i := &Import{e: e, span: cloneSpan(span), path: path}
+	i.lower, i.upper = storedSpan(span)
+	return i
+}
+
+// Add takes the next chunk, and does not keep it. A chunk that is damaged, out of
+// order or outside the span is ErrCorrupt. After an error only Discard is of use.
+func (i *Import) Add(chunk []byte) error {
+	if i.state != importOpen {
+		return errImportClosed
+	}
+	err := i.add(chunk)
+	if err != nil {
+		i.state = importEnded
+	}
+	return err
+}
+
+func (i *Import) add(chunk []byte) error {
+	if i.sawLast {
+		return fmt.Errorf("%w: a chunk after the last", ErrCorrupt)
+	}
+	entries, last, err := openChunk(chunk, i.chunks)
+	if err != nil {
+		return err
+	}
+	if err := eachEntry(entries, i.check); err != nil {
+		return err
+	}
+	i.chunks, i.sawLast = i.chunks+1, last
+
+	if !i.spilled {
+		i.small = append(i.small, entries...)
+		if int64(len(i.small)) <= i.e.smallImportBytes() {
+			return nil
+		}
+		entries, i.small, i.spilled = i.small, nil, true
+		if i.table, err = i.e.createTable(i.path); err != nil {
+			return err
+		}
+	}
+	return eachEntry(entries, i.table.Set)
+}
+
+func (i *Import) check(stored, value []byte) error {
+	e, err := parseEntry(stored)
+	if err != nil {
+		return err
+	}
+	if bytes.Compare(stored, i.previous) <= 0 || !(keys.Span{Start: i.lower, End: i.upper}).Contains(stored) {
+		return fmt.Errorf("%w: stored key %q is out of order or outside %v", ErrCorrupt, stored, i.span)
+	}
+	i.previous = append(i.previous[:0], stored...)
+	if hash := i.e.censusHash(stored); len(i.hashes) == 0 || hash != i.hashes[len(i.hashes)-1] {
+		i.hashes = append(i.hashes, hash)
+	}
+	if e.kind == kindVersion {
+		_, err = decodeVersion(e.timestamp, value)
+	}
+	return err
+}
+
+func eachEntry(entries []byte, fn func(stored, value []byte) error) error {
+	for d := (decoder{rest: entries}); d.more(); {
+		stored, value := d.bytes(), d.bytes()
+		if d.failed {
+			return fmt.Errorf("%w: a chunk ends inside an entry", ErrCorrupt)
+		}
+		if err := fn(stored, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish checks that the export arrived whole, and syncs its file if it has one.
+func (i *Import) Finish() error {
+	if i.state != importOpen {
+		return errImportClosed
+	}
+	i.state = importEnded
+	if !i.sawLast {
+		return fmt.Errorf("%w: the export was cut off after %d chunks", ErrCorrupt, i.chunks)
+	}
+	if err := i.closeTable(); err != nil {
+		return err
+	}
+	i.state = importFinished
+	return nil
+}
+
+func (i *Import) closeTable() error {
+	table := i.table
+	if table == nil {
+		return nil
+	}
+	i.table = nil
+	return table.Close()
+}
+
+// Discard ends the import and removes its files. It may be called at any time,
+// and again.
+func (i *Import) Discard() {
+	_ = i.closeTable() // the table is not wanted
+	if i.spilled {
+		i.e.remove(i.path)
+		i.e.remove(i.metaPath())
+	}
+	i.state, i.small, i.hashes, i.spilled = importEnded, nil, nil, false
+}
+
+func (i *Import) metaPath() string { return i.path + ".meta" }
+
+// remove fails the engine if it cannot, since only a start sweeps up what is left (R13).
+func (e *Engine) remove(path string) {
+	if err := e.fs.RemoveAll(path); err != nil {
+		e.fail(fmt.Errorf("removing a staged file: %w", err))
+	}
+}
+
+// createTable starts a table to ingest, which closing it syncs.
+func (e *Engine) createTable(path string) (*sstable.Writer, error) {
+	f, err := tableFS{e.fs}.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Writing back as it goes keeps the final sync from holding up the Raft log's.
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.tuning.BytesPerSync})
+	// Not the options of the bottom level, which mark deletions as obsolete.
+	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
+}
+
+// smallImportBytes is the most that an import may hold without a table of its own.
+func (e *Engine) smallImportBytes() int64 { return min(maxSmallImport, e.opts.MemTableBytes/8) }

@@ -1,0 +1,116 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// MetaWrite sets a key of the metadata, or deletes it if Value is nil. Of two
+// for one key, the later counts.
+type MetaWrite struct {
+	Key, Value []byte
+}
+
+// Install clears a span, which must cover the import's, and writes the finished
+// import and the metadata, all in one step that is atomic in a crash and durable
+// on return (R16). It ends the import, whatever the outcome. No batch may commit
+// to the span meanwhile: its news could reach the cache after the install's.
+func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
+	defer i.Discard()
+	if i.state != importFinished {
+		return errors.New("mvcc: installing an import that is not finished")
+	}
+	if !clear.Covers(i.span) {
+		return fmt.Errorf("mvcc: installing %v, but clearing only %v", i.span, clear)
+	}
+	defer func() {
+		for _, hash := range i.hashes {
+			e.census.add(hash)
+		}
+		e.census.count.Add(int64(len(i.hashes)))
+		_ = e.spanChanged(clear) // an error has failed the engine
+	}()
+	if i.spilled {
+		return e.installTable(i, clear, meta)
+	}
+	return e.installBatch(i, clear, meta)
+}
+
+func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) error {
+	b := e.NewBatch()
+	if err := b.Clear(clear); err != nil {
+		return err
+	}
+	err := eachEntry(i.small, func(stored, value []byte) error {
+		b.add(opSet, 0, stored, value)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, m := range meta {
+		if m.Value == nil {
+			b.DeleteMeta(m.Key)
+		} else {
+			b.SetMeta(m.Key, m.Value)
+		}
+	}
+	return b.writeThrough(pebble.Sync)
+}
+
+func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
+	slip, ingested, err := e.beginIngest()
+	if err != nil {
+		return err
+	}
+	if err := e.writeMetaTable(i.metaPath(), meta, slip); err != nil {
+		return err
+	}
+	e.syncing.Add(1)
+	defer e.syncing.Add(-1)
+	// An ingest may bypass the write-ahead log, and so outlive earlier commits.
+	if err := e.Sync(); err != nil {
+		return err
+	}
+	lower, upper := storedSpan(clear)
+	if _, err := e.db.IngestAndExcise(context.Background(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
+		return err
+	}
+	ingested()
+	e.shortcut.tablesChanged()
+	// Or it may go through the log. Either way, a step that no longer lists it vouches for it.
+	b := e.db.NewBatch()
+	defer b.Close()
+	_ = b.Delete(appendReceiptKey(nil, kindSlip, 0), nil) // there is none, but a step must change something
+	return e.commit(b, pebble.Sync)
+}
+
+func (e *Engine) writeMetaTable(path string, meta []MetaWrite, slip []byte) error {
+	meta = slices.Clone(meta)
+	slices.Reverse(meta)
+	slices.SortStableFunc(meta, func(a, b MetaWrite) int { return bytes.Compare(a.Key, b.Key) })
+	meta = slices.CompactFunc(meta, func(a, b MetaWrite) bool { return bytes.Equal(a.Key, b.Key) })
+
+	table, err := e.createTable(path)
+	if err != nil {
+		return err
+	}
+	for _, m := range meta {
+		if key := appendMetaKey(nil, m.Key); m.Value == nil {
+			err = table.Delete(key)
+		} else {
+			err = table.Set(key, m.Value)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, table.Delete(slip), table.Close())
+}

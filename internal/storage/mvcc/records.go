@@ -1,0 +1,46 @@
+package mvcc
+
+// RecordID names one of a key's records. A record is a note that a write was
+// applied; it is stored with the key, and so goes wherever the key goes.
+type RecordID struct {
+	Kind RecordKind
+	ID   [recordIDSize]byte
+}
+
+// RecordKind says which of a sweep's horizons a record expires with.
+type RecordKind byte
+
+// The kinds of record.
+const (
+	AttemptRecord RecordKind = iota // with GCThreshold
+	NamedRecord                     // with RequestThreshold
+	DatedRecord                     // with DatedThreshold
+)
+
+func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
+	kind := [...]byte{kindAttempt, kindRequest, kindDated}[id.Kind]
+	return appendTimestamp(append(appendKey(dst, key, kind), id.ID[:]...), ts)
+}
+
+// PutRecord stores a record. It does not overwrite an expired one of the same
+// name, which a sweep may be about to delete.
+func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
+	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
+	b.add(opSet, b.e.censusHash(b.stored), b.stored, data)
+	b.grown += entrySize(len(b.stored), len(data))
+	b.added++
+}
+
+// Record returns the newest record with an ID, if it is later than after. The
+// data is valid until the next read from b.
+func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
+	b.target = appendRecordKey(b.target[:0], key, id, never)
+	hash := b.e.censusHash(b.target)
+	ts, settled, err := b.seekOwn(hash)
+	if !settled && b.e.census.mayHave(hash) {
+		if ts = b.seekBuffers(&b.e.behind, hash); ts == 0 {
+			ts, err = b.seek(b.e)
+		}
+	}
+	return b.found, ts > max(after, 0), err
+}

@@ -1,0 +1,253 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// GCOptions must be the same for every step of a pass, except for MaxKeys.
+type GCOptions struct {
+	// Closed is the time at which live bytes are counted.
+	Closed int64
+	// GCThreshold is the earliest time that can still be read. Unnamed records at or
+	// before it have expired.
+	GCThreshold int64
+	// RequestThreshold and DatedThreshold are the same for named and dated records.
+	RequestThreshold, DatedThreshold int64
+	// MaxKeys is the most stored entries that the step looks at; 0 is no limit.
+	MaxKeys int
+}
+
+// Tally is what a whole pass left behind.
+type Tally struct {
+	LiveBytes int64
+	// GarbageBytes is what a later pass could remove, named records aside, and
+	// GarbageSince the earliest horizon at which it could remove any, or 0.
+	GarbageBytes, GarbageSince int64
+	// RequestsSince is the timestamp of the oldest named or dated record, and DatedSince
+	// that of the oldest dated one, or 0.
+	RequestsSince, DatedSince int64
+	// NamedBytes and DatedBytes are the parts of StoredBytes that those records take.
+	NamedBytes, DatedBytes int64
+	// StoredBytes is all that an export would carry.
+	StoredBytes int64
+	// DeletedBytes is the last values of the keys that have none now, and
+	// DeletedSince the earliest horizon at which a pass could remove one, or 0.
+	DeletedBytes, DeletedSince int64
+	// VacantAt is a horizon at which everything is garbage, or 0 if there is none.
+	VacantAt int64
+}
+
+// Garbage is what one step of a sweep found, for Engine.Collect.
+type Garbage struct {
+	stored []byte // the stored keys, each after its length
+	sizes  []uint32
+	// exported is what the entries would take in an export.
+	exported int64
+	extent   removal
+	// deleted is set if it has the last value of a key.
+	deleted bool
+	// The keys with a version that only a tombstone hides. The cache must forget
+	// them before that is dropped; any other garbage is hidden there by a newer version.
+	uncovered []byte
+}
+
+// Len returns the number of entries to delete.
+func (g *Garbage) Len() int { return len(g.sizes) }
+
+func (g *Garbage) add(stored []byte, valueSize int) {
+	g.stored = appendBytes(g.stored, stored)
+	g.sizes = append(g.sizes, uint32(valueSize))
+	g.extent.bytes += int64(len(stored) + valueSize)
+	g.exported += entrySize(len(stored), valueSize)
+}
+
+// sweep is the state of a pass.
+type sweep struct {
+	next  []byte // the stored key to go on from
+	done  bool
+	tally Tally
+	// lastToGo is the latest horizon at which an entry that is left will be garbage.
+	lastToGo int64
+
+	// The rest is about the key that the pass has reached.
+	owner, key []byte
+	newer      int64 // the timestamp of the version before this one, or never
+	// A deletion at or before the horizon hides the versions after it, so it is
+	// held back until they have all been listed.
+	held []byte
+	// valued is set once one of its versions has had a value.
+	valued bool
+}
+
+// FindGarbage takes the next step of a pass over the view, and returns the versions
+// that no read at or after the horizon can see, and the expired records. The
+// steps must be collected in order, but the pass may be dropped after any.
+func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
+	s, g := &v.sweep, new(Garbage)
+	if s.done {
+		return g, true, nil
+	}
+	// Collect must come after what it deletes, and after the horizon that allows it.
+	if s.next == nil {
+		if err := v.e.drain(); err != nil {
+			return nil, false, err
+		}
+	}
+	g.extent.lower, g.extent.upper = storedSpan(v.span)
+	defer func() { s.tally.StoredBytes -= g.exported }()
+	ok := v.resume(s.next)
+	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
+		if err := s.visit(v.it.Iterator, v.tombstones, opts, g); err != nil {
+			return nil, false, err
+		}
+		ok = v.it.Next()
+	}
+	if err := v.it.Error(); err != nil {
+		return nil, false, err
+	}
+	if ok {
+		s.next = append(s.next[:0], v.it.Key()...)
+	} else {
+		s.release(g)
+		s.done = true
+	}
+	return g, s.done, nil
+}
+
+// Tally is complete once FindGarbage is done.
+func (v *View) Tally() Tally {
+	t := v.sweep.tally
+	if t.GarbageBytes == t.StoredBytes {
+		t.VacantAt = max(v.sweep.lastToGo, 1)
+	}
+	return t
+}
+
+// visit reads the value only of a live version. Pebble keeps the others' values
+// in blocks of their own, which a sweep then need not load.
+func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
+	lazy := it.LazyValue()
+	stored, size := it.Key(), lazy.Len()
+	e, err := parseEntry(stored)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(e.owner, s.owner) {
+		s.release(g)
+		s.owner = append(s.owner[:0], e.owner...)
+		s.key = appendUserKey(s.key[:0], e.owner)
+		s.newer, s.valued = never, false
+	}
+	s.tally.StoredBytes += entrySize(len(stored), size)
+	switch {
+	case e.kind == kindVersion:
+		if end := s.visitVersion(stored, size, tombstones, opts.GCThreshold, g); e.timestamp <= opts.Closed && opts.Closed < end {
+			v, err := versionAt(it)
+			s.tally.LiveBytes += LiveSize(s.key, v.Value)
+			return err
+		}
+	case e.kind == kindAttempt && e.timestamp > opts.GCThreshold:
+		s.leave(stored, size, e.timestamp)
+	case e.kind == kindRequest && e.timestamp > opts.RequestThreshold:
+		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
+		s.tally.NamedBytes += entrySize(len(stored), size)
+	case e.kind == kindDated && e.timestamp > opts.DatedThreshold:
+		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
+		s.tally.DatedSince = Earliest(s.tally.DatedSince, e.timestamp)
+		s.tally.DatedBytes += entrySize(len(stored), size)
+	default:
+		g.add(stored, size)
+	}
+	return nil
+}
+
+// visitVersion returns the time until which the version gives its key a value.
+func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, horizon int64, g *Garbage) (end int64) {
+	ts, isDeletion := timestampOf(stored), size == nonceSize
+	replaced, deleted := s.newer, tombstones.firstAfter(s.key, ts)
+	s.newer, end = ts, min(replaced, deleted)
+	if isDeletion {
+		end = ts
+	} else if !s.valued {
+		s.valued = true
+		s.noteLastValue(size, end, horizon, g)
+	}
+	switch {
+	case end == never:
+	case end > horizon:
+		s.leave(stored, size, end)
+	case isDeletion && replaced > horizon:
+		s.held = append(s.held, stored...)
+	default:
+		g.add(stored, size)
+		if deleted != never {
+			g.uncovered = appendBytes(g.uncovered, s.key)
+		}
+	}
+	return end
+}
+
+func (s *sweep) noteLastValue(size int, end, horizon int64, g *Garbage) {
+	switch {
+	case end <= horizon:
+		g.deleted = true
+	case end != never:
+		s.tally.DeletedBytes += int64(len(s.key) + size - nonceSize)
+		s.tally.DeletedSince = Earliest(s.tally.DeletedSince, end)
+	}
+}
+
+// leave counts an entry that a later horizon will make garbage.
+func (s *sweep) leave(stored []byte, size int, horizon int64) {
+	s.lastToGo = max(s.lastToGo, horizon)
+	s.tally.GarbageBytes += entrySize(len(stored), size)
+	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, horizon)
+}
+
+func (s *sweep) release(g *Garbage) {
+	if len(s.held) > 0 {
+		g.add(s.held, nonceSize)
+		s.held = s.held[:0]
+	}
+}
+
+// Earliest returns the earlier of two timestamps, either of which may be 0 for none.
+func Earliest(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// Collect deletes what a step of a sweep found. Writes may have gone on since
+// the view was pinned, but no Install: the sender may have kept older versions
+// under a deletion that this sweep takes to be the last of its key.
+func (e *Engine) Collect(g *Garbage) error {
+	if g.Len() == 0 {
+		return nil
+	}
+	b := e.db.NewBatch()
+	defer b.Close()
+	d := decoder{rest: g.stored}
+	for _, size := range g.sizes {
+		_ = b.DeleteSized(d.bytes(), size, nil)
+	}
+	if err := e.commit(b, pebble.NoSync); err != nil {
+		return err
+	}
+	at, err := e.position()
+	for d := (decoder{rest: g.uncovered}); d.more(); {
+		key := d.bytes()
+		hash := e.cache.hash(key)
+		e.shortcut.changed.noteKey(hash, at) // first, or a fill could bring the version back
+		e.cache.forget(hash, key)
+	}
+	if g.deleted {
+		e.deleted.add(g.extent)
+	} else {
+		e.removed.add(g.extent)
+	}
+	return err
+}

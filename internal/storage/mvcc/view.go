@@ -1,0 +1,193 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// View is a span as it was when it was pinned, whatever is cleared or installed
+// later (R4). It is used by one goroutine at a time. It can make one export and
+// one sweep, and any number of scans.
+//
+// It is an open iterator, because a pebble.Snapshot silently loses a span that
+// is excised.
+type View struct {
+	e *Engine
+	cursor
+	span       keys.Span
+	tombstones Tombstones
+	// gap is the one that the span began in just before it was pinned, or nil.
+	gap    *gap
+	export export
+	sweep  sweep
+}
+
+// Pin opens a view, which must be closed.
+func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
+	lower, upper := storedSpan(span)
+	gap := e.gaps.at(lower)
+	it, err := e.iterateOften(lower, upper, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones, gap: gap}, nil
+}
+
+// Close releases the view. It may be called again.
+func (v *View) Close() {
+	if v.it.Iterator != nil {
+		_ = v.it.Close() // the call that met an error has returned it
+		v.it = iterator{}
+	}
+}
+
+// Scan calls fn, in order, for the keys that had a value at a timestamp, until
+// it returns false. The item and its bytes are valid only during the call.
+func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
+	item := new(seampb.Item)
+	lower, upper := storedSpan(v.span)
+	from, _ := v.gap.skip(lower, at)
+	if v.gap != nil {
+		v.gap.used.Store(v.e.gaps.ticks.Load())
+	}
+	v.it.ResetStats()
+	inGap := true
+	err := v.eachKey(from, at, func(key []byte, version Version) bool {
+		live := v.tombstones.visible(key, version, at).Live()
+		if inGap && (live || v.newer) {
+			if inGap = false; v.steppedOverGap() {
+				v.e.gaps.learn(v.gap, lower, appendKey(nil, key, kindFirst), at)
+			}
+		}
+		if !live {
+			return true
+		}
+		item.Key, item.Value = key, version.Value
+		item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
+		return fn(item)
+	})
+	if err == nil && inGap && v.steppedOverGap() {
+		v.e.gaps.learn(v.gap, lower, upper, at)
+	}
+	return err
+}
+
+// steppedOverGap asks Pebble, which also steps over what was swept until that is compacted.
+func (v *View) steppedOverGap() bool { return v.it.Stats().InternalStats.PointCount >= minGap }
+
+// SplitKey returns the first live key with at least leftBytes of live data, and
+// at least one live key, before it, and how much there is. It may find none.
+func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err error) {
+	err = v.Scan(at, func(item *seampb.Item) bool {
+		if actual >= max(leftBytes, 1) {
+			key = bytes.Clone(item.Key)
+			return false
+		}
+		actual += LiveSize(item.Key, item.Value)
+		return true
+	})
+	return key, actual, err
+}
+
+// StoredSplitKey is SplitKey by all that is stored, live or not. If one key holds the
+// middle and all the rest, it returns that key. It finds none if there is only one.
+func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
+	var owner []byte
+	var left int64
+	for ok := v.it.First(); ok; ok = v.it.Next() {
+		e, err := parseEntry(v.it.Key())
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(e.owner, owner) {
+			if owner = append(owner[:0], e.owner...); left > 0 {
+				if key = appendUserKey(key[:0], owner); left >= leftBytes {
+					break
+				}
+			}
+		}
+		value := v.it.LazyValue()
+		left += entrySize(len(v.it.Key()), value.Len())
+	}
+	return key, v.it.Error()
+}
+
+// cursor walks an iterator key by key.
+type cursor struct {
+	it          iterator
+	key, target []byte // scratch
+	// newer is set if the present key has a version later than the time asked for.
+	newer bool
+}
+
+// eachKey calls fn for each key under which anything is stored, with its newest
+// version at a timestamp, or the zero Version. It begins as resume does.
+func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (more bool)) error {
+	for ok := c.resume(from); ok; {
+		e, err := parseEntry(c.it.Key())
+		if err != nil {
+			return err
+		}
+		c.key = appendUserKey(c.key[:0], e.owner)
+		c.target = append(append(c.target[:0], e.owner...), kindVersion)
+		prefix := len(c.target)
+
+		if c.newer = e.kind == kindVersion && e.timestamp > at; c.newer {
+			c.target = appendTimestamp(c.target, at)
+			if ok = c.advance(); !ok && c.it.Error() != nil {
+				break
+			}
+		}
+		var v Version
+		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
+			if v, err = versionAt(c.it.Iterator); err != nil {
+				return err
+			}
+		}
+		if !fn(c.key, v) {
+			break
+		}
+		c.target = append(c.target[:prefix-1], kindLast)
+		ok = ok && c.advance()
+	}
+	return c.it.Error()
+}
+
+// versionAt decodes the version that an iterator is on.
+func versionAt(it *pebble.Iterator) (Version, error) {
+	data, err := it.ValueAndErr()
+	if err != nil {
+		return Version{}, err
+	}
+	return decodeVersion(timestampOf(it.Key()), data)
+}
+
+// advance moves to the first entry at or after the target. Most keys have few
+// versions, so it tries some steps before it pays for a seek.
+func (c *cursor) advance() bool {
+	for range 8 {
+		if bytes.Compare(c.it.Key(), c.target) >= 0 {
+			return true
+		}
+		if !c.it.Next() {
+			return false
+		}
+	}
+	return c.it.SeekGE(c.target)
+}
+
+// resume moves to the first entry at or after a stored key, or to the very
+// first if that is nil.
+func (c *cursor) resume(stored []byte) bool {
+	switch {
+	case stored == nil:
+		return c.it.First()
+	case c.it.Valid() && bytes.Equal(c.it.Key(), stored):
+		return true
+	}
+	return c.it.SeekGE(stored)
+}

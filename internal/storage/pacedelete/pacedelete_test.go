@@ -1,0 +1,80 @@
+package pacedelete
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+)
+
+var content = bytes.Repeat([]byte("seam"), stepBytes)
+
+func create(t *testing.T) string {
+	name := filepath.Join(t.TempDir(), "table")
+	if err := os.WriteFile(name, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return name
+}
+
+func remove(t *testing.T, name string) {
+	fs := New()
+	if err := fs.Remove(name); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(name); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("the name is still there: %v", err)
+	}
+	for backlog := int64(1); backlog > 0; time.Sleep(time.Millisecond) {
+		fs.mu.Lock()
+		backlog = fs.backlog
+		fs.mu.Unlock()
+	}
+}
+
+// Pebble ingests a snapshot by linking it, and then removes the first name.
+func TestFileWithAnotherNameIsKeptWhole(t *testing.T) {
+	t.Parallel()
+	name := create(t)
+	if err := os.Link(name, name+"2"); err != nil {
+		t.Skip(err)
+	}
+	remove(t, name)
+	if got, err := os.ReadFile(name + "2"); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("%d bytes are left: %v", len(got), err)
+	}
+}
+
+func TestFileThatIsStillOpenIsKeptWhole(t *testing.T) {
+	t.Parallel()
+	name := create(t)
+	reader, err := os.Open(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	remove(t, name)
+	if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("%d bytes are left: %v", len(got), err)
+	}
+}
+
+func TestUnreachableFileShrinks(t *testing.T) {
+	name := create(t)
+	file, err := os.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if err := os.Remove(name); err != nil || runtime.GOOS != "linux" || !unreachable(file) {
+		t.Skip("this file system grants no leases")
+	}
+	doomed{file, int64(len(content)), time.Now()}.shrink()
+	if info, err := file.Stat(); err != nil || info.Size() != stepBytes {
+		t.Errorf("it is %v: %v", info, err)
+	}
+}

@@ -1,0 +1,143 @@
+// Package synccounter keeps a store's sync counter in shared memory, outside its
+// data folder, where it outlives the process but not the kernel.
+//
+// A store raises the counter after each sync and before any message that
+// depends on it. A restarted store whose disk has reached the counter has
+// therefore forgotten nothing, and need not ask its peers (R19). The counter
+// must never be too low, so whenever it is in doubt it is blank.
+package synccounter
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// page is the file's content, in the machine's byte order.
+type page struct {
+	format    atomic.Uint64
+	life, seq atomic.Uint64
+	// boot is the kernel's boot ID. The directory may be on a disk after all,
+	// where a reboot would leave an old counter.
+	boot [40]byte
+	// file is the file's own identity, so that a copy of it vouches for no copy of the disk.
+	file fileID
+}
+
+type fileID struct{ device, inode uint64 }
+
+const (
+	format     = 0x5345414d_00000002 // "SEAM", version 2
+	pageBytes  = int(unsafe.Sizeof(page{}))
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+)
+
+// File is one store's counter. Only one goroutine at a time may Store.
+type File struct {
+	file   *os.File
+	memory []byte
+	page   *page
+}
+
+// Open maps the store's counter in dir, such as /dev/shm. The counter is blank
+// if it is new, a copy, or from before a reboot. Open fails if another user could have
+// changed it, if another process has it open, or if the system has no boot ID;
+// a store then does without, and must Remove it first.
+func Open(dir string, store uint64) (*File, error) {
+	boot, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return nil, fmt.Errorf("witness: %w", err)
+	}
+	return open(path(dir, store), boot)
+}
+
+func open(path string, bootID []byte) (*File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("witness: %w", err)
+	}
+	memory, id, err := claim(file)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("witness: %s: %w", path, err), file.Close())
+	}
+	p := (*page)(unsafe.Pointer(&memory[0]))
+	var boot [len(p.boot)]byte
+	copy(boot[:], bootID)
+	if p.format.Load() != format || p.boot != boot || p.file != id {
+		p.life.Store(0)
+		p.seq.Store(0)
+		p.boot, p.file = boot, id
+		p.format.Store(format)
+	}
+	return &File{file: file, memory: memory, page: p}, nil
+}
+
+// claim checks that the file is ours alone, and maps it.
+func claim(file *os.File) (memory []byte, id fileID, err error) {
+	fd := int(file.Fd())
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return nil, id, err
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
+		return nil, id, errors.New("not private to this user")
+	}
+	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, id, fmt.Errorf("in use by another process: %w", err)
+	}
+	// Writing takes the memory now. Touching a hole in a full file system
+	// would kill the process.
+	if stat.Size != int64(pageBytes) {
+		if _, err := file.WriteAt(make([]byte, pageBytes), 0); err != nil {
+			return nil, id, err
+		}
+		if err := file.Truncate(int64(pageBytes)); err != nil {
+			return nil, id, err
+		}
+	}
+	memory, err = unix.Mmap(fd, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return memory, fileID{uint64(stat.Dev), stat.Ino}, err
+}
+
+// Load returns what was last stored. A life of 0 means that nothing is known.
+func (f *File) Load() (life, seq uint64) {
+	return f.page.life.Load(), f.page.seq.Load()
+}
+
+// Store sets the counter, without a system call.
+func (f *File) Store(life, seq uint64) {
+	if f.page.life.Load() != life {
+		// Being killed here must not pair one life with another's count.
+		f.page.life.Store(0)
+	}
+	f.page.seq.Store(seq)
+	f.page.life.Store(life)
+}
+
+// Close unmaps the counter, which stays for the next Open.
+func (f *File) Close() error {
+	f.page = nil
+	return errors.Join(unix.Munmap(f.memory), f.file.Close())
+}
+
+// Remove deletes a store's counter. It fails only if one may be left.
+func Remove(dir string, store uint64) error {
+	err := os.Remove(path(dir, store))
+	if err == nil {
+		return nil
+	}
+	if _, why := os.Lstat(path(dir, store)); why != nil && !errors.Is(why, fs.ErrPermission) {
+		return nil
+	}
+	return fmt.Errorf("witness: %w", err)
+}
+
+func path(dir string, store uint64) string {
+	return filepath.Join(dir, fmt.Sprintf("seam-witness-%d", store))
+}

@@ -1,0 +1,126 @@
+// Package architecture holds tests of the rules that the whole tree must keep.
+package architecture
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/seamkv/seam/"
+
+// core is what the simulator runs. Each package may import only those before it.
+var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog replica transfer store salvage`)
+
+// outside lists all that a package may import from this module. These see a
+// cluster only as its users do.
+var outside = map[string]string{
+	"client":  "seampb directory frame hedge keys retry scan socket",
+	"etcdapi": "seampb client keys rpc",
+	"admin":   "seampb directory hedge inquiry keys sleep",
+	"audit":   "seampb admin keys",
+	"console": "seampb admin keys",
+	"local":   "certs",
+	"checker": "precedence",
+}
+
+// realRuntime lists the files of the core that may use real clocks and goroutines. The
+// first joins a store to them. The others only wait for Pebble, which has its own.
+var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
+
+// A file is a source file that is neither a test nor generated.
+type file struct {
+	*ast.File
+	path string
+	// pkg is the name of its folder.
+	pkg   string
+	place func(ast.Node) token.Position
+}
+
+func sources(t *testing.T) (files []file) {
+	root, set := os.DirFS("../../.."), token.NewFileSet()
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(root, name)
+		if err != nil {
+			return err
+		}
+		f, err := parser.ParseFile(set, name, text, parser.ParseComments)
+		if err == nil && !ast.IsGenerated(f) {
+			place := func(n ast.Node) token.Position { return set.Position(n.Pos()) }
+			files = append(files, file{f, name, path.Base(path.Dir(name)), place})
+		}
+		return err
+	})
+	if err != nil || len(files) == 0 {
+		t.Fatalf("found %d files: %v", len(files), err)
+	}
+	return files
+}
+
+func TestDependenciesGoOneWay(t *testing.T) {
+	for _, f := range sources(t) {
+		list, bound := outside[f.pkg]
+		allowed := strings.Fields(list)
+		if i := slices.Index(core, f.pkg); i >= 0 {
+			allowed, bound = core[:i], true
+		}
+		for _, spec := range f.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			imported, ours := strings.CutPrefix(imported, module)
+			imported = path.Base(imported)
+			if ours && (bound && !slices.Contains(allowed, imported) || imported == "cli" && f.pkg != "seam") {
+				t.Errorf("%v: %s may not import %s", f.place(spec), f.pkg, imported)
+			}
+		}
+	}
+}
+
+// A seed replays exactly only if the core is handed its time, its randomness and
+// its threads.
+func TestCoreIsDeterministic(t *testing.T) {
+	banned := map[string][]string{
+		"time":    strings.Fields("Now Since Until Sleep After AfterFunc Tick NewTimer NewTicker"),
+		"context": strings.Fields("WithTimeout WithDeadline"),
+		"rand":    strings.Fields("Int IntN Int32 Int32N Int64 Int64N Uint32 Uint64 Uint64N N Float64 Perm Shuffle Read Text"),
+	}
+	for _, f := range sources(t) {
+		if !slices.Contains(core, f.pkg) || slices.Contains(realRuntime, f.path) {
+			continue
+		}
+		ast.Inspect(f.File, func(n ast.Node) bool {
+			switch n := n.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%v: the core may not start a goroutine", f.place(n))
+			case *ast.SelectorExpr:
+				if x, ok := n.X.(*ast.Ident); ok && slices.Contains(banned[x.Name], n.Sel.Name) {
+					t.Errorf("%v: the core may not use %s.%s", f.place(n), x.Name, n.Sel.Name)
+				}
+			}
+			return true
+		})
+	}
+}
+
+// A pebble.Snapshot empties without a word when its span is excised (R4).
+func TestNoPebbleSnapshots(t *testing.T) {
+	for _, f := range sources(t) {
+		ast.Inspect(f.File, func(n ast.Node) bool {
+			if call, ok := n.(*ast.CallExpr); ok && len(call.Args) == 0 {
+				if method, ok := call.Fun.(*ast.SelectorExpr); ok && method.Sel.Name == "NewSnapshot" {
+					t.Errorf("%v: pin data with an iterator, not a snapshot", f.place(n))
+				}
+			}
+			return true
+		})
+	}
+}

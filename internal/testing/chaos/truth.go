@@ -1,0 +1,87 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/ops/local"
+)
+
+const (
+	// statusLag is how long the nodes' account of the cluster may differ from what a client finds.
+	statusLag    = 8 * time.Second
+	probeEvery   = 500 * time.Millisecond
+	probeTimeout = 2 * time.Second
+)
+
+// truth compares what the nodes say of the ranges with what a client can do. No node may
+// go on saying that all is well while the client cannot read. Nor may they all go on
+// saying otherwise while it can, though one that is cut off may believe the worst.
+type truth struct {
+	mu sync.Mutex
+	// These are when each node's false comfort began, and everyone's false alarm.
+	comfort map[string]time.Time
+	alarm   time.Time
+	err     error
+}
+
+// claims are whether each node that answered said that some range is unavailable.
+func (t *truth) compare(now time.Time, served bool, claims map[string]bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	comfort, alarmed := map[string]time.Time{}, served && len(claims) > 0
+	for node, unavailable := range claims {
+		if alarmed = alarmed && unavailable; served || unavailable {
+			continue
+		}
+		if comfort[node] = t.comfort[node]; comfort[node].IsZero() {
+			comfort[node] = now
+		} else if now.Sub(comfort[node]) > statusLag && t.err == nil {
+			t.err = fmt.Errorf("for %v up to %v, %s said that every range could serve, and a client could not read", statusLag, now.Format(time.TimeOnly), node)
+		}
+	}
+	switch t.comfort = comfort; {
+	case !alarmed:
+		t.alarm = time.Time{}
+	case t.alarm.IsZero():
+		t.alarm = now
+	case now.Sub(t.alarm) > statusLag && t.err == nil:
+		t.err = fmt.Errorf("for %v up to %v, every node said that ranges were unavailable, and a client read them all", statusLag, now.Format(time.TimeOnly))
+	}
+}
+
+// checkStatus runs until the script ends. What it returns gives the first untruth so far.
+func (r *run) checkStatus() (verdict func() error) {
+	t := new(truth)
+	r.repeat(probeEvery, func() {
+		ctx, cancel := context.WithTimeout(r.playing, probeTimeout)
+		defer cancel()
+		var (
+			mu     sync.Mutex
+			wg     sync.WaitGroup
+			claims = map[string]bool{}
+		)
+		for _, m := range r.meters[:min(len(r.meters), atOnce)] {
+			wg.Go(func() {
+				// A node with no store, or in no cluster, knows of no ranges and claims nothing.
+				if now, err := local.Metrics(ctx, m.web, m.url); err == nil && now["seam_cluster_ranges"]+now[unavailableRanges] > 0 {
+					mu.Lock()
+					defer mu.Unlock()
+					claims[m.url] = now[unavailableRanges] > 0
+				}
+			})
+		}
+		_, _, err := r.goClients[0].Count(ctx, []byte(r.prefix), []byte(r.prefix+"~"), client.Snapshot())
+		wg.Wait()
+		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims)
+	})
+	return func() error {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.err
+	}
+}

@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/retry"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/testing/sim/oracle"
+)
+
+// clients is the state that all simulated callers share.
+type clients struct {
+	routes *directory.Table
+	nonces uint32
+	// active counts the calls that are not done.
+	active int
+	// scanners ends the coroutine of each scan, if it still waits.
+	scanners []func()
+}
+
+func newClients() clients { return clients{routes: directory.New()} }
+
+// A Call is one request, with all its attempts. It is retried by the Go client's
+// rules, and every answer to it is judged.
+type Call struct {
+	Request *seampb.Request
+	// Response is nil until the call is done. It may be an error.
+	Response *seampb.Response
+
+	c    *Cluster
+	then func(*seampb.Response)
+	// only is the one node to ask, if the call is not routed.
+	only            *Node
+	attempts        int
+	began, deadline time.Duration
+	retry           retry.State
+	// repeats is set if an earlier call has had the answer.
+	repeats bool
+
+	read  *oracle.Read
+	write *oracle.Write
+}
+
+// Do routes a request, and retries until it has an answer that retrying would not
+// change or the time is up. A write in doubt is retried for however long it takes.
+// Then is called with the response, unless it is nil.
+func (c *Cluster) Do(request *seampb.Request, limit time.Duration, then func(*seampb.Response)) *Call {
+	call := c.newCall(request, then)
+	call.deadline = c.now + limit
+	call.attempt()
+	return call
+}
+
+// Ask makes one attempt at a request, at this node and at this instant.
+func (n *Node) Ask(request *seampb.Request) *Call {
+	defer n.c.catch()
+	call := n.c.newCall(request, nil)
+	call.only = n
+	if p := n.process; p != nil {
+		p.asked = append(p.asked, call)
+	}
+	call.submit(n, request, call.finish)
+	return call
+}
+
+// Wait runs the cluster until the call is done, and returns its response, which
+// is an error if that takes over a minute.
+func (call *Call) Wait() *seampb.Response {
+	if !call.c.RunUntil(time.Minute, func() bool { return call.Response != nil }) {
+		return unanswered()
+	}
+	return call.Response
+}
+
+func unanswered() *seampb.Response {
+	return &seampb.Response{Error: &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "no answer"}}
+}
+
+func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) *Call {
+	call := &Call{Request: request, c: c, then: then, began: c.now}
+	c.clients.active++
+	if w := request.Write; w != nil {
+		c.clients.nonces++
+		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
+		if c.config.WrongClock && c.chance(0.02) {
+			w.Born += int64(c.wrongBy())
+		}
+		call.write = c.history.BeginWrite(w)
+	} else if request.Read != nil {
+		call.read = c.history.BeginRead(request.Read)
+	}
+	return call
+}
+
+// Clock returns the cluster's clock, as some node would tell it.
+func (c *Cluster) Clock() int64 {
+	if s := pick(c, c.Nodes...).Store(); s != nil {
+		return s.Now()
+	}
+	return epoch + int64(c.now)
+}
+
+// route picks the node for an attempt. Now and then it is a poor choice.
+func (call *Call) route() *Node {
+	c := call.c
+	route := c.clients.routes.Lookup(call.Request.Key())
+	if route == nil || c.chance(0.05) {
+		return pick(c, c.Nodes...)
+	}
+	to := c.byID[route.Leader]
+	anyReplica := call.Request.Read.GetMode() != seampb.Read_CURRENT
+	if to == nil || anyReplica || call.attempts > 2 && c.chance(0.5) {
+		to = c.byID[pick(c, route.Range.Members...).Store]
+	}
+	return to.node
+}
+
+// forgetDeadRoute drops the routes if that of a key names no running node, which could
+// correct it. A real client then asks the others; these do so only by a rare chance.
+func (c *Cluster) forgetDeadRoute(key []byte) {
+	running := func(m *seampb.Member) bool { return c.byID[m.Store].node.process != nil }
+	if route := c.clients.routes.Lookup(key); route != nil && !slices.ContainsFunc(route.Range.Members, running) {
+		c.clients.routes = directory.New()
+	}
+}
+
+func (call *Call) attempt() {
+	c, to := call.c, call.route()
+	call.attempts++
+	if w := call.Request.Write; w != nil && call.attempts > 1 {
+		call.retry.Prepare(w, c.Clock())
+	}
+	request := call.Request.CloneVT()
+	over := false
+	end := func(response *seampb.Response) {
+		if !over {
+			over = true
+			call.consider(response)
+		}
+	}
+	travel := func(then func()) {
+		if !c.chance(c.Pace.Loss) {
+			wait := c.draw(c.Pace.Link)
+			if c.chance(c.Pace.Reorder) {
+				wait += c.between(time.Millisecond, 2*time.Second)
+			}
+			c.After(wait, then)
+		}
+	}
+	travel(func() {
+		call.submit(to, request, func(response *seampb.Response) { travel(func() { end(response) }) })
+	})
+	c.After(c.between(100*time.Millisecond, 2*time.Second), func() { end(unanswered()) })
+}
+
+// consider decides what follows the end of an attempt.
+func (call *Call) consider(response *seampb.Response) {
+	c, e := call.c, response.Error
+	if e == nil {
+		call.finish(response)
+		return
+	}
+	c.clients.routes.Learn(e.Route)
+	switch verdict := call.retry.Failed(call.Request, e); {
+	case verdict != retry.Again, c.now >= call.deadline && !call.retry.InDoubt():
+		call.finish(response)
+	case e.Code == seampb.Error_REDIRECT && call.attempts < 3:
+		call.attempt()
+	default:
+		c.After(c.between(5*time.Millisecond, 200*time.Millisecond), call.attempt)
+	}
+}
+
+func (call *Call) finish(response *seampb.Response) {
+	c := call.c
+	call.Response = response
+	c.clients.active--
+	switch {
+	case call.write == nil, call.repeats && response.Error != nil:
+	case response.Error == nil:
+		c.counts.Writes++
+		if err := call.write.Accepted(response); err != nil {
+			c.Failf("%s: %w", fields(call.Request), err)
+		}
+	case call.retry.InDoubt() || response.Error.Code == seampb.Error_UNKNOWN_OUTCOME:
+		c.counts.Doubts++
+	default:
+		call.write.Refused()
+	}
+	if call.then != nil {
+		call.then(response)
+	}
+}
+
+// submit hands a request to a node's store, which refuses the connection if it is down.
+func (call *Call) submit(to *Node, request *seampb.Request, reply func(*seampb.Response)) {
+	p := to.process
+	if p == nil {
+		reply(&seampb.Response{Error: &seampb.Error{Message: "the node is down"}})
+		return
+	}
+	p.offer(otherWork, func() {
+		p.unanswered++
+		p.store.Submit([]*seampb.Request{request}, &responder{call: call, from: p, reply: reply})
+	})
+}
+
+// A responder judges an answer as it leaves the store, so also those that are lost.
+type responder struct {
+	call     *Call
+	from     *process
+	reply    func(*seampb.Response)
+	answered bool
+}
+
+func (r *responder) Respond(response *seampb.Response) {
+	c, call, node := r.call.c, r.call, r.from.node.Name
+	if !r.from.alive() {
+		return
+	}
+	if r.answered {
+		c.Failf("%s answered twice:%s", node, fields(call.Request))
+	}
+	r.answered = true
+	r.from.unanswered--
+	response = response.CloneVT()
+	data, _ := response.MarshalVT()
+	c.trace.record(c.now, data)
+	if c.logsMessages() {
+		c.logMessage(c.Named(node + " answered" + fields(call.Request) + " with" + fields(response)))
+	}
+	if err := call.judge(response, node); err != nil {
+		c.Failf("%s answered%s with%s: %w", node, fields(call.Request), fields(response), err)
+	}
+	r.reply(response)
+}
+
+func (call *Call) judge(response *seampb.Response, node string) error {
+	switch e := response.Error; {
+	case e.GetCode() == seampb.Error_INVALID_ARGUMENT && call.only == nil:
+		return errors.New("the request was valid")
+	case e != nil:
+		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
+	case call.read != nil:
+		call.c.counts.Reads++
+		return call.read.Answered(response, node)
+	case call.write != nil:
+		return errors.Join(call.c.checkStored(call.Request.Write.Nonce), call.write.Answered(response, node))
+	}
+	return nil
+}

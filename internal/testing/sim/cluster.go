@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"regexp"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/testing/sim/disk"
+	"github.com/seamkv/seam/internal/testing/sim/oracle"
+)
+
+// Config describes a cluster. Only Settings has no default.
+type Config struct {
+	Seed     uint64
+	Nodes    int
+	Workers  int // of each store
+	Zones    int
+	Settings settings.Settings
+	// Keys are all that requests may write, in order.
+	Keys []string
+	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
+	Still bool
+	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
+	Mistakes bool
+	// Damage gives the storms a disk that damages its files. What that does depends on
+	// how far Pebble's own goroutines have got, so such a run does not replay exactly.
+	Damage bool
+	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
+	ReconcileShare time.Duration
+	// CheckEvery is how often every replica is looked over.
+	CheckEvery time.Duration
+	// WrongClock gives one node, and some callers, clocks that are wrong by years.
+	WrongClock bool
+	// Pace is how long things take. It may be changed later, through Cluster.Pace.
+	Pace Pace
+	Log  Log
+}
+
+// Pace is how the world behaves between faults.
+type Pace struct {
+	// Wake is a worker's wait for a processor, Task a background task's, and Link
+	// the time on the network.
+	Wake, Task, Link Delay
+	// The odds that a batch is lost, is sent twice, overtakes others, or has its
+	// snapshot data damaged.
+	Loss, Repeat, Reorder, Damage float64
+}
+
+// Calm is a world that is quick and reliable.
+var Calm = Pace{
+	Wake: Delay{Usual: 50 * time.Microsecond},
+	Task: Delay{Usual: 500 * time.Microsecond},
+	Link: Delay{Usual: 500 * time.Microsecond},
+}
+
+// Log says what to print about a run. It has no effect on the run.
+type Log struct {
+	// To receives faults and the stores' logs. Nil prints nothing.
+	To io.Writer
+	// Messages picks the packets and requests to print too, by their text.
+	Messages *regexp.Regexp
+	// Since leaves out the beginning.
+	Since time.Duration
+}
+
+// Cluster is a simulated cluster and its clients. It is for one goroutine.
+type Cluster struct {
+	// corrupted is set once replicas have been given a reason to disagree.
+	corrupted bool
+	// badDisk is the node whose disk the storms damage, if any.
+	badDisk *Node
+
+	Pace  Pace
+	Nodes []*Node
+
+	config Config
+	rnd    *rand.Rand
+	now    time.Duration
+	seq    uint64
+	queue  events
+	trace  *trace
+	counts Counts
+	err    error
+	// panicked means that a store's locks may be held, so it cannot be closed.
+	panicked bool
+
+	// young is set during a storm that began with too few nodes to lose one.
+	young bool
+	// unproven is set once some store has had to restart without its witness.
+	unproven bool
+
+	// stores holds every store that there has been, oldest first.
+	stores []*identity
+	byID   map[uint64]*identity
+	rules  []*Rule
+	// spy is shown each batch as it is sent.
+	spy     func(Packet)
+	history *oracle.History
+	clients clients
+	clock   wrongClock
+	watch   watch
+	operator
+	sizes sizes
+}
+
+func newCluster(config Config) *Cluster {
+	config.Nodes, config.Workers, config.Zones = cmp.Or(config.Nodes, 3), cmp.Or(config.Workers, 2), cmp.Or(config.Zones, 1)
+	c := &Cluster{
+		Pace:    cmp.Or(config.Pace, Calm),
+		config:  config,
+		rnd:     rand.New(rand.NewPCG(config.Seed, 0)),
+		byID:    make(map[uint64]*identity),
+		history: oracle.New(config.Keys),
+		clients: newClients(),
+		watch:   newWatch(),
+		sizes:   newSizes(),
+	}
+	c.strangers = map[string]*member{}
+	c.trace = newTrace(config.Log)
+	c.every(gossipInterval, c.gossip)
+	c.every(cmp.Or(config.CheckEvery, watchInterval), c.checkStores)
+	return c
+}
+
+// New starts a cluster, and runs it until its first range has all its voters.
+// The caller must check Err, and call Close.
+func New(config Config) *Cluster {
+	c := newCluster(config)
+	defer c.catch()
+	for range c.config.Nodes {
+		c.Add()
+	}
+	if config.WrongClock {
+		c.chooseWrongClock()
+	}
+	c.Nodes[0].act(func(p *process) {
+		if err := c.found(p); err != nil {
+			c.Failf("bootstrap: %w", err)
+		}
+	})
+	c.Settle()
+	return c
+}
+
+// Add starts a node with an empty disk. Nodes are named A, B, C and so on.
+func (c *Cluster) Add() *Node {
+	n := c.addNode(disk.New())
+	n.Start()
+	return n
+}
+
+func (c *Cluster) addNode(d *disk.Disk) *Node {
+	i := len(c.Nodes)
+	name := string(rune('A' + i%26))
+	if i >= 26 {
+		name += fmt.Sprint(i / 26)
+	}
+	n := &Node{Name: name, c: c, zone: fmt.Sprint("zone", i%c.config.Zones), disk: d, links: make(map[*Node]*link)}
+	n.addr, n.seeds = c.newAddr(), []string{"addr1", "addr2", "addr3"}
+	c.Nodes = append(c.Nodes, n)
+	return n
+}
+
+// Close stops every store, and returns the counts of the whole run.
+func (c *Cluster) Close() Counts {
+	defer c.catch()
+	for _, stop := range c.clients.scanners {
+		stop()
+	}
+	for _, n := range c.Nodes {
+		if n.process != nil && !c.panicked {
+			n.process.stop()
+		}
+	}
+	c.counts.Simulated += c.now
+	return c.counts
+}
+
+// running returns the nodes that have a process, paused or not.
+func (c *Cluster) running() (nodes []*Node) {
+	for _, n := range c.Nodes {
+		if n.process != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+)
+
+// splitUp starts a cluster of so many nodes and ranges.
+func splitUp(nodes, ranges int, log Log) *Cluster {
+	s := settings.Default()
+	s.NodeMemory, s.NodeDeadAfter, s.RangeMergeAfter = 8<<20, 3*time.Second, time.Hour
+	c := New(Config{Seed: 1, Nodes: nodes, Workers: 1, Zones: 3, Settings: s, Log: log, CheckEvery: time.Second})
+	for i := range ranges - 1 {
+		c.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: fmt.Appendf(nil, "k%04d", i)}})
+	}
+	return c
+}
+
+// A replica that had only just been promoted used to ignore the request to take
+// over, and its range paused until the leader gave up.
+func TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails(t *testing.T) {
+	var story strings.Builder
+	c := splitUp(12, 80, Log{To: &story})
+	defer c.Close()
+	for _, n := range c.Nodes {
+		if held := len(n.Store().Replicas()); held > 55 {
+			t.Errorf("%s holds %d of 80 ranges", n.Name, held)
+		}
+	}
+	c.RunFor(10 * time.Second)
+	moves, failed := strings.Count(story.String(), "ENTER_JOINT"), strings.Count(story.String(), "the hand-over timed out")
+	if c.Err() != nil || moves < 10 || failed > 0 {
+		t.Errorf("%d hand-overs failed in %d moves: %v", failed, moves, c.Err())
+	}
+}
+
+func TestRepairIsPaced(t *testing.T) {
+	c := splitUp(3, 300, Log{})
+	defer c.Close()
+	lost := c.Nodes[2]
+	lost.Crash(Kill)
+	c.RunFor(4 * time.Second)
+	c.Pace.Task.Usual *= 20
+	c.Add()
+	most, left := 0, 1
+	for deadline := c.now + time.Minute; left > 0 && c.now < deadline; c.RunFor(20 * time.Millisecond) {
+		learners := 0
+		left = 0
+		for _, info := range c.Nodes[0].Store().Replicas() {
+			if desc := info.Route.Range; slices.ContainsFunc(desc.Members, (*seampb.Member).GetLearner) {
+				learners++
+			}
+			if info.Route.Range.OnStore(lost.ID()) != nil {
+				left++
+			}
+		}
+		most = max(most, learners)
+	}
+	t.Logf("at most %d learners, and done at %v", most, c.now)
+	if c.Err() != nil || left > 0 || most > 60 {
+		t.Errorf("%d ranges are not repaired, and %d had a learner at once: %v", left, most, c.Err())
+	}
+}

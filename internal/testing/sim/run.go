@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/testing/sim/disk"
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	// Err is nil if every check held.
+	Err error
+	// Hash is the same whenever the seed is run on the same code.
+	Hash   uint64
+	Counts Counts
+}
+
+// Run makes a cluster from a seed, and puts it through a few storms, and perhaps an ordeal.
+func Run(seed uint64, log Log) Result {
+	config := randomConfig(seed)
+	if config.Mistakes = seed >= FirstMistakeSeed; config.Mistakes {
+		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
+		config.Nodes = max(config.Nodes, placement.Replication)
+	}
+	if config.Damage = damages(seed); config.Damage {
+		config.Nodes = max(config.Nodes, placement.Replication) // or the one bad disk would be a majority
+	}
+	if seed%4 == 3 && !config.Mistakes && !config.Damage {
+		config = withWrongClock(config)
+	}
+	config.Log = log
+	rough := config.Pace
+	config.Pace = Calm
+	c := New(config)
+	c.config.Pace = rough
+	c.Logf("%d nodes of %d workers, %+v, %+v", config.Nodes, config.Workers, config.Settings, rough)
+	backups := make(map[*identity]*disk.Disk)
+	for storms := pick(c, 1, 1, 2); storms > 0 && c.err == nil; storms-- {
+		c.Pace = rough
+		s := newStorm(c, backups)
+		if config.Damage {
+			s.addBadDisk()
+		}
+		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
+	}
+	// Damage that is found during an ordeal could take the majority that it demands.
+	if c.err == nil && !config.Damage && c.chance(0.5) {
+		c.endure()
+	}
+	counts := c.Close()
+	return Result{seed, c.err, c.Hash(), counts}
+}
+
+func (c *Cluster) runStorm(s *storm, length time.Duration) {
+	defer c.catch()
+	w := newWorkload(c)
+	w.start()
+	c.spy, c.young = s.ambush, len(c.Nodes) < placement.Replication
+	if c.young && c.chance(0.7) {
+		s.rewind(pick(c, c.Nodes...))
+	}
+	s.after(s.gap, s.blow)
+	s.after(time.Duration(c.rnd.Int64N(int64(length))), s.rehearse)
+	c.RunFor(length)
+	w.stopped = true
+	if c.Judge(); c.err == nil {
+		s.end()
+	}
+}
+
+// randomConfig makes everything so small that ranges split and merge, logs are
+// truncated and history is collected all the time.
+func randomConfig(seed uint64) Config {
+	c := &Cluster{rnd: rand.New(rand.NewPCG(seed, 1))}
+	s := settings.Default()
+	s.RangeMaxBytes = pick[int64](c, 1<<10, 3<<10, 16<<10)
+	s.RangeMinBytes = s.RangeMaxBytes / pick[int64](c, 3, 8, 1000)
+	s.RangeMergeAfter = pick(c, 0, 300*time.Millisecond, 3*time.Second)
+	s.RangeSplitLoad = pick[int64](c, 50, s.RangeSplitLoad, s.RangeSplitLoad)
+	s.RangeColdLoad = min(s.RangeColdLoad, s.RangeSplitLoad/4)
+	s.RangeCheckEvery = time.Second
+	s.LogMaxEntries = pick[int64](c, 4, 16, 64, 1000)
+	s.LogMaxBytes = pick[int64](c, 64<<10, 1<<20)
+	s.HistoryKeep = pick(c, 500*time.Millisecond, 2*time.Second, 10*time.Second)
+	s.NodeDeadAfter = pick(c, 2*time.Second, 5*time.Second, time.Minute)
+	s.NodeMemory = pick[int64](c, 1<<20, 16<<20)
+	s.SnapshotBudget = pick[int64](c, 4<<10, 32<<10, 1<<20)
+	s.SnapshotRate = pick[int64](c, 100<<10, s.SnapshotRate)
+
+	pace := Calm
+	pace.Wake.Odds, pace.Wake.Worst = pick(c, 0, 0.01, 0.1), pick(c, 5*time.Millisecond, 100*time.Millisecond)
+	pace.Task.Odds, pace.Task.Worst = pick(c, 0, 0.02, 0.3), pick(c, 20*time.Millisecond, 400*time.Millisecond)
+	pace.Link.Odds, pace.Link.Worst = pick(c, 0, 0.01, 0.1), pick(c, 5*time.Millisecond, 100*time.Millisecond)
+	pace.Loss, pace.Repeat, pace.Reorder = pick(c, 0, 0, 0.003, 0.03), pick(c, 0, 0, 0.02), pick(c, 0, 0, 0.003, 0.03)
+	pace.Damage = pick(c, 0, 0.1)
+
+	keys := make([]string, pick(c, 24, 100))
+	for i := range keys {
+		keys[i] = fmt.Sprintf("k%02d", i)
+	}
+	return Config{
+		Seed: seed, Nodes: pick(c, 1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, maxNodes), Workers: pick(c, 1, 2, 3), Zones: pick(c, 1, 3),
+		Settings: s, Keys: keys, Pace: pace, ReconcileShare: time.Duration(seed%2) * time.Second,
+	}
+}
+
+// RunAll runs seeds on several goroutines, and calls each with every result, one
+// at a time, until it returns false. With twice, a seed fails unless it replays exactly.
+func RunAll(seeds iter.Seq[uint64], parallel int, twice bool, each func(Result) bool) {
+	var (
+		mu      sync.Mutex
+		stopped atomic.Bool
+		wg      sync.WaitGroup
+	)
+	slots := make(chan struct{}, parallel)
+	for seed := range seeds {
+		if slots <- struct{}{}; stopped.Load() {
+			break
+		}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			result := Run(seed, Log{})
+			if twice && !damages(seed) && result.Err == nil && Run(seed, Log{}).Hash != result.Hash {
+				result.Err = errors.New("to replay exactly")
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if !stopped.Load() && !each(result) {
+				stopped.Store(true)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Seeds counts up from first.
+func Seeds(first uint64, count int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for i := 0; i < count && yield(first+uint64(i)); i++ {
+		}
+	}
+}
