@@ -32,6 +32,17 @@ func (d *Descriptor) Replica(id uint64) *Member {
 	return nil
 }
 
+// Voters returns the stores of the members that vote.
+func (d *Descriptor) Voters() []uint64 {
+	stores := make([]uint64, 0, len(d.GetMembers()))
+	for _, m := range d.GetMembers() {
+		if !m.Learner {
+			stores = append(stores, m.Store)
+		}
+	}
+	return stores
+}
+
 // VotedBefore reports whether the member is a voter, and not one that is only joining.
 func (m *Member) VotedBefore() bool { return !m.Learner && !m.Joining }
 

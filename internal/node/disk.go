@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // The data folder holds these, and membership's two small files.
@@ -61,7 +61,7 @@ func (n *Node) diskUsage() vfs.DiskUsage {
 
 // spaceVerdict is what a store believes of its disk.
 type spaceVerdict struct {
-	replica.Space
+	storeenv.Space
 	// at is when the disk last had no more room than that.
 	at time.Time
 }
@@ -73,22 +73,22 @@ type spaceVerdict struct {
 // store that lags: a compaction that gives up frees some for a moment, and replicas
 // that are behind would take it all.
 func spaceLeft(usage vfs.DiskUsage, was spaceVerdict, lagging bool, now time.Time) spaceVerdict {
-	reserve, space := replica.Reserve(usage.TotalBytes), replica.Ample
-	below := func(limit uint64, state replica.Space) bool {
+	reserve, space := storeenv.Reserve(usage.TotalBytes), storeenv.Ample
+	below := func(limit uint64, state storeenv.Space) bool {
 		return usage.AvailBytes < limit || was.Space >= state && usage.AvailBytes < limit+limit/4
 	}
 	switch {
-	case below(replica.LastReserve(usage.TotalBytes), replica.Spent):
-		space = replica.Spent
-	case below(reserve/2, replica.Exhausted):
-		space = replica.Exhausted
-	case below(reserve, replica.Full):
-		space = replica.Full
+	case below(storeenv.LastReserve(usage.TotalBytes), storeenv.Spent):
+		space = storeenv.Spent
+	case below(reserve/2, storeenv.Exhausted):
+		space = storeenv.Exhausted
+	case below(reserve, storeenv.Full):
+		space = storeenv.Full
 	}
 	switch {
 	case space >= was.Space, usage.AvailBytes >= 4*reserve:
 		return spaceVerdict{space, now}
-	case was.Space == replica.Full && lagging:
+	case was.Space == storeenv.Full && lagging:
 		return spaceVerdict{was.Space, now}
 	case now.Sub(was.at) < roomLasts:
 		return was
@@ -117,11 +117,11 @@ func (in *instance) checkSpace() uint64 {
 	}
 	in.store.SetSpace(in.space.Space)
 	switch log := in.n.cfg.Logger.With("free", usage.AvailBytes); in.space.Space {
-	case replica.Spent:
+	case storeenv.Spent:
 		log.Error("the disk has used up its reserve: ranges that cannot do without it may stop")
-	case replica.Exhausted:
+	case storeenv.Exhausted:
 		log.Error("the disk is full: its replicas take no more data, and fall behind")
-	case replica.Full:
+	case storeenv.Full:
 		log.Warn("the disk is nearly full: its leaders move, or refuse writes that add data")
 	default:
 		log.Info("the disk has room again")

@@ -6,24 +6,24 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 func TestSpaceLeftDoesNotFlap(t *testing.T) {
-	const ample, full, exhausted = replica.Ample, replica.Full, replica.Exhausted
+	const ample, full, exhausted = storeenv.Ample, storeenv.Full, storeenv.Exhausted
 	const soon, later = roomLasts / 2, roomLasts
 	type step struct {
 		after   time.Duration
 		free    uint64 // the reserve is 100
 		lagging bool
-		want    replica.Space
+		want    storeenv.Space
 	}
 	for name, steps := range map[string][]step{
 		"a state ends only with a quarter to spare": {
 			{later, 110, false, ample}, {later, 99, false, full}, {later, 110, false, full}, {later, 55, false, full},
 			{later, 49, false, exhausted}, {later, 55, false, exhausted}, {later, 70, false, full}, {later, 130, false, ample},
 		},
-		"room is lost at once": {{0, 99, false, full}, {0, 49, false, exhausted}, {0, 11, false, replica.Spent}},
+		"room is lost at once": {{0, 99, false, full}, {0, 49, false, exhausted}, {0, 11, false, storeenv.Spent}},
 		"room that does not last does not count": {
 			{0, 49, false, exhausted}, {soon, 70, false, exhausted}, {0, 49, false, exhausted}, {soon, 70, false, exhausted}, {soon, 70, false, full},
 		},

@@ -14,8 +14,8 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node/membership"
@@ -186,7 +186,7 @@ func (in *instance) facts() *membership.Facts {
 	}
 	return &membership.Facts{
 		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
-		Draining: in.n.server.Draining(), Full: in.store.Space() != replica.Ample, Usage: usage,
+		Draining: in.n.server.Draining(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
 	}
 }
 

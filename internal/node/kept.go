@@ -5,8 +5,8 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
@@ -35,7 +35,7 @@ func (n *Node) kept() kept {
 // tendKept deletes what is due, as far as the ranges confirm that they can do without it.
 func (in *instance) tendKept() {
 	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
-	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != replica.Ample
+	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != storeenv.Ample
 	short := full || usage.AvailBytes < usage.TotalBytes/4
 	all, err := n.folder().Kept()
 	if err != nil {

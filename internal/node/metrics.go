@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -58,9 +58,9 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 		in.inUse.RUnlock()
 	}
 	s, usage := scrape(out), c.disk.get()
-	full := usage.AvailBytes < replica.Reserve(usage.TotalBytes)
+	full := usage.AvailBytes < storeenv.Reserve(usage.TotalBytes)
 	if running {
-		full = in.store.Space() != replica.Ample
+		full = in.store.Space() != storeenv.Ample
 	}
 	s.gauge("build_info", "The version of Seam.", 1, "version", c.n.cfg.Version)
 	s.flag("store_up", "Whether the store is running.", running)

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
@@ -149,7 +149,7 @@ func (n *Node) awaitFirst() error {
 func (n *Node) rest(pause time.Duration) bool {
 	before := n.diskUsage()
 	for ; pause > 0 && sleep.For(n.ctx, firstReopenPause); pause -= firstReopenPause {
-		if n.diskUsage().AvailBytes > before.AvailBytes+replica.Reserve(before.TotalBytes)/2 {
+		if n.diskUsage().AvailBytes > before.AvailBytes+storeenv.Reserve(before.TotalBytes)/2 {
 			break
 		}
 	}

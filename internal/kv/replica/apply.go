@@ -1,11 +1,13 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"errors"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -15,146 +17,87 @@ import (
 // kilobytes of log could ask every replica for gigabytes, at each start. Replicas must agree on it.
 const maxHandled = 4 << 20
 
-// applyOutcome is what Apply leaves for Publish, which runs once the batch is committed.
-type applyOutcome struct {
-	answers []answers
-	// retries are calls that the log has shown to have changed nothing.
-	retries []Call
-	// changed is set if a Change was applied.
-	changed bool
-}
-
-// answers are the responses to one entry's calls.
-type answers struct {
-	calls     []Call
-	responses []seampb.Response
-}
-
-// Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
-func (r *Replica) Awaited() bool { return len(r.proposed)+len(r.parked) > 0 }
-
-// swamped reports whether to drop an append because applying has fallen behind. A
-// follower acknowledges what it has logged and holds it in memory until it is applied,
-// so nothing else would slow its leader. Only a replica with committed entries left to
-// apply drops any, so the wait ends whatever other ranges hold.
-func (r *Replica) swamped(m *wire.Message) bool {
-	return len(m.Entries) > 0 && r.meta.Commit > r.applied.index && r.env.Log.Unreleased() > r.env.Settings.NodeMemory/16
-}
-
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {
-	if r.raft == nil || len(r.raft.queue) == 0 {
+	if !r.raft.CanApply() {
 		return nil
 	}
-	layout, tombstones, handled, n := r.layout, r.data.Tombstones.Len(), r.data.Handled, 0
-	for _, e := range r.raft.queue {
-		if r.removed() || r.halted != "" {
-			break
-		}
+	state, tombstones, handled := r.rangeState, r.data.Tombstones.Len(), r.data.Handled
+	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
 		if r.data.Handled-handled > maxHandled {
 			r.host.Schedule(r)
 			break
 		}
-		if r.reshapes(e) {
+		if reshapes(e) {
 			r.host.Reshape(r)
 			break
 		}
 		writes, err := r.writesOf(e)
 		if err != nil {
-			r.halt(e.GetIndex(), err)
+			r.raft.Halt(e.Index, err)
 			break
 		}
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
 		}
-		n++
 	}
-	if n == 0 {
+	if !r.raft.FinishApplying() {
 		return nil
 	}
-	if r.layout != layout {
-		r.saveLayout(b)
+	if r.rangeState != state {
+		r.saveRangeState(b)
 	}
 	if r.data.Tombstones.Len() != tombstones {
-		r.tombstones.update(b, r.rangeID, r.data.Tombstones)
+		r.spanDeletes.update(b, r.rangeID, r.data.Tombstones)
 	}
-	r.finishEntries(n)
 	r.saveProgress(b)
 	return nil
 }
 
-// reshapes reports whether the next entry to apply is a split or a merge's Commit.
-func (r *Replica) reshapes(e *raftpb.Entry) bool {
-	if len(r.changes) == 0 {
-		return false
+// writesOf returns the writes in the next entry to apply, or nil. They last until it is next
+// called. It changes nothing, so an entry that it refuses is not half applied.
+func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
+	if writes := r.requests.proposedAt(e.Position); writes != nil || e.Writes == nil {
+		return writes, nil
 	}
-	c := r.changes[0]
-	return c.index == e.GetIndex() && (c.Split != nil || c.Commit != nil)
-}
-
-// enter moves the applied position to an entry. It returns the entry's change,
-// if it has one, and the local proposal that it came from, if any.
-func (r *Replica) enter(e *raftpb.Entry) (*wire.Change, proposal) {
-	r.assert(e.GetIndex() == r.applied.index+1, "entries are applied out of order")
-	r.applied = position{e.GetIndex(), e.GetTerm()}
-	p := r.takeProposal(r.applied)
-	if len(r.changes) == 0 || r.changes[0].index != r.applied.index {
-		return nil, p
+	writes, err := r.host.Scratch().decoder.Decode(e.Writes)
+	if err != nil {
+		return nil, err
 	}
-	change := r.changes[0].Change
-	r.changes = r.changes[1:]
-	r.outcome.changed = true
-	return change, p
-}
-
-// finishEntries tells Raft that the first n entries of the queue are applied.
-func (r *Replica) finishEntries(n int) {
-	g, m := r.raft, &r.host.Scratch().message
-	*m = raftpb.Message{Type: applyResponse, From: applyThread, Entries: g.queue[:n]}
-	_ = g.node.Step(m)
-	rest := copy(g.queue, g.queue[n:])
-	clear(g.queue[rest:])
-	g.queue = g.queue[:rest]
-}
-
-var (
-	applyResponse = raftpb.MsgStorageApplyResp.Enum()
-	applyThread   = new(raft.LocalApplyThread)
-)
-
-// writesOf returns the writes in the next entry to apply, or nil. It changes nothing,
-// so an entry that it refuses is not half applied.
-func (r *Replica) writesOf(e *raftpb.Entry) (*wire.Writes, error) {
-	switch {
-	case len(r.proposed) > 0 && r.proposed[0].position == (position{e.GetIndex(), e.GetTerm()}):
-		return r.proposed[0].writes, nil
-	case len(e.Data) == 0, len(r.changes) > 0 && r.changes[0].index == e.GetIndex():
-		return nil, nil
+	for _, w := range writes.Writes {
+		if invalid := eval.ValidateWrite(w); invalid != nil {
+			return nil, errors.New(invalid.Message)
+		}
 	}
-	return r.decodeWrites(e.Data)
+	return writes, nil
 }
 
-func (r *Replica) applyEntry(b *mvcc.Batch, e *raftpb.Entry, writes *wire.Writes) error {
-	change, p := r.enter(e)
-	switch {
-	case change != nil:
-		r.applyChange(change)
-	case r.layout.Frozen != nil:
-		r.outcome.retries = append(r.outcome.retries, p.calls...)
-	case writes != nil:
-		return r.applyWrites(b, writes, p.calls)
+// take moves on to an entry, and returns the calls that it was proposed for here.
+func (r *Replica) take(e raftgroup.Entry) []Call {
+	r.raft.Take(e)
+	r.changed = r.changed || e.Change != nil
+	return r.requests.takeProposal(e.Position).calls
+}
+
+func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writes) error {
+	switch calls := r.take(e); {
+	case e.Change != nil:
+		r.applyChange(e.Change, e.Position)
+	case r.rangeState.Frozen != nil:
+		r.requests.retries = append(r.requests.retries, calls...)
+	case writes == nil:
+	case len(writes.Writes) == 0:
+		r.applyAdvance(writes.Proposed, calls)
+	default:
+		return r.applyWrites(b, r.desc().Span(), writes, calls)
 	}
 	return nil
 }
 
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
-func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) error {
-	if len(entry.Writes) == 0 {
-		r.applyAdvance(entry.Proposed, calls)
-		return nil
-	}
-	span, out, handled := r.desc().Span(), &r.outcome, r.data.Handled
+func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes, calls []Call) error {
+	out, handled := &r.requests, r.data.Handled
 	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
@@ -166,7 +109,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		}
 		if r.data.Handled-handled > maxHandled {
 			if calls != nil {
-				r.putOff(calls[i:])
+				out.putOff(calls[i:])
 			}
 			break
 		}
@@ -174,10 +117,10 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 		if calls != nil {
 			response, answered = &responses[len(answered)], append(answered, calls[i])
 		}
-		r.meter.count(w.Key)
+		r.meter.Count(w.Key)
 		if err := eval.Write(b, &r.data, span, proposed, w, response); err != nil {
 			if calls != nil {
-				r.giveUp(append(answered, calls[i+1:]...))
+				out.giveUp(append(answered, calls[i+1:]...))
 			}
 			return err
 		}
@@ -189,117 +132,121 @@ func (r *Replica) applyWrites(b *mvcc.Batch, entry *wire.Writes, calls []Call) e
 	return nil
 }
 
-// putOff takes writes that their entry had no time for, on any replica.
-func (r *Replica) putOff(calls []Call) {
-	for _, c := range calls {
-		if r.host.Now() < c.since+patience {
-			r.outcome.retries = append(r.outcome.retries, c)
-		} else {
-			r.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
+// applyAdvance applies an entry that only raises the closed timestamp, and answers the seal that it
+// was proposed for, if any.
+func (r *Replica) applyAdvance(to int64, seals []Call) {
+	parts := r.lullParts()
+	r.data.Closed = max(r.data.Closed, to)
+	r.resumeLull(parts)
+	for _, c := range seals {
+		if !r.desc().Span().Contains(c.Request.Key()) { // a split came first
+			r.requests.retries = append(r.requests.retries, c)
+			continue
 		}
+		responses := []seampb.Response{{Changed: r.written(c.Request.Read) > c.Request.Read.Fix.Since}}
+		r.requests.bounded(c, &responses[0])
+		r.requests.answers = append(r.requests.answers, answers{[]Call{c}, responses})
 	}
 }
 
-// applyChange applies any change but a split or a Commit. One whose conditions
-// no longer hold does nothing, on every replica alike.
-func (r *Replica) applyChange(c *wire.Change) {
-	switch {
+// applyChange applies any change but a split or a Commit. Package rangestate says what
+// it does. This is what follows from that, if it takes effect.
+func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
+	old := r.rangeState
+	if c.Thresholds != nil && old.Frozen == nil {
+		r.raiseThresholds(c.Thresholds)
+	}
+	next := old.Apply(c, at)
+	if next == old {
+		return
+	}
+	switch r.setRangeState(next); {
 	case c.Record != nil:
-		r.applyRecord(c.Record)
-	case c.Thaw != nil:
-		r.applyThaw(c.Thaw)
-	case r.layout.Frozen != nil:
-	case c.SettleSplit != 0, c.CloseSplit != 0:
-		r.applySplitProgress(c)
-	case c.Begin != nil:
-		r.applyBegin(c)
-	case c.Freeze != nil:
-		r.applyFreeze(c.Freeze)
-	case c.Abort != nil, c.CloseMerge != nil:
-		r.applyAbortOrClose(c)
+		r.raft.RecordApplied()
 	case c.Members != nil:
-		r.applyMemberChange(c)
+		r.raft.MembersChanged(old.Range, c.Members)
 	case c.Thresholds != nil:
-		r.applyHorizons(c.Thresholds)
-	case c.Diverged != 0:
-		r.applyOutvoted(c)
-	case c.Dispute != wire.Change_UNCHANGED:
-		r.applyDispute(c)
-	case c.GrantIds != nil:
-		r.applyGrant(c.GrantIds)
+		r.meter.NoteMarks(r.host.Now())
+	case c.Abort != nil && r.raft.Leads():
+		r.env.Counters.MergeAborts.Add(1)
+		r.logger().Info("merge aborted", "right", c.Abort.Right)
+	case c.Diverged == r.ID():
+		r.env.Counters.Diverged.Add(1)
+		r.logger().Error("this replica's data is wrong, and will be rebuilt from its peers")
+	case c.GrantIds != nil && r.raft.Serving(): // a block that is lost is never missed
+		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: old.NextRangeId, Limit: next.NextRangeId})
 	}
 }
 
-// editLayout replaces the layout with a copy, which the caller may change.
-func (r *Replica) editLayout() *wire.RangeState {
-	r.layout = r.layout.CloneVT()
-	return r.layout
-}
-
-// nextGeneration is editLayout for a change to the descriptor, which comes to name the
-// entry being applied. Whoever holds that entry can thus tell that it is committed.
-func (r *Replica) nextGeneration() *wire.RangeState {
-	layout := r.editLayout()
-	layout.Range.Generation++
-	layout.Range.ChangeIndex, layout.Range.ChangeTerm = r.applied.index, r.applied.term
-	return layout
+func (r *Replica) raiseThresholds(t *wire.Thresholds) {
+	d := &r.data
+	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
+	d.DatedThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated)
+	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold)
 }
 
 // Publish makes what Apply did visible, and answers the writes. Call it on the worker.
 func (r *Replica) Publish() {
 	v := r.View()
-	if r.raft == nil {
+	if !r.raft.Running() {
 		return
 	}
-	if v.Applied != r.applied.index || r.outcome.changed {
+	if v.Applied != r.raft.Applied().Index || r.changed {
 		if r.state != r.settledState() {
 			r.become(r.settledState())
 		}
-		if r.data.GCThreshold != v.horizon {
+		if r.data.GCThreshold != v.gcThreshold {
 			r.restrictHistory()
 		} else {
 			r.publish()
 		}
-		r.answerWrites()
+		r.requests.answer()
 		r.afterApply(v)
 	}
-	if g := r.raft; g.node.HasReady() {
+	if r.raft.CanAdvance() {
 		r.host.Schedule(r)
 	}
 }
 
-func (r *Replica) answerWrites() {
-	out := &r.outcome
-	for _, a := range out.answers {
-		for i, c := range a.calls {
-			c.Respond(&a.responses[i])
-		}
-	}
-	clear(out.answers)
-	r.parked = append(r.parked, out.retries...)
-	out.answers, out.retries = out.answers[:0], nil
-}
-
 // afterApply starts whatever the new state calls for.
 func (r *Replica) afterApply(before *View) {
-	changed := r.outcome.changed
-	r.outcome.changed = false
-	r.log.Release(r.applied.index)
+	changed := r.changed
+	r.changed = false
+	r.raft.ReleaseApplied()
 	r.checkpoint()
-	r.meter.weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
-	r.maybeSweep()
-	if r.state == Frozen && before.RangeState.Frozen != r.layout.Frozen {
+	r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
+	r.gc.consider()
+	if r.state == Frozen && before.RangeState.Frozen != r.rangeState.Frozen {
 		r.syncFreeze()
 	}
-	if r.removed() {
+	if r.raft.Removed() {
 		r.host.Collect(r)
 	}
-	r.unpark()
-	r.takeOver()
-	if changed {
-		r.recount()
+	r.requests.unpark()
+	r.raft.Settle(changed)
+	if r.raft.Serving() && (changed || !before.serving || r.leading.WantsSplit()) {
+		r.leading.ReconcileNow()
 	}
-	if r.serving() && (changed || !before.serving || r.wantsSplit()) {
-		r.tendNow()
+}
+
+// checkpoint has the applied state made durable before long, so the log can be truncated.
+func (r *Replica) checkpoint() {
+	if r.checkpointing || r.raft.Durable() >= r.raft.Applied().Index || !r.state.HasData() {
+		return
+	}
+	r.checkpointing = true
+	index := r.raft.Applied().Index
+	r.host.AfterCheckpoint(func() {
+		r.checkpointing = false
+		r.madeDurable(index)
+		r.raft.Truncate()
+		r.checkpoint()
+	})
+}
+
+func (r *Replica) madeDurable(index uint64) {
+	r.raft.MadeDurable(index)
+	if r.state == Frozen {
+		r.publish()
 	}
 }

@@ -27,7 +27,7 @@ func (r *Replica) Obsolete() *Dismissal {
 // Succeeded returns nil unless a message introduces a later replica of the range to
 // this store, which the range can have added only after removing this one.
 func (r *Replica) Succeeded(m *wire.Message) *Dismissal {
-	if m.Range == r.rangeID && m.To > r.id && m.Introduction != nil {
+	if m.Range == r.rangeID && m.To > r.ID() && m.Introduction != nil {
 		return &Dismissal{of: r}
 	}
 	return nil
@@ -39,14 +39,14 @@ func (r *Replica) Succeeded(m *wire.Message) *Dismissal {
 // keys is on this store, the merge may yet need this replica to commit; it goes
 // when that merge is applied here, or when a snapshot subsumes it.
 func (r *Replica) dismissedBy() *seampb.Descriptor {
-	if r.removed() {
+	if r.raft.Removed() {
 		return r.desc()
 	}
-	newer := r.superseded(r.meta.Start, r.generation())
+	newer := r.env.Superseded(r.raft.StartKey(), r.raft.Generation())
 	switch {
 	case newer == nil:
 		return nil
-	case newer.Id == r.rangeID && newer.Replica(r.id) == nil, newer.OnStore(r.env.Store) == nil:
+	case newer.Id == r.rangeID && newer.Replica(r.ID()) == nil, newer.OnStore(r.env.Store) == nil:
 		return newer
 	case newer.Id != r.rangeID && r.state == Uninitialized:
 		// It holds nothing to subsume, so it goes once its keys' owner is here.
@@ -58,9 +58,6 @@ func (r *Replica) dismissedBy() *seampb.Descriptor {
 	}
 	return nil
 }
-
-// generation is that of the newest descriptor known to list the replica.
-func (r *Replica) generation() uint64 { return max(r.meta.Generation, r.desc().GetGeneration()) }
 
 func (r *Replica) collectIfObsolete() {
 	if r.state != Installing && r.state < Destroyed && r.Obsolete() != nil {
@@ -79,40 +76,38 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 	return true, r.clearData(b)
 }
 
-// destroy closes the gate for good, and swaps the replica's records for a grave.
+// destroy closes the gate for good, and swaps the replica's records for a tombstone.
 // Its data is the caller's to clear, replace or take over.
 func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
-	r.stopRaft()
+	r.raft.Destroy()
 	r.become(Destroyed)
-	r.early = nil
-	r.gate.promised.Store(noPromise)
 	r.restrict()
 
-	grave := &wire.ReplicaTombstone{Replica: r.id, Proof: proof}
+	tombstone := &wire.ReplicaTombstone{Replica: r.ID(), Proof: proof}
 	if proof != nil && proof.Id != r.rangeID {
-		grave.Replica = math.MaxUint64 // the range itself is gone
+		tombstone.Replica = math.MaxUint64 // the range itself is gone
 	}
-	w.SetMeta(recordKey(replicaTombstoneRecord, r.rangeID), encode(0, grave))
-	if r.layout != nil {
-		for _, kind := range []byte{layoutRecord, lineageRecord, progressRecord} {
+	w.SetMeta(recordKey(replicaTombstoneRecord, r.rangeID), wire.Encode(tombstone))
+	if r.rangeState.Initialized() {
+		for _, kind := range []byte{rangeStateRecord, lineageRecord, progressRecord} {
 			w.DeleteMeta(recordKey(kind, r.rangeID))
 		}
-		r.tombstones.replace(w, r.rangeID, mvcc.Tombstones{})
+		r.spanDeletes.replace(w, r.rangeID, mvcc.Tombstones{})
 	}
-	r.releaseCalls()
+	r.requests.release()
 }
 
 func (r *Replica) clearData(b *mvcc.Batch) error {
 	r.assert(r.View().State == Destroyed, "data cleared while readers can reach it (R5)")
-	if r.layout == nil {
+	if !r.rangeState.Initialized() {
 		return nil
 	}
 	return b.Clear(r.desc().Span())
 }
 
-// Clear drops the log of a replica whose grave is durable (R18). Call it on the worker.
+// Clear drops the log of a replica whose tombstone is durable (R18). Call it on the worker.
 func (r *Replica) Clear() {
 	r.become(Cleared)
-	r.host.LogBatch().Drop(r.log)
+	r.raft.DropLog()
 	r.publish()
 }

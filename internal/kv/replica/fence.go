@@ -78,17 +78,3 @@ func (f *fences) holdUntil(now time.Duration) (until time.Duration) {
 	f.list, f.blockedAt = f.list[:0], 0
 	return 0
 }
-
-// fenced reports whether the leader's writes must wait, and sets the timer for them.
-func (r *Replica) fenced() bool {
-	f := &r.raft.leader.fences
-	if f.sealParked {
-		f.sealParked = false
-		r.unpark()
-	}
-	until := f.holdUntil(r.host.Now())
-	if until != 0 {
-		r.wakeAt(until)
-	}
-	return until != 0
-}

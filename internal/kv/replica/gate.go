@@ -1,14 +1,13 @@
 package replica
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/quorum"
-	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -22,22 +21,15 @@ type gate struct {
 	mu   sync.RWMutex
 	view atomic.Pointer[View]
 
-	// committed is the commit index. It is stored before any message reveals it.
-	committed atomic.Uint64
-	// promised is the replica's term. It is stored before any vote is sent.
-	promised atomic.Uint64
-	// advancing is set while a request to raise last is on its way to the worker.
+	// advancing is set while a request to raise the closed timestamp is on its way to the worker.
 	advancing atomic.Bool
 }
-
-// noPromise is the term of a replica that vouches for no leader.
-const noPromise = math.MaxUint64
 
 // View is a replica as its worker last published it. It is immutable.
 type View struct {
 	State State
-	// RangeState is nil until the replica is initialized; Start is always known.
-	RangeState *wire.RangeState
+	// RangeState is zero until the replica is initialized; Start is always known.
+	RangeState rangestate.State
 	Start      []byte
 	Applied    uint64
 	Closed     int64
@@ -48,19 +40,18 @@ type View struct {
 	Leader, Term uint64
 	// Members is the configuration by which the replica counts words.
 	Members *quorum.Config
-	// Unrecorded is set on a voter that has yet to apply the record of its store's
-	// incarnation (R19). A learner from before the restart may have become one unawares.
+	// Unrecorded is as raftgroup has it.
 	Unrecorded bool
 	// Halted says why the replica has stopped, if it has.
 	Halted string
 
-	// fresh is last, but no later than the clock was when last got there. A last that
+	// fresh is Closed, but no later than the clock was when it got there. One that
 	// was pushed ahead says nothing of how long ago the replica had news.
-	fresh      int64
-	horizon    int64
-	tombstones mvcc.Tombstones
+	fresh       int64
+	gcThreshold int64
+	tombstones  mvcc.Tombstones
 	// trusted is false until the replica has all that it may have forgotten,
-	// and once it is outvoted.
+	// and once it is diverged.
 	trusted bool
 	// serving is set on a leader that has applied an entry of its own term.
 	serving bool
@@ -77,15 +68,11 @@ func (r *Replica) View() *View { return r.gate.view.Load() }
 
 // Route returns what the view says about the range's whereabouts, or nil.
 func (v *View) Route() *seampb.Route {
-	if v.RangeState == nil {
+	if !v.RangeState.Initialized() {
 		return nil
 	}
 	return &seampb.Route{Range: v.RangeState.Range, Leader: v.Leader, Term: v.Term}
 }
-
-// Vouches reports whether the replica has so far voted in no term after the
-// given one. It may be called from anywhere.
-func (r *Replica) Vouches(term uint64) bool { return r.gate.promised.Load() <= term }
 
 // publish makes the worker's state visible. All that it describes must be
 // committed to the engine.
@@ -108,8 +95,8 @@ func (r *Replica) restrict() {
 	r.restrictIn(epoch)
 }
 
-// restrictHistory is restrict for a higher horizon alone. It leaves background
-// jobs be: they may well take longer than the horizon takes to rise again.
+// restrictHistory is restrict for a higher GC threshold alone. It leaves background
+// jobs be: they may well take longer than the GC threshold takes to rise again.
 func (r *Replica) restrictHistory() { r.restrictIn(r.View().epoch) }
 
 func (r *Replica) restrictIn(epoch uint64) {
@@ -125,10 +112,10 @@ func (r *Replica) restrictIn(epoch uint64) {
 
 func (r *Replica) newView() *View {
 	v := &View{
-		State: r.state, RangeState: r.layout, Start: r.meta.Start, Applied: r.applied.index, Term: r.meta.Term,
-		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, horizon: r.data.GCThreshold, tombstones: r.data.Tombstones,
-		frozenDurably: r.state == Frozen && r.durable >= r.layout.Frozen.At.Index,
-		snapshots:     r.upkeep.snapshots,
+		State: r.state, RangeState: r.rangeState, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
+		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, gcThreshold: r.data.GCThreshold, tombstones: r.data.Tombstones,
+		frozenDurably: r.state == Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
+		snapshots:     r.snapshots,
 		StoredBytes:   r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
 	}
 	if old := r.View(); old != nil && old.Closed == v.Closed {
@@ -136,13 +123,12 @@ func (r *Replica) newView() *View {
 	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {
 		v.fresh = min(v.Closed, now)
 	}
-	v.Members, v.Halted = r.members(), r.halted
-	recorded := r.recorded()
-	v.Unrecorded = !recorded && (r.votes() || r.reloaded)
-	if g := r.raft; g != nil {
-		v.Leader = r.storeOf(g.lead)
-		v.trusted = recorded && !r.outvoted()
-		v.serving = r.serving()
+	v.Members, v.Halted = r.raft.Members(), r.raft.Halted()
+	v.Unrecorded = r.raft.Unrecorded()
+	if r.raft.Running() {
+		v.Leader = r.raft.LeaderStore()
+		v.trusted = r.raft.Recorded() && !r.diverged()
+		v.serving = r.raft.Serving()
 	}
 	return v
 }

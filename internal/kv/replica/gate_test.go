@@ -14,6 +14,9 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -29,28 +32,29 @@ type idleHost struct {
 	onPost func()
 }
 
-func (h *idleHost) Now() time.Duration               { return time.Second }
-func (h *idleHost) Mono() time.Duration              { return time.Second }
-func (h *idleHost) Wall() int64                      { return int64(time.Hour) }
-func (h *idleHost) Rand() *rand.Rand                 { return rand.New(rand.NewPCG(1, 1)) }
-func (h *idleHost) LogBatch() *raftlog.Batch         { return h.batch }
-func (h *idleHost) Post(func())                      { h.onPost() }
-func (h *idleHost) AfterLog(fn func())               { fn() }
-func (*idleHost) Scratch() *Scratch                  { return new(Scratch) }
-func (*idleHost) SendAfterLog(uint64, *wire.Message) {}
-func (*idleHost) AfterSync(func())                   {}
-func (*idleHost) AfterCheckpoint(func())             {}
-func (*idleHost) Schedule(*Replica)                  {}
-func (*idleHost) SetTimer(*Replica, time.Duration)   {}
-func (*idleHost) Local(uint64) *Replica              { return nil }
+func (h *idleHost) Now() time.Duration                    { return time.Second }
+func (h *idleHost) Mono() time.Duration                   { return time.Second }
+func (h *idleHost) Wall() int64                           { return int64(time.Hour) }
+func (h *idleHost) Rand() *rand.Rand                      { return rand.New(rand.NewPCG(1, 1)) }
+func (h *idleHost) LogBatch() *raftlog.Batch              { return h.batch }
+func (h *idleHost) Post(func())                           { h.onPost() }
+func (h *idleHost) AfterLog(fn func())                    { fn() }
+func (*idleHost) Scratch() *Scratch                       { return new(Scratch) }
+func (*idleHost) SendAfterLog(uint64, *wire.Message)      {}
+func (*idleHost) AfterSync(func())                        {}
+func (*idleHost) AfterCheckpoint(func())                  {}
+func (*idleHost) Schedule(*Replica)                       {}
+func (*idleHost) SetTimer(*storeenv.Alarm, time.Duration) {}
+func (*idleHost) RaftScratch() *raftgroup.Scratch         { return new(raftgroup.Scratch) }
+func (*idleHost) Local(uint64) *Replica                   { return nil }
 
 // liveReplica returns a follower of the range that holds every key.
 func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	fs, host, defaults := vfs.NewMem(), &idleHost{onPost: func() {}}, settings.Default()
-	env := &Env{
+	env := &Env{Env: storeenv.Env{
 		Store: 1, Incarnation: 1, Settings: &defaults, Logger: slog.New(slog.DiscardHandler),
 		Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(),
-	}
+	}}
 	var err error
 	if env.Engine, err = mvcc.Open(fs, "state", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: env.Logger}); err != nil {
 		t.Fatal(err)
@@ -61,7 +65,7 @@ func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	}
 	t.Cleanup(func() { _ = env.Log.Close() })
 	host.batch = env.Log.NewBatch()
-	r := New(env, host, FirstRange, 1, &wire.Introduction{})
+	r := New(env, host, rangestate.FirstRange, 1, &wire.Introduction{})
 	r.Bootstrap(env.Engine.NewBatch(), "")
 	r.finishInstall(time.Hour)
 	return r, host
@@ -76,13 +80,14 @@ func (noOwners) Divide(_, _ *Replica)                           {}
 var restrictions = map[string]func(*Replica){
 	"destroyed": func(r *Replica) { r.destroy(&metaList{}, nil) },
 	"installing": func(r *Replica) {
-		r.beginInstall(&metaList{}, r.layout, r.applied, r.data)
+		r.beginInstall(&metaList{}, installation{state: r.rangeState, data: r.data, at: r.raft.Applied()})
 	},
 	"narrower": func(r *Replica) {
-		_ = r.applySplit(r.env.Engine.NewBatch(), &wire.Split{Key: []byte("g"), Right: 2}, noOwners{})
+		left := r.rangeState.Apply(&wire.Change{Generation: 1, Split: &wire.Split{Key: []byte("g"), Right: 2}}, r.raft.Applied())
+		_ = r.applySplit(r.env.Engine.NewBatch(), left, 0, noOwners{})
 	},
 	"horizon": func(r *Replica) {
-		r.data.GCThreshold, r.outcome.changed = r.data.Closed, true
+		r.data.GCThreshold, r.changed = r.data.Closed, true
 		r.Publish()
 	},
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// State is where a replica is in its life. There are no side flags.
+// State is where a replica is in its lifecycle. There are no side flags.
 type State int
 
 const (
@@ -17,11 +17,11 @@ const (
 	// Live replicas serve.
 	Live
 	// Frozen replicas are the right side of a merge. They run Raft and serve
-	// reads at timestamps up to their last.
+	// reads at timestamps up to their closed timestamp.
 	Frozen
 	// Destroyed replicas answer nothing, so their data may be cleared.
 	Destroyed
-	// Cleared replicas have left nothing but a grave.
+	// Cleared replicas have left nothing but a tombstone.
 	Cleared
 )
 
@@ -45,9 +45,9 @@ func (r *Replica) become(next State) {
 	r.state = next
 }
 
-// settledState is the state that the replicated layout calls for.
+// settledState is the state that the replicated state calls for.
 func (r *Replica) settledState() State {
-	if r.layout.Frozen != nil {
+	if r.rangeState.Frozen != nil {
 		return Frozen
 	}
 	return Live

@@ -27,11 +27,6 @@ func descendsFrom(sources ...[]uint64) lineage {
 // from lists every store whose fault could be in the data that a store holds.
 func (l *lineage) from(store uint64) []uint64 { return append(slices.Clone(l.sources), store) }
 
-// independent reports whether no one store's fault could be in both answers.
-func independent(a, b *wire.Digest) bool {
-	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
-}
-
 // confirm forgets the sources if the others agreed with this very data, and reports whether it did.
 func (l *lineage) confirm(agreed *wire.Digest) bool {
 	a := l.answered
@@ -46,7 +41,7 @@ func (l *lineage) save(w metaWriter, rangeID uint64) {
 	if key := recordKey(lineageRecord, rangeID); len(l.sources) == 0 {
 		w.DeleteMeta(key)
 	} else {
-		w.SetMeta(key, encode(0, &wire.Lineage{Sources: l.sources}))
+		w.SetMeta(key, wire.Encode(&wire.Lineage{Sources: l.sources}))
 	}
 }
 

@@ -11,14 +11,14 @@ import (
 // maxLullParts bounds what a range remembers of those that it has absorbed.
 const maxLullParts = 64
 
-// A lull is a run of entries that raised last or merged, and wrote nothing. It says
-// when each part of the range was last written to, where last alone would say too late.
+// A lull is a run of entries that raised the closed timestamp or merged, and wrote nothing. It says
+// when each part of the range was the closed timestamp written to, where the closed timestamp alone would say too late.
 //
-// It counts only while last and the descriptor are as it left them. Every write raises
+// It counts only while the closed timestamp and the descriptor are as it left them. Every write raises
 // last, so a write ends the lull without touching it.
 type lull struct {
 	generation uint64
-	last       int64
+	closed     int64
 	parts      []lullPart
 }
 
@@ -30,7 +30,7 @@ type lullPart struct {
 
 // lullParts tiles the range with what is known of its writes.
 func (r *Replica) lullParts() []lullPart {
-	if l := r.lull; l.generation == r.desc().Generation && l.last == r.data.Closed && l.parts != nil {
+	if l := r.lull; l.generation == r.desc().Generation && l.closed == r.data.Closed && l.parts != nil {
 		return l.parts
 	}
 	return []lullPart{{r.desc().Span(), r.data.Closed}}

@@ -1,93 +1,62 @@
 package replica
 
 import (
-	"bytes"
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// A merge joins a left range L and its right neighbor R, which are on the same
-// stores. It needs only a majority of them, and L's log alone decides it.
-//
-//	L's log                  R's log
-//	Begin  ----------------> Freeze      R stops changing
-//	       <---- frozen ----             from each store, once it is durable
-//	Commit                               L widens, and the local R is retired
-//	  or
-//	Abort  ----------------> Thaw        raises R's generation, frozen or not
-//	Close  <--- the news ---
-//
-// This file is what the entries do. mergedrive.go is how L's leader gets them
-// proposed, and admit.go is how a store keeps a Commit out of its log until it
-// could apply it.
+// This file is a store's part in a merge: it reports that its right range is frozen, keeps
+// that range for the Commit, and joins the two. rangestate/merge.go has the protocol.
 
-// mergeable reports whether two ranges are adjacent, and on the same few stores.
-func mergeable(left, right *seampb.Descriptor) bool {
-	return len(left.End) > 0 && bytes.Equal(left.End, right.Start) && !left.Joint() && !right.Joint() &&
-		len(left.Members) == len(right.Members) && len(left.Members) <= placement.Replication &&
-		!slices.ContainsFunc(left.Members, func(m *seampb.Member) bool {
-			other := right.OnStore(m.Store)
-			return m.Learner || other == nil || other.Learner
-		})
-}
+// installPoll is how often a Commit looks whether its right range has finished installing.
+const installPoll = 2 * time.Millisecond
 
-// reshaping reports whether a split or a merge is open.
-func (r *Replica) reshaping() bool {
-	return r.layout.Merge != nil || r.layout.Frozen != nil || len(r.layout.Splits) > 0
-}
-
-// steady reports whether the range is free to merge.
-func (r *Replica) steady() bool { return r.comparable() && !r.layout.Disputed }
-
-func (r *Replica) applyBegin(c *wire.Change) {
-	if c.Generation == r.desc().Generation && r.steady() && mergeable(r.desc(), c.Begin) {
-		attempt := &wire.Attempt{Left: r.rangeID, Index: r.applied.index, Right: c.Begin.Id, Generation: c.Begin.Generation}
-		r.editLayout().Merge = &wire.OpenMerge{Attempt: attempt}
-	}
-}
-
-func (r *Replica) mayFreeze(a *wire.Attempt) bool {
-	return a.Right == r.rangeID && a.Generation == r.desc().Generation && r.steady()
-}
-
-func (r *Replica) applyFreeze(a *wire.Attempt) {
-	if r.mayFreeze(a) {
-		r.editLayout().Frozen = &wire.Freeze{Attempt: a, At: r.applied.wire()}
-	}
-}
-
-// applyThaw raises the generation even if the range is not frozen, so that a
-// Freeze which is still on its way will fail.
-func (r *Replica) applyThaw(a *wire.Attempt) {
-	frozen := r.layout.Frozen
-	if a.Right == r.rangeID && a.Generation == r.desc().Generation && (frozen == nil || frozen.Attempt.EqualVT(a)) {
-		r.nextGeneration().Frozen = nil
-	}
-}
-
-// undecided reports whether the attempt is the open one, and has no decision yet.
-func (r *Replica) undecided(a *wire.Attempt) bool {
-	m := r.layout.GetMerge()
-	return m != nil && !m.Aborted && m.Attempt.EqualVT(a)
-}
-
-func (r *Replica) applyAbortOrClose(c *wire.Change) {
-	switch m := r.layout.Merge; {
-	case c.Abort != nil && r.undecided(c.Abort):
-		r.editLayout().Merge.Aborted = true
-		if r.leads() {
-			r.env.Counters.MergeAborts.Add(1)
-			r.logger().Info("merge aborted", "right", c.Abort.Right)
+// syncFreeze reports the freeze to every store, once a power cut could not undo it (R18).
+func (r *Replica) syncFreeze() {
+	index := r.raft.Applied().Index
+	r.host.AfterSync(func() {
+		r.madeDurable(index)
+		for _, store := range r.desc().Voters() {
+			r.reportFrozen(store)
 		}
-	case c.CloseMerge != nil && m.GetAborted() && m.Attempt.EqualVT(c.CloseMerge):
-		r.editLayout().Merge = nil
+	})
+}
+
+func (r *Replica) reportFrozen(store uint64) {
+	if v := r.View(); v.frozenDurably {
+		attempt := v.RangeState.Frozen.Attempt
+		r.tell(store, attempt.Left, &wire.Control{Frozen: attempt})
 	}
+}
+
+// frozenRight returns the view of this store's right range, if that is durably frozen for the attempt.
+func (r *Replica) frozenRight(a *wire.Attempt) *View {
+	if right := r.host.Local(a.GetRight()); right != nil {
+		if v := right.View(); v.frozenDurably && v.RangeState.FrozenFor(a) {
+			return v
+		}
+	}
+	return nil
+}
+
+// PinnedBy returns the local replica whose log holds an unapplied Commit that
+// needs this one, or nil (R9). Call it exclusively.
+func (r *Replica) PinnedBy() *Replica {
+	attempt := r.rangeState.GetFrozen().GetAttempt()
+	left := r.host.Local(attempt.GetLeft())
+	if left == nil {
+		return nil
+	}
+	left.raft.Advance()
+	for c := range left.raft.LoggedChanges() {
+		if c.Commit.GetFreeze().GetAttempt().EqualVT(attempt) {
+			return left
+		}
+	}
+	return nil
 }
 
 // awaitsRight reports whether a Commit must wait for the right range to finish
@@ -97,74 +66,49 @@ func (r *Replica) awaitsRight(c *wire.Commit) bool {
 	if right == nil || right.state != Installing {
 		return false
 	}
-	r.wakeIn(2 * time.Millisecond)
+	r.clock.WakeIn(installPoll)
 	return true
 }
 
-// checkCommit says why a Commit that would take effect cannot be applied here, or nil.
-func (r *Replica) checkCommit(c *wire.Commit) error {
-	if c == nil || r.layout.Frozen != nil || !r.undecided(c.Freeze.Attempt) {
-		return nil
-	}
+// holdsRight reports whether this store has the right range, frozen just as a Commit says.
+func (r *Replica) holdsRight(c *wire.Commit) bool {
 	right := r.host.Local(c.Right.Id)
-	if right == nil || right.state != Frozen || !right.layout.Frozen.EqualVT(c.Freeze) || !right.desc().EqualVT(c.Right) {
-		return fmt.Errorf("it merges with range %d, which is not frozen here", c.Right.Id)
-	}
-	return nil
+	return right != nil && right.state == Frozen && right.rangeState.Frozen.EqualVT(c.Freeze) && right.desc().EqualVT(c.Right)
 }
 
-func (r *Replica) applyCommit(b *mvcc.Batch, c *wire.Commit, owners Owners) error {
+// applyCommit widens the replica and retires the right one, in one write. No data moves.
+func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Commit, owners Owners) error {
 	right := r.host.Local(c.Right.Id)
 	before := r.lullParts()
-	layout := r.nextGeneration()
-	layout.Merge = nil
-	layout.Range.End = c.Right.End
-	layout.Range.Generation = max(layout.Range.Generation, c.Right.Generation+1)
-	r.joinData(right)
+	r.setRangeState(merged)
+	r.join(right)
 	r.resumeLull(before, right.lullParts())
 	if right.data.Closed != c.Closed {
 		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.
 		// A healthy replica must outlive that, to vote on which.
-		r.logger().Error("the merged range had another last timestamp on its leader", "here", right.data.Closed, "there", c.Closed)
+		r.logger().Error("the merged range had another closed timestamp on its leader", "here", right.data.Closed, "there", c.Closed)
 		r.data.Closed = max(r.data.Closed, c.Closed)
 	}
 
-	right.destroy(b, layout.Range)
+	right.destroy(b, merged.Range)
 	r.saveAll(b)
 	if err := b.Commit(); err != nil {
 		return err
 	}
-	r.restrict() // wider, but the horizon may have risen
+	r.restrict() // wider, but the GC threshold may have risen
 	owners.Absorb(r, right)
-	owners.Bury(right)
-	if r.leads() {
+	owners.ClearAfterSync(right)
+	if r.raft.Leads() {
 		r.env.Counters.Merges.Add(1)
 		r.logger().Info("merged", "right", right.rangeID)
 	}
 	return nil
 }
 
-// joinData takes the later of everything: no write may land beneath a read that
-// either side served (R1), nor a read beneath what either has collected.
-func (r *Replica) joinData(right *Replica) {
-	d, o := &r.data, &right.data
-	d.Closed, d.GCThreshold = max(d.Closed, o.Closed), max(d.GCThreshold, o.GCThreshold)
-	d.RequestThreshold, d.RecordsUntil = max(d.RequestThreshold, o.RequestThreshold), max(d.RecordsUntil, o.RecordsUntil)
-	d.Tombstones = d.Tombstones.Join(o.Tombstones)
-	d.LiveBytes, d.GarbageBytes = d.LiveBytes+o.LiveBytes, d.GarbageBytes+o.GarbageBytes
-	d.GarbageSince = mvcc.Earliest(d.GarbageSince, o.GarbageSince)
-	d.RequestsSince = mvcc.Earliest(d.RequestsSince, o.RequestsSince)
-	d.DatedThreshold, d.DatedSince = max(d.DatedThreshold, o.DatedThreshold), mvcc.Earliest(d.DatedSince, o.DatedSince)
-	d.NamedBytes, d.DatedBytes = d.NamedBytes+o.NamedBytes, d.DatedBytes+o.DatedBytes
-	d.SizeStale = r.sizeStale() || right.sizeStale()
-	d.StoredBytes, d.Divided = d.StoredBytes+o.StoredBytes, d.Divided || o.Divided
-	d.DeletedBytes, d.DeletedSince = d.DeletedBytes+o.DeletedBytes, mvcc.Earliest(d.DeletedSince, o.DeletedSince)
-	if d.VacantAt == 0 || o.VacantAt == 0 {
-		d.VacantAt = 0
-	} else {
-		d.VacantAt = max(d.VacantAt, o.VacantAt)
-	}
-	r.upkeep.swept = min(r.upkeep.swept, right.upkeep.swept)
-	r.lineage = descendsFrom(r.lineage.sources, right.lineage.sources)
-	r.meter.busyAt = max(r.meter.busyAt, right.meter.busyAt)
+func (r *Replica) join(right *Replica) {
+	r.data.Join(&right.data)
+	r.data.SizeStale = r.gc.sizeStale() || right.gc.sizeStale()
+	r.gc.collectedTo = min(r.gc.collectedTo, right.gc.collectedTo)
+	r.checker.lineage = descendsFrom(r.checker.lineage.sources, right.checker.lineage.sources)
+	r.meter.NoteMerge(&right.meter)
 }

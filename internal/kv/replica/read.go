@@ -5,7 +5,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -15,7 +14,7 @@ const (
 	confirmedWait = int64(5 * time.Second)
 	// recentAge is the oldest that a recent timestamp may be.
 	recentAge = int64(time.Second)
-	// headroom is how close to last a read may come before the replica asks for
+	// headroom is how close to the closed timestamp a read may come before the replica asks for
 	// an advance, ahead of need.
 	headroom = int64(150 * time.Millisecond)
 )
@@ -39,7 +38,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	read := c.Request.Read
 	r.gate.mu.RLock()
 	defer r.gate.mu.RUnlock()
-	committed := r.gate.committed.Load()
+	committed := r.raft.Committed()
 	v := r.View()
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed, now = c.index, c.arrival(now)
@@ -80,7 +79,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case at < v.horizon, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
+	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
 	case at > max(v.Closed, now) && at > r.env.Peers.Limit()+wait:
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
@@ -89,7 +88,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 }
 
 // timestampFor returns the moment at which the view can answer a read, if any.
-// The data is exact at every timestamp from the horizon up to last (R1).
+// The data is exact at every timestamp from the GC threshold up to the closed timestamp (R1).
 func (r *Replica) timestampFor(v *View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
 	if !v.State.HasData() || !v.trusted || !v.Span().Contains(read.Key) {
 		return 0, false
@@ -108,7 +107,7 @@ func (r *Replica) timestampFor(v *View, read *seampb.Read, committed uint64, now
 func (r *Replica) oldestCurrent(now int64) int64 { return now - int64(r.env.Settings.HistoryKeep/2) }
 
 func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
-	r.meter.count(read.Key)
+	r.meter.Count(read.Key)
 	r.env.Counters.Reads.Add(1)
 	if read.Mode == seampb.Read_CURRENT {
 		return
@@ -124,7 +123,7 @@ func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
 	if nearLast && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
 			r.gate.advancing.Store(false)
-			r.seekAdvance(v.Closed + 1)
+			r.requests.seekAdvance(v.Closed + 1)
 		})
 	}
 }
@@ -144,68 +143,3 @@ func (g *Reading) Finish() error {
 
 // Discard takes the place of Finish for a slow read that will not be answered.
 func (g *Reading) Discard() { g.pinned.Close() }
-
-func (r *Replica) handleCurrentRead(c Call) {
-	if c.ofRange != r.rangeID || c.term != r.meta.Term {
-		c.ofRange, c.term, c.index = r.rangeID, r.meta.Term, r.meta.Commit
-	}
-	now := c.arrival(r.env.Peers.Now())
-	if _, ok := r.timestampFor(r.View(), c.Request.Read, c.index, now); ok {
-		r.host.Resubmit(c)
-		return
-	}
-	if oldest := r.oldestCurrent(now); r.data.Closed < oldest {
-		r.advanceTo(oldest)
-	}
-	r.park(c, "the leader is behind in applying its log")
-}
-
-func (r *Replica) handleFollowerRead(c Call) {
-	read, now := c.Request.Read, r.env.Peers.Now()
-	_, ready := r.timestampFor(r.View(), read, 0, now)
-	if _, hopeless := r.check(r.View(), read, now); ready || hopeless != "" {
-		r.host.Resubmit(c)
-		return
-	}
-	need := read.Timestamp
-	if read.Mode == seampb.Read_RECENT {
-		need = max(now-recentAge/2, r.data.Closed+1)
-	}
-	r.seekAdvance(need)
-	r.park(c, "this replica has not reached the timestamp")
-}
-
-// seekAdvance sets about raising last to the timestamp.
-func (r *Replica) seekAdvance(to int64) {
-	g := r.raft
-	switch {
-	case g == nil || r.state != Live:
-	case g.leader != nil:
-		r.advanceTo(to)
-	case g.lead != 0 && (g.advanceAsked <= r.data.Closed || r.host.Now() >= g.advanceAskedAt+followerPatience):
-		g.advanceAsked, g.advanceAskedAt = to, r.host.Now()
-		r.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
-	case g.lead != 0 && to > g.advanceAsked:
-		r.wakeAt(g.advanceAskedAt + followerPatience)
-	}
-}
-
-// advanceTo makes sure that an entry will raise last to the timestamp, and that
-// the followers hear promptly when it has. Nobody's word raises it past the clock's limit.
-func (r *Replica) advanceTo(to int64) {
-	l, now := r.raft.leader, r.env.Peers.Now()
-	if r.state != Live {
-		return
-	}
-	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
-		r.wakeIn(min(time.Duration(to-limit), patience)) // for the calls that wait
-		return
-	}
-	// An entry comes to nothing if a split or a Freeze gets in before it, so only
-	// one that is yet to be applied can be counted on.
-	coming := to <= l.newestProposed && r.applied.index < l.newestIndex
-	if to > r.data.Closed && !coming {
-		r.proposeWrites(&wire.Writes{Proposed: max(now, to)})
-	}
-	r.hurryNotices(l.lastIndex)
-}

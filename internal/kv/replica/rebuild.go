@@ -2,11 +2,11 @@ package replica
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -71,7 +71,7 @@ func (r *Replica) bequeath(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
 func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, error) {
 	holders := keys.NewMap[*Replica]()
 	for _, r := range all {
-		if r.layout != nil {
+		if r.rangeState.Initialized() {
 			holders = holders.Assign(r.desc().Span(), r)
 		}
 	}
@@ -90,7 +90,7 @@ func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, erro
 		}
 	}
 	for _, left := range all {
-		for _, c := range left.changes {
+		for c := range left.raft.LoggedChanges() {
 			if !replaced[left.rangeID] && replaced[c.Commit.GetRight().GetId()] {
 				return nil, fmt.Errorf("range %d may yet merge with a survivor (R9)", left.rangeID)
 			}
@@ -103,32 +103,25 @@ func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, erro
 // which of them were acknowledged, so it keeps them all. It applies no change to the range:
 // one that was never committed could claim keys that a living range holds.
 func (r *Replica) replayTail(b *mvcc.Batch) error {
-	last := r.log.LastIndex()
-	if last <= r.applied.index {
-		return nil
-	}
-	entries, err := r.log.Entries(r.applied.index+1, last+1, math.MaxUint64)
+	entries, err := r.raft.Unapplied()
 	if err != nil {
 		return err
 	}
-	layout, frozen := r.layout, r.layout.Frozen != nil
-	defer func() { r.layout = layout }()
+	span, frozen := r.desc().Span(), r.rangeState.Frozen != nil
 	for _, e := range entries {
 		var writes wire.Writes
-		switch c, err := DecodeChange(e.GetType(), e.Data); {
-		case err != nil:
-			return nil // what follows may depend on it
-		case c.GetSplit() != nil && r.desc().Span().Contains(c.Split.Key):
-			r.editLayout().Range.End = c.Split.Key // later writes to the right half were sent on
+		switch c := e.Change; {
+		case c.GetSplit() != nil && span.Contains(c.Split.Key):
+			span.End = c.Split.Key // later writes to the right half were sent on
 		case c != nil:
 			frozen = (frozen || c.Freeze != nil) && c.Thaw == nil
-		case frozen || len(e.Data) == 0:
-		case writes.UnmarshalVT(e.Data[1:]) != nil:
-			return nil
+		case frozen || e.Writes == nil:
+		case writes.UnmarshalVT(e.Writes) != nil:
+			return nil // what follows may depend on it
 		case len(writes.Writes) == 0:
 			r.data.Closed = max(r.data.Closed, writes.Proposed)
 		default:
-			if err := r.applyWrites(b, &writes, nil); err != nil {
+			if err := r.applyWrites(b, span, &writes, nil); err != nil {
 				return err
 			}
 		}
@@ -139,19 +132,17 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 // succeed writes the records of a new range. Its history begins now: reads at an earlier
 // time may have seen writes that are lost, and must not be answered differently.
 func succeed(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
-	layout, data := &wire.RangeState{Range: desc, Incarnations: &wire.Incarnations{}}, eval.State{}
+	state, data := rangestate.Founded(desc, env.Incarnation), eval.State{}
 	if old != nil {
-		data, layout.NextRangeId, layout.RequestMarks = old.data, old.layout.NextRangeId, old.layout.RequestMarks
+		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
 	}
 	data.Closed = max(data.Closed, req.Now)
 	data.GCThreshold = data.Closed
-	if layout.NextRangeId = max(layout.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != FirstRange {
-		layout.NextRangeId = 0
+	if state.NextRangeId = max(state.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != rangestate.FirstRange {
+		state.NextRangeId = 0
 	}
-	r := newReplica(env, host, desc.Id, desc.Members[0].Replica)
-	r.meta.Start = desc.Start
-	layout.Incarnations.Set(r.id, env.Incarnation)
-	r.beginInstall(b, layout, origin, data)
+	r := newReplica(env, host, desc.Id)
+	r.beginInstall(b, installation{state: state, data: data, at: rangestate.Origin})
 	r.logger().Warn("rebuilt a span whose range had lost its majority", "span", desc.Span().String(), "empty", old == nil)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,9 +13,9 @@ import (
 
 // A replica's records are in the engine's metadata, under a kind and the range's ID.
 const (
-	layoutRecord           = 'l'
+	rangeStateRecord       = 'l'
 	progressRecord         = 'p'
-	tombstonesRecord       = 't'
+	spanDeleteRecord       = 't'
 	replicaTombstoneRecord = 'g'
 )
 
@@ -40,17 +41,18 @@ type metaList []mvcc.MetaWrite
 func (l *metaList) SetMeta(key, value []byte) {
 	*l = append(*l, mvcc.MetaWrite{Key: slices.Clone(key), Value: slices.Clone(value)})
 }
+
 func (l *metaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 
 func (r *Replica) saveAll(w metaWriter) {
-	r.saveLayout(w)
-	r.lineage.save(w, r.rangeID)
+	r.saveRangeState(w)
+	r.checker.lineage.save(w, r.rangeID)
 	r.saveProgress(w)
-	r.tombstones.replace(w, r.rangeID, r.data.Tombstones)
+	r.spanDeletes.replace(w, r.rangeID, r.data.Tombstones)
 }
 
-func (r *Replica) saveLayout(w metaWriter) {
-	w.SetMeta(recordKey(layoutRecord, r.rangeID), encode(0, r.layout))
+func (r *Replica) saveRangeState(w metaWriter) {
+	w.SetMeta(recordKey(rangeStateRecord, r.rangeID), wire.Encode(r.rangeState.RangeState))
 }
 
 func (r *Replica) saveProgress(w metaWriter) {
@@ -65,11 +67,11 @@ func (r *Replica) saveProgress(w metaWriter) {
 func (r *Replica) progress() *wire.Progress {
 	d := &r.data
 	return &wire.Progress{
-		Index: r.applied.index, Term: r.applied.term,
+		Index: r.raft.Applied().Index, Term: r.raft.Applied().Term,
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
-		RequestsSince: d.RequestsSince, SizeStale: r.sizeStale(),
+		RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
 }
@@ -94,8 +96,11 @@ func (e *Env) readRecord(kind byte, rangeID uint64, decode func([]byte) error) e
 	})
 }
 
-// ReplicaTombstone returns the grave of a range's last replica here; it is empty if there was none.
+// ReplicaTombstone returns the tombstone of a range's last replica here; it is empty if there was none.
 func (e *Env) ReplicaTombstone(rangeID uint64) (*wire.ReplicaTombstone, error) {
-	grave := &wire.ReplicaTombstone{}
-	return grave, e.readRecord(replicaTombstoneRecord, rangeID, grave.UnmarshalVT)
+	tombstone := &wire.ReplicaTombstone{}
+	return tombstone, e.readRecord(replicaTombstoneRecord, rangeID, tombstone.UnmarshalVT)
 }
+
+// ErrUndecodable means that one of a replica's records cannot be decoded.
+var ErrUndecodable = errors.New("senseless record")

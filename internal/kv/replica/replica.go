@@ -2,85 +2,75 @@ package replica
 
 import (
 	"log/slog"
-	"sync/atomic"
-	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
 // Replica is one copy of one range.
 type Replica struct {
-	env         *Env
-	host        Host
-	rangeID, id uint64
+	env     *Env
+	host    Host
+	rangeID uint64
 
-	gate      gate
-	meter     meter
-	awaited   atomic.Pointer[[]uint64]
-	condition condition
+	gate  gate
+	meter controller.Meter
 
 	// The rest belongs to the worker.
+	clock storeenv.Alarm
+	raft  raftgroup.Group
+	// leading is left over from the last term, unless the replica leads.
+	leading *leadership
+
 	state State
-	// reloaded is set if the replica had data when the store started.
-	reloaded bool
-	// layout is nil until the replica is initialized.
-	layout *wire.RangeState
-	// config is what members returns, for as long as configOf is the layout.
-	config   *quorum.Config
-	configOf *wire.RangeState
-	data     eval.State
-	lull     lull
-	applied  position
-	lineage  lineage
-	// durable is the index up to which the applied state would survive a power cut.
-	durable uint64
-	// tombstones is how much of data.Tombstones the engine has.
-	tombstones tombstoneRecords
+	// rangeState and data are the replicated state, as of the entry last applied.
+	rangeState rangestate.State
+	data       eval.State
+	lull       lull
+	// changed is set from applying a change until it is published.
+	changed bool
+	// spanDeletes is how much of data.Tombstones the engine has.
+	spanDeletes   spanDeleteRecords
+	checkpointing bool
+	snapshots     uint32
 
-	log  *raftlog.Range
-	meta raftlog.Meta
-	// changes are the structural entries in the log that are not yet applied.
-	changes []loggedChange
-	// raft is nil while the replica is installing or destroyed.
-	raft *group
-	// halted says why the replica will apply nothing more, if it will not.
-	halted string
-	// early holds the first messages that come while raft is nil.
-	early []earlyMessage
-
-	writes   []Call
-	proposed []proposal
-	parked   []Call
-	outcome  applyOutcome
-	upkeep   upkeep
-	timer    time.Duration
+	requests requests
+	gc       collector
+	checker  checker
 
 	// Queued is the worker's mark that the replica is in its list for the round.
 	Queued bool
 }
 
-type position struct{ index, term uint64 }
-
-func (p position) wire() *wire.Position { return &wire.Position{Index: p.index, Term: p.term} }
+// leadership is what a replica has only while it leads, for one term.
+type leadership struct {
+	*controller.Controller
+	fences fences
+	// The newest entry of writes is at newestIndex, and would close newestProposed.
+	newestIndex    uint64
+	newestProposed int64
+}
 
 // New returns the uninitialized replica that a message introduces. Call Start next.
 func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Replica {
-	r := newReplica(env, host, rangeID, id)
-	r.meta = raftlog.Meta{Replica: id, Start: intro.Start, Generation: intro.Generation}
-	host.LogBatch().SetMeta(r.log, r.meta)
+	r := newReplica(env, host, rangeID)
+	r.raft.Create(id, intro)
 	r.restrict()
 	return r
 }
 
-func newReplica(env *Env, host Host, rangeID, id uint64) *Replica {
-	r := &Replica{env: env, host: host, rangeID: rangeID, id: id, log: env.Log.Range(rangeID)}
-	r.gate.promised.Store(noPromise)
-	r.meter.begin(host.Now())
-	r.upkeep.markedAt = host.Now()
+func newReplica(env *Env, host Host, rangeID uint64) *Replica {
+	r := &Replica{env: env, host: host, rangeID: rangeID}
+	r.clock = storeenv.NewAlarm(host, r.tick)
+	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
+	r.meter.Begin(host.Now())
+	r.requests.replica, r.gc.replica, r.checker.replica = r, r, r
 	return r
 }
 
@@ -88,9 +78,96 @@ func newReplica(env *Env, host Host, rangeID, id uint64) *Replica {
 func (r *Replica) RangeID() uint64 { return r.rangeID }
 
 // ID is the replica's ID within its range. It may be called from anywhere.
-func (r *Replica) ID() uint64 { return r.id }
+func (r *Replica) ID() uint64 { return r.raft.ID() }
 
-func (r *Replica) desc() *seampb.Descriptor { return r.layout.GetRange() }
+// Raft returns the replica's group, whose methods say where they may be called from.
+func (r *Replica) Raft() *raftgroup.Group { return &r.raft }
+
+// Load is the requests a second that the replica has seen lately. It may be
+// called from anywhere.
+func (r *Replica) Load() float64 { return r.meter.Load() }
+
+// Step takes a message from a store. Call it on the worker.
+func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
+	switch c := m.Control; {
+	case r.state >= Destroyed:
+	case c == nil:
+		r.raft.Step(from, m)
+	case c.News != nil: // the store has put it in the directory
+		r.Wake()
+	case c.SurveyAnswer != nil:
+		r.raft.TakeSurveyAnswer(c.Origin, c.SurveyAnswer)
+	case c.FrozenQuestion != nil:
+		r.reportFrozen(c.Origin)
+	case c.DigestQuestion != nil:
+		r.checker.answerDigest(c.Origin, c.DigestQuestion)
+	case c.DigestAgreed != nil:
+		r.checker.takeAgreement(c.DigestAgreed)
+	case c.KeepCopy != 0:
+		r.checker.keepCopy(c.Origin, c.KeepCopy)
+	case r.raft.Serving():
+		r.leading.Step(c)
+	case c.Frozen != nil && c.Origin == r.env.Store:
+		r.raft.RightFroze()
+	}
+}
+
+// Wake makes a quiescent replica find out where it stands: it is in a snapshot's
+// way, or there is news of its range. Call it on the worker.
+func (r *Replica) Wake() {
+	r.collectIfObsolete()
+	switch {
+	case r.raft.Leads():
+		r.leading.ReconcileIn(0)
+	case r.raft.Running():
+		r.raft.ProbeLeader()
+	}
+}
+
+// Unquiesce has a leader look its range over soon. Call it on the worker.
+func (r *Replica) Unquiesce() {
+	if r.raft.Leads() {
+		r.leading.Unquiesce()
+	}
+}
+
+// PeerChanged tells the replica of a change in a store's health. Call it on the worker.
+func (r *Replica) PeerChanged(c peers.Change) {
+	if r.raft.PeerChanged(c) {
+		r.tick()
+	}
+}
+
+// tick has every part do what is due.
+func (r *Replica) tick() {
+	if r.state >= Destroyed {
+		return
+	}
+	r.meter.Sample(r.host.Now(), &r.env.Env)
+	r.requests.expire()
+	r.gc.consider()
+	if r.raft.Tick() {
+		r.leading.Tick()
+	}
+	if r.raft.CanApply() || r.raft.CanAdvance() || r.raft.Running() && len(r.requests.writes) > 0 {
+		r.host.Schedule(r)
+	}
+}
+
+func (r *Replica) desc() *seampb.Descriptor { return r.rangeState.GetRange() }
+
+func (r *Replica) setRangeState(s rangestate.State) {
+	r.rangeState = s
+	r.raft.SetState(s)
+}
+
+// diverged reports whether the log names this replica's data as wrong (R22).
+func (r *Replica) diverged() bool { return r.rangeState.GetDiverged() == r.ID() }
+
+// tell sends a control message to a store's replica of a range.
+func (r *Replica) tell(store, rangeID uint64, c *wire.Control) {
+	r.host.Send(store, r.env.Control(rangeID, c))
+}
 
 func (r *Replica) logger() *slog.Logger { return r.env.Logger.With("range", r.rangeID) }
 
@@ -99,20 +176,15 @@ func (r *Replica) Info() *seampb.ReplicaInfo { return r.info(r.View()) }
 
 func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
-		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.horizon,
-		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.meter.load(), WaitingFor: r.WaitingFor(), Snapshots: v.snapshots,
+		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.gcThreshold,
+		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
+		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted,
 	}
-	info.Diverged, info.Halted = v.RangeState.GetDiverged() == r.id, v.Halted
 	if v.Leader == r.env.Store {
-		r.condition.describe(info)
+		r.raft.Describe(info)
 	}
-	info.Disputed = v.RangeState.GetDisputed()
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}
 	}
 	return info
 }
-
-// Load is the requests a second that the replica has seen lately. It may be
-// called from anywhere.
-func (r *Replica) Load() float64 { return r.meter.load() }

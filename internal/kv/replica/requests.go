@@ -1,61 +1,184 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/api/seampb"
 )
 
-// A request ID is forgotten once it is request.keep old. Its timestamp cannot say
-// when that is, since any clock may have been wrong. So a range that has records
-// logs marks: "last was here at least so long ago". Every replica times them on its
-// monotonic clock, and the leader now and then logs the new ages, so that they
-// outlast restarts and moves. Time that nobody measured does not count.
-//
-// A key's records cannot be split apart, so they are bounded too. Those of dated IDs
-// go early, oldest first, which is safe because a retry gives away its age. Others
-// never do: new ones are refused instead.
 const (
-	marksPerKeep = 4
-	// longestUnlogged is the most ageing that a restart of all the replicas can lose.
-	longestUnlogged = time.Hour
+	// parkTimeout is how long a call waits for a leader, a thaw or a split.
+	parkTimeout = time.Second
+	// followerTimeout is how long a follower holds a read that it is too far
+	// behind for. It is short because another replica can answer.
+	followerTimeout = 30 * time.Millisecond
+	// cutOffTimeout is the same for any call, at a replica that is cut off.
+	cutOffTimeout = 100 * time.Millisecond
+	// maxWaiting bounds each of a replica's lists of calls.
+	maxWaiting = 16 << 10
 )
 
-// requestLimit is the room for the records of each kind of request ID. A range with
-// several keys splits before it gets there.
-func (r *Replica) requestLimit() int64 {
-	return max(r.env.Settings.RequestMaxBytes, 2*r.env.Settings.RangeMaxBytes)
+// requests is the calls that a replica holds. Each is in exactly one of its lists.
+type requests struct {
+	replica *Replica
+	// writes wait for the end of the round, and proposed ones for their entry to be applied.
+	writes   []Call
+	proposed []proposal
+	// Applying leaves answers and retries, which wait for the batch to be committed.
+	// The log has shown the retries to have changed nothing.
+	answers []answers
+	retries []Call
+	// parked calls wait for something to change, or for their timeout.
+	parked []Call
+
+	// A follower last asked its leader to close advanceAsked at advanceAskedAt.
+	advanceAsked   int64
+	advanceAskedAt time.Duration
 }
 
-// requestHorizons returns what the leader should log about request IDs, or nil.
-func (r *Replica) requestHorizons() *wire.Thresholds {
-	d, keep := &r.data, r.env.Settings.RequestKeep
-	if d.DatedBytes > r.requestLimit() && d.DatedSince > d.DatedThreshold {
-		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, r.env.Peers.Expired(minHistory)); to > d.DatedSince {
-			return &wire.Thresholds{Dated: to}
-		}
+// Handle takes a write, a range operation, or a read that Read told to wait.
+// It keeps or answers the call as its last step, so after a LogFailure the call
+// is still the caller's. Call it on the worker.
+func (r *Replica) Handle(c Call) { r.requests.handle(c) }
+
+// Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
+func (r *Replica) Awaited() bool { return len(r.requests.proposed)+len(r.requests.parked) > 0 }
+
+// Abandon answers every call that the replica holds, because its store is closing.
+func (r *Replica) Abandon() { r.requests.abandon() }
+
+func (q *requests) handle(c Call) {
+	r := q.replica
+	if c.since == 0 {
+		c.since = r.host.Now()
 	}
-	marks, elapsed := r.layout.RequestMarks, r.host.Now()-r.upkeep.markedAt
-	if d.RequestsSince == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
-		return nil
+	request, v := c.Request, r.View()
+	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
+	switch {
+	case r.state >= Destroyed, r.state.HasData() && !r.desc().Span().Contains(request.Key()):
+		r.host.Resubmit(c)
+	case r.raft.Halted() != "":
+		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())
+	case v.Unrecorded && (followerRead || len(r.raft.WaitingFor()) > 0):
+		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
+	case followerRead:
+		q.handleFollowerRead(c)
+	case !r.state.HasData() || !r.raft.Running():
+		q.park(c, "this replica is being installed")
+	case !r.raft.Leads():
+		q.redirect(c)
+	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && r.raft.Serving():
+		q.describe(c)
+	case !r.raft.Serving() || !r.raft.HasQuorum():
+		q.park(c, "no majority is reachable")
+	case r.diverged():
+		q.park(c, "this replica's data is wrong, and another is to lead")
+	case r.state == Frozen:
+		q.park(c, "it is being merged")
+	case request.Read.GetFix() != nil:
+		q.handleFix(c)
+	case request.Read != nil:
+		q.handleCurrentRead(c)
+	case request.Write != nil:
+		q.handleWrite(c)
+	default:
+		q.handleRangeOp(c)
 	}
-	marks, expired := ageMarks(marks, elapsed, keep, d.Closed)
-	// A merge gives the horizon to a neighbor, whose records these marks say nothing of.
-	return &wire.Thresholds{Requests: min(expired, r.env.Peers.Ago(keep)), RequestMarks: marks}
 }
 
-// ageMarks returns the marks as they are after some time, with one for last if that
-// is due. It leaves out those that are keep old, and returns the latest of them, or 0.
-func ageMarks(marks []*wire.AgeMark, elapsed, keep time.Duration, last int64) (aged []*wire.AgeMark, expired int64) {
-	for _, m := range marks {
-		if age := m.Age + int64(elapsed); age >= int64(keep) {
-			expired = m.Closed
-		} else {
-			aged = append(aged, &wire.AgeMark{Closed: m.Closed, Age: age})
+func (q *requests) redirect(c Call) {
+	if !q.replica.raft.HasLeader() {
+		q.park(c, "it has no leader")
+		return
+	}
+	// The caller may be here because the leader's store has no such leader.
+	q.replica.raft.ProbeLeader()
+	q.refuse(c, seampb.Error_REDIRECT, "this replica does not lead")
+}
+
+func (q *requests) refuse(c Call, code seampb.Error_Code, why string) {
+	r := q.replica
+	r.env.Counters.Refused.Add(1)
+	route := r.View().Route()
+	if hint := r.env.Directory.Lookup(c.Request.Key()); hint.GetRange().GetGeneration() > route.GetRange().GetGeneration() {
+		route = hint
+	}
+	c.Refuse(code, route, "range %d: %s", r.rangeID, why)
+}
+
+// park holds a call until something changes, or refuses it once it has waited enough.
+func (q *requests) park(c Call, why string) {
+	r := q.replica
+	limit := parkTimeout
+	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !r.raft.Serving() {
+		limit = followerTimeout
+	} else if r.raft.CutOff() {
+		limit = cutOffTimeout
+	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.arrived) && r.raft.Leads() && r.raft.Healthy() && r.state == Live {
+		limit = proposalTimeout // it waits for an entry, as a write does, and a retry would need another
+	}
+	switch {
+	case r.clock.Due(c.since + limit):
+		q.refuse(c, seampb.Error_UNAVAILABLE, why)
+	case len(q.parked) >= maxWaiting:
+		q.refuse(c, seampb.Error_OVERLOADED, why)
+	default:
+		q.parked = append(q.parked, c)
+	}
+}
+
+// unpark gives every waiting call another try.
+func (q *requests) unpark() {
+	calls := q.parked
+	q.parked = nil
+	defer func() { q.parked = append(q.parked, calls...) }() // none, but for a LogFailure
+	for ; len(calls) > 0; calls = calls[1:] {
+		q.handle(calls[0])
+	}
+}
+
+// startOver follows a change of term or leader.
+func (q *requests) startOver() {
+	q.parked, q.writes, q.advanceAsked = append(q.parked, q.writes...), nil, 0
+	q.unpark()
+}
+
+func (q *requests) expire() {
+	r := q.replica
+	q.unpark()
+	timeout := proposalTimeout
+	if len(q.proposed) > 0 && !(r.raft.Leads() && r.raft.HasQuorum() && r.raft.Healthy()) {
+		timeout = parkTimeout // another replica may well be able to say what became of them
+	}
+	q.proposed = slices.DeleteFunc(q.proposed, func(p proposal) bool {
+		expired := r.clock.Due(p.at + timeout)
+		if expired {
+			q.giveUp(p.calls)
 		}
+		return expired
+	})
+}
+
+func (q *requests) abandon() {
+	for _, p := range q.proposed {
+		q.giveUp(p.calls)
 	}
-	if len(aged) == 0 || aged[len(aged)-1].Age >= int64(keep/marksPerKeep) {
-		aged = append(aged, &wire.AgeMark{Closed: last})
+	for _, a := range q.answers {
+		q.giveUp(a.calls)
 	}
-	return aged, expired
+	for _, c := range slices.Concat(q.parked, q.writes, q.retries) {
+		q.refuse(c, seampb.Error_UNAVAILABLE, "the store is closing")
+	}
+}
+
+// release lets go of everything in flight, because the log is about to be
+// replaced or dropped.
+func (q *requests) release() {
+	for _, p := range q.proposed {
+		q.giveUp(p.calls)
+	}
+	q.parked = slices.Concat(q.parked, q.writes, q.retries)
+	q.proposed, q.writes, q.retries = nil, nil, nil
+	q.unpark()
 }

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"fmt"
+
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -14,34 +17,37 @@ type Owners interface {
 	Divide(left, right *Replica)
 	// Absorb gives right's keys to left.
 	Absorb(left, right *Replica)
-	// Bury clears a Destroyed replica once the engine is next synced.
-	Bury(*Replica)
+	// ClearAfterSync clears a Destroyed replica once the engine is next synced.
+	ClearAfterSync(*Replica)
+}
+
+// reshapes reports whether an entry is a split or a merge's Commit, which involve two replicas.
+func reshapes(e raftgroup.Entry) bool {
+	return e.Change.GetSplit() != nil || e.Change.GetCommit() != nil
 }
 
 // Reshape applies the next entry, if it is a split or a merge's Commit. Call it
 // exclusively, with an empty batch, which it commits.
 func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
-	g := r.raft
-	if g == nil || r.halted != "" || len(g.queue) == 0 || !r.reshapes(g.queue[0]) {
+	e, ok := r.raft.Next()
+	if !ok || !reshapes(e) || r.awaitsRight(e.Change.Commit) {
 		return nil
 	}
-	if c := r.changes[0].Commit; c != nil && r.awaitsRight(c) {
+	next := r.rangeState.Apply(e.Change, e.Position)
+	takesEffect := next != r.rangeState
+	if commit := e.Change.Commit; takesEffect && commit != nil && !r.holdsRight(commit) {
+		r.raft.Halt(e.Index, fmt.Errorf("it merges with range %d, which is not frozen here", commit.Right.Id))
 		return nil
 	}
-	if err := r.checkCommit(r.changes[0].Commit); err != nil {
-		r.halt(r.changes[0].index, err)
-		return nil
-	}
-	change, _ := r.enter(g.queue[0])
-	r.finishEntries(1)
+	r.take(e)
+	r.raft.FinishApplying()
 	r.host.Schedule(r)
 	switch {
-	case r.layout.Frozen != nil:
-	case change.Split != nil && r.maySplit(change):
-		return r.applySplit(b, change.Split, owners)
-	case change.Commit != nil && r.undecided(change.Commit.GetFreeze().GetAttempt()):
-		return r.applyCommit(b, change.Commit, owners)
+	case !takesEffect:
+		r.saveProgress(b)
+		return b.Commit()
+	case e.Change.Split != nil:
+		return r.applySplit(b, next, e.Change.Split.LeftBytes, owners)
 	}
-	r.saveProgress(b)
-	return b.Commit()
+	return r.applyCommit(b, next, e.Change.Commit, owners)
 }

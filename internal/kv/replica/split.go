@@ -1,55 +1,24 @@
 package replica
 
 import (
-	"bytes"
-	"slices"
-	"time"
-
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// A split is one entry in the left half's log. Applying it gives each store's
-// right half its first state, and moves no data.
-//
-// Until the right half has committed an entry, it exists only by grace of that
-// entry, so the split stays open in the left half's layout (R12):
-//
-//	open     the left half keeps its members, cannot be frozen, and its snapshots
-//	         name the entry, so that no store which holds it skips it
-//	settled  a majority knows that the entry is committed, so the right half may
-//	         send snapshots
-//	closed   the right half stands by itself
-
-// origin is the log position at which every range starts. It is above 0 so that
-// a replica with an empty log can only be filled by a snapshot.
-var origin = position{index: 1, term: 1}
-
-const (
-	// FirstRange starts at the empty key, so no merge can remove it.
-	FirstRange = 1
-	// idBlock is how many range IDs a store is granted at a time.
-	idBlock = 256
-	// settleAfter is how long a right half gets to commit an entry unaided.
-	settleAfter = 30 * time.Millisecond
-)
-
-func (r *Replica) maySplit(c *wire.Change) bool {
-	desc := r.desc()
-	return c.Generation == desc.Generation && r.layout.Merge == nil && r.layout.Diverged == 0 && !r.layout.Disputed && !desc.Joint() &&
-		desc.Span().Contains(c.Split.Key) && !bytes.Equal(c.Split.Key, desc.Start)
-}
-
-func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) error {
-	layout := r.nextGeneration()
-	desc := layout.Range.CloneVT()
-	desc.Id, desc.Start, layout.Range.End = split.Right, split.Key, split.Key
-	desc.ChangeIndex, desc.ChangeTerm = 0, 0
-	layout.Splits = append(layout.Splits, &wire.OpenSplit{Right: desc, At: r.applied.wire()})
-	rightData := r.divideData(split.LeftBytes, desc)
-	r.meter.splitAt = r.host.Now()
+// applySplit hands part of the replica's keys to the right half. No data moves.
+// rangestate/split.go has the protocol.
+func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int64, owners Owners) error {
+	state := left.RightHalf()
+	desc := state.Range
+	r.setRangeState(left)
+	r.data.SizeStale = r.gc.sizeStale()
+	data := r.data.Divide(r.desc().Span(), desc.Span(), leftBytes)
 
 	right, err := owners.RightHalf(desc)
 	if err != nil {
@@ -58,23 +27,25 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	r.restrict()
 	r.saveAll(b)
 	if right != nil {
-		right.meter.splitAt, right.meter.busyAt = r.meter.splitAt, r.meter.busyAt
-		right.lineage = descendsFrom(r.lineage.sources)
-		// The records hold for the right half too: no earlier incarnation can have seen this split (R19).
-		right.beginInstall(b, &wire.RangeState{Range: desc, Parent: r.rangeID, RequestMarks: layout.RequestMarks, Incarnations: layout.Incarnations}, origin, rightData)
-	} else if err := b.Clear(desc.Span()); err != nil { // no view covers these keys any more
-		return err
+		r.meter.NoteSplit(r.host.Now(), &right.meter)
+		right.checker.lineage = descendsFrom(r.checker.lineage.sources)
+		right.beginInstall(b, installation{state: state, data: data, at: rangestate.Origin})
+	} else {
+		r.meter.NoteSplit(r.host.Now(), nil)
+		if err := b.Clear(desc.Span()); err != nil { // no view covers these keys any more
+			return err
+		}
 	}
 	owners.Divide(r, right)
 	if err := b.Commit(); err != nil {
 		return err
 	}
 	r.env.Directory.Learn(&seampb.Route{Range: desc})
-	delay := campaignRetry
-	if r.leads() {
+	delay := raftgroup.CampaignRetry
+	if r.raft.Leads() {
 		delay = 0
 		r.env.Counters.Splits.Add(1)
-		r.logger().Info("split", "key", string(split.Key), "right", desc.Id)
+		r.logger().Info("split", "key", string(desc.Start), "right", desc.Id)
 	}
 	if right != nil {
 		right.host.AfterSync(func() { right.finishInstall(delay) })
@@ -82,111 +53,75 @@ func (r *Replica) applySplit(b *mvcc.Batch, split *wire.Split, owners Owners) er
 	return nil
 }
 
-// divideData keeps the left half's share and returns the right's. Both keep
-// last and the horizons (R1); the sizes are guesses until a sweep has counted.
-func (r *Replica) divideData(leftBytes int64, right *seampb.Descriptor) eval.State {
-	left := &r.data
-	left.Divided = left.StoredBytes > 0 // either half may have all of it
-	left.SizeStale = r.sizeStale() || left.Divided
-	left.GarbageBytes /= 2
-	left.DeletedBytes /= 2
-	left.NamedBytes /= 2
-	left.DatedBytes /= 2
-	other := *left
-	left.LiveBytes = min(leftBytes, left.LiveBytes)
-	other.LiveBytes -= left.LiveBytes
-	left.Tombstones, other.Tombstones = left.Tombstones.Clip(r.desc().Span()), left.Tombstones.Clip(right.Span())
-	return other
-}
-
-// Bootstrap makes a new replica the only one of the range that holds every key.
-// Call it exclusively, and commit the batch.
-func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
-	desc := &seampb.Descriptor{
-		Cluster: cluster, Id: FirstRange, Generation: 1, NextReplica: r.id + 1,
-		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.id}},
-	}
-	layout := &wire.RangeState{Range: desc, NextRangeId: FirstRange + 1, Incarnations: &wire.Incarnations{}}
-	layout.Incarnations.Set(r.id, r.env.Incarnation)
-	r.beginInstall(b, layout, origin, eval.State{Closed: r.env.Peers.Now()})
-	r.host.Post(func() { r.host.AfterSync(func() { r.finishInstall(0) }) })
-}
-
-func (r *Replica) applySplitProgress(c *wire.Change) {
-	layout := r.editLayout()
-	layout.Splits = slices.DeleteFunc(layout.Splits, func(s *wire.OpenSplit) bool {
-		s.Settled = s.Settled || s.Right.Id == c.SettleSplit
-		return s.Right.Id == c.CloseSplit
-	})
-}
-
-// applyGrant hands out a block of range IDs. Only the leader delivers it, and a
-// block that is lost is never missed.
-func (r *Replica) applyGrant(request *wire.IDRequest) {
-	if r.rangeID != FirstRange {
-		return
-	}
-	layout := r.editLayout()
-	layout.NextRangeId += idBlock
-	if r.leads() && r.applied.term == r.meta.Term {
-		r.host.GrantIDs(request.Store, &wire.IDGrant{Boot: request.Boot, First: layout.NextRangeId - idBlock, Limit: layout.NextRangeId})
-	}
-}
-
-// splitChore is how far the leader has got with an open split.
-type splitChore struct {
-	since            time.Duration
-	settling, closed bool
-}
-
-// closeSplits moves each open split along.
-func (r *Replica) closeSplits() {
-	l, now := r.raft.leader, r.host.Now()
-	open := make(map[uint64]splitChore, len(r.layout.Splits))
-	for _, s := range r.layout.Splits {
-		chore, known := l.splits[s.Right.Id]
-		if !known {
-			chore.since = now
-		}
-		switch {
-		case chore.closed:
-		case r.standsAlone(s.Right):
-			_, chore.closed = r.propose(encodeEntry(changeTag, &wire.Change{CloseSplit: s.Right.Id}))
-		case !s.Settled && !chore.settling && now-chore.since >= settleAfter:
-			_, chore.settling = r.propose(encodeEntry(changeTag, &wire.Change{SettleSplit: s.Right.Id}))
-		}
-		if !chore.closed {
-			r.tendIn(min(max(now-chore.since, 2*time.Millisecond), followerCheck))
-		}
-		open[s.Right.Id] = chore
-	}
-	l.splits = open
-}
-
-func (r *Replica) standsAlone(right *seampb.Descriptor) bool {
-	if local := r.host.Local(right.Id); local != nil && local.View().Applied > origin.index {
-		return true
-	}
-	return r.superseded(right.Start, right.Generation) != nil
-}
-
-// superseded returns a committed descriptor that covers key and is newer than generation, or nil.
-func (r *Replica) superseded(key []byte, generation uint64) *seampb.Descriptor {
-	if desc := r.env.Directory.Lookup(key).GetRange(); desc.GetGeneration() > generation {
-		return desc
-	}
-	return nil
-}
-
 // splitSettled reports whether the split that made this range can no longer be
 // lost. If a store installed this range while only a minority knew that the split
-// is committed, it would for ever refuse the rest's wider left half.
+// is committed, it would for ever refuse the rest's wider left half (R12).
 func (r *Replica) splitSettled() bool {
-	parent := r.host.Local(r.layout.Parent)
-	if r.applied.index > origin.index || parent == nil {
-		return true
+	parent := r.host.Local(r.rangeState.Parent)
+	return r.raft.Applied().Index > rangestate.Origin.Index || parent == nil || !parent.View().RangeState.Unsettled(r.rangeID)
+}
+
+func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, generation uint64)) Job {
+	data, ok := r.pin()
+	if !ok {
+		report(nil, 0)
+		return nil
 	}
-	return !slices.ContainsFunc(parent.View().RangeState.GetSplits(), func(s *wire.OpenSplit) bool {
-		return s.Right.Id == r.rangeID && !s.Settled
-	})
+	generation := r.desc().Generation
+	return &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, maxStored: placement.MaxStored(r.env.Settings), report: func(found *wire.Split) {
+		r.host.Post(func() {
+			if report(found, generation); r.raft.Leads() {
+				r.leading.ReconcileNow()
+			}
+		})
+	}}
+}
+
+type searchJob struct {
+	*mvcc.View
+	span keys.Span
+	data eval.State
+	// byLive is set if it is the live data that must be halved.
+	byLive    bool
+	maxStored int64
+	report    func(*wire.Split)
+}
+
+func (j *searchJob) Step() (bool, error) {
+	search := j.halveStored
+	if j.byLive {
+		search = j.halveLive
+	}
+	split, err := search()
+	if err == nil {
+		j.report(split)
+	}
+	return true, err
+}
+
+func (j *searchJob) halveLive() (*wire.Split, error) {
+	// One large value can hold the middle of the range. Any key will do then.
+	for _, target := range []int64{j.data.LiveBytes / 2, 1} {
+		if key, left, err := j.SplitKey(j.data.Closed, target); key != nil || err != nil {
+			return &wire.Split{Key: key, LeftBytes: left}, err
+		}
+	}
+	if j.data.SnapshotBytes() > j.maxStored {
+		return j.halveStored()
+	}
+	return nil, nil
+}
+
+// halveStored finds no key if most of the range is tombstones that both halves would need.
+func (j *searchJob) halveStored() (*wire.Split, error) {
+	key, err := j.StoredSplitKey(j.data.StoredBytes / 2)
+	if key == nil || err != nil {
+		return nil, err
+	}
+	t := j.data.Tombstones
+	left, right := t.Clip(keys.Span{Start: j.span.Start, End: key}), t.Clip(keys.Span{Start: key, End: j.span.End})
+	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.data.SnapshotBytes()/2 {
+		return nil, nil
+	}
+	return &wire.Split{Key: key, LeftBytes: j.data.LiveBytes / 2}, nil
 }

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -18,42 +21,50 @@ const (
 
 // proposal is an entry of writes that this replica put in the log as leader.
 type proposal struct {
-	position
+	rangestate.Position
 	at     time.Duration
 	writes *wire.Writes
 	calls  []Call
 }
 
-func (r *Replica) handleWrite(c Call) {
+// answers are the responses to one entry's calls.
+type answers struct {
+	calls     []Call
+	responses []seampb.Response
+}
+
+func (q *requests) handleWrite(c Call) {
+	r := q.replica
 	w := c.Request.Write
 	kind := w.Mutation.Kind
 	switch {
-	case len(r.writes) >= maxWaiting, r.env.Engine.Overloaded():
-		r.refuse(c, seampb.Error_OVERLOADED, "too many writes")
+	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
+		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case kind == seampb.Mutation_DELETE_SPAN && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
-		r.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
-	case (r.env.Space() != Ample || r.raft.leader.full) && addsData(w):
-		r.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
-	case r.raft.leader.handingOver != 0:
-		r.park(c, "leadership is being handed over")
+		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
+	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
+		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
+	case r.leading.Transferring():
+		q.park(c, "leadership is being handed over")
 	default:
-		r.writes = append(r.writes, c)
+		q.writes = append(q.writes, c)
 		r.host.Schedule(r)
 	}
 }
 
 // proposeWaitingWrites puts the round's writes in as few entries as will hold them.
-func (r *Replica) proposeWaitingWrites() {
-	calls, now := r.writes, r.env.Peers.Now()
-	r.writes = nil
+func (q *requests) proposeWaitingWrites() {
+	r := q.replica
+	calls, now := q.writes, r.env.Peers.Now()
+	q.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
 		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Closed)
 		if early {
-			r.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
+			q.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
 		}
 		return early
 	})
-	defer func() { r.giveUp(calls) }() // none, but for a LogFailure
+	defer func() { q.giveUp(calls) }() // none, but for a LogFailure
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false
@@ -64,66 +75,88 @@ func (r *Replica) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= r.requestLimit()
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= controller.RequestLimit(r.env.Settings)
 		}
 		batch := calls[:len(writes.Writes)]
-		index, ok := r.proposeWrites(writes)
+		index, ok := q.proposeWrites(writes)
 		calls = calls[len(batch):]
 		if !ok {
 			for _, c := range batch {
-				r.refuse(c, seampb.Error_OVERLOADED, "the log cannot take the write now")
+				q.refuse(c, seampb.Error_OVERLOADED, "the log cannot take the write now")
 			}
 			continue
 		}
-		r.proposed = append(r.proposed, proposal{position{index, r.meta.Term}, r.host.Now(), writes, batch})
-		r.wakeIn(proposalTimeout)
+		q.await(index, writes, batch)
 	}
 }
 
-func (r *Replica) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	index, ok = r.propose(encodeEntry(writesTag, writes))
-	if ok {
-		l := r.raft.leader
+func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
+	if index, ok = q.replica.raft.ProposeWrites(writes); ok {
+		l := q.replica.leading
 		l.newestProposed, l.newestIndex = writes.Proposed, index
 	}
 	return index, ok
 }
 
-func (r *Replica) propose(data []byte) (index uint64, ok bool) {
-	if !r.leads() || r.raft.node.Propose(data) != nil {
-		return 0, false
-	}
-	return r.noteProposed(), true
+// await keeps the calls of the entry that was just proposed at an index.
+func (q *requests) await(index uint64, writes *wire.Writes, calls []Call) {
+	r := q.replica
+	q.proposed = append(q.proposed, proposal{rangestate.Position{Index: index, Term: r.raft.Term()}, r.host.Now(), writes, calls})
+	r.clock.WakeIn(proposalTimeout)
 }
 
-func (r *Replica) noteProposed() uint64 {
-	r.host.Schedule(r)
-	r.watchFollowers()
-	r.raft.leader.lastIndex++
-	return r.raft.leader.lastIndex
+// proposedAt returns the writes of the next entry to apply, if it was proposed here.
+func (q *requests) proposedAt(at rangestate.Position) *wire.Writes {
+	if len(q.proposed) > 0 && q.proposed[0].Position == at {
+		return q.proposed[0].writes
+	}
+	return nil
 }
 
 // takeProposal returns the local proposal that became the entry, if there is
 // one. A proposal that another entry displaced can never apply, and is tried again.
-func (r *Replica) takeProposal(at position) (found proposal) {
-	for len(r.proposed) > 0 {
-		p := r.proposed[0]
-		if p.index > at.index && p.term >= at.term {
+func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
+	for len(q.proposed) > 0 {
+		p := q.proposed[0]
+		if p.Index > at.Index && p.Term >= at.Term {
 			break
 		}
-		r.proposed[0] = proposal{}
-		r.proposed = r.proposed[1:]
-		if p.position == at {
+		q.proposed[0] = proposal{}
+		q.proposed = q.proposed[1:]
+		if p.Position == at {
 			return p
 		}
-		r.outcome.retries = append(r.outcome.retries, p.calls...)
+		q.retries = append(q.retries, p.calls...)
 	}
 	return found
 }
 
-// giveUp answers writes whose fate this replica will not learn (R3).
-func (r *Replica) giveUp(calls []Call) {
+// putOff takes writes that their entry had no time for, on any replica.
+func (q *requests) putOff(calls []Call) {
 	for _, c := range calls {
-		r.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
+		if q.replica.host.Now() < c.since+parkTimeout {
+			q.retries = append(q.retries, c)
+		} else {
+			q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
+		}
+	}
+}
+
+// answer follows the commit of what was applied.
+func (q *requests) answer() {
+	for _, a := range q.answers {
+		for i, c := range a.calls {
+			c.Respond(&a.responses[i])
+		}
+	}
+	clear(q.answers)
+	q.parked = append(q.parked, q.retries...)
+	q.answers, q.retries = q.answers[:0], nil
+}
+
+// giveUp answers writes whose fate this replica will not learn (R3).
+func (q *requests) giveUp(calls []Call) {
+	for _, c := range calls {
+		q.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -80,7 +81,7 @@ func (c *control) run() (next time.Duration) {
 		c.tickAt = c.now + peers.Interval
 		c.tick()
 	}
-	return c.sender.Tick(c.endRests(c.store.chaseReads(c.now, c.tickAt)))
+	return c.sender.Tick(c.endRests(c.store.confirmer.Chase(c.now, c.tickAt)))
 }
 
 func (c *control) tick() {
@@ -98,9 +99,9 @@ func (c *control) tick() {
 	c.watchUnusable()
 	wasCalm := c.calm
 	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
-		s.visitAll((*replica.Replica).Rouse)
+		s.visitAll((*replica.Replica).Unquiesce)
 	}
-	s.expireRounds(c.now)
+	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncEngine()
@@ -174,7 +175,7 @@ func (c *control) health() peers.Health {
 	switch {
 	case sick || hung:
 		return peers.Sick
-	case s.env.Space() >= replica.Exhausted:
+	case s.env.Space() >= storeenv.Exhausted:
 		return peers.Exhausted
 	}
 	return peers.Healthy
@@ -225,7 +226,7 @@ func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},
-		Ended: func(installed bool) { w.Post(func() { r.SnapshotEnded(store, installed) }) },
+		Ended: func(installed bool) { w.Post(func() { r.Raft().SnapshotEnded(store, installed) }) },
 	}
 	c.Post(func() { c.sender.Offer(offer) })
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -74,7 +73,7 @@ func merge(key, boundary string) *seampb.Request {
 // replicated reports whether a store has a replica of a range with three voters.
 func replicated(s *Store) bool {
 	infos := s.Replicas()
-	return len(infos) > 0 && len(replica.Voters(infos[0].Route.Range)) == placement.Replication
+	return len(infos) > 0 && len(infos[0].Route.Range.Voters()) == placement.Replication
 }
 
 // stepped is three stores on the test's own goroutine and clock.

@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -22,7 +24,7 @@ func (w *worker) Schedule(r *replica.Replica) {
 	}
 }
 
-func (w *worker) SetTimer(r *replica.Replica, at time.Duration) { w.timers.add(timer{at, r}) }
+func (w *worker) SetTimer(a *storeenv.Alarm, at time.Duration) { w.timers.add(timer{at, a}) }
 
 func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
@@ -32,10 +34,11 @@ func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(stor
 func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
 func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
 func (w *worker) Scratch() *replica.Scratch                  { return &w.scratch }
+func (w *worker) RaftScratch() *raftgroup.Scratch            { return &w.raftScratch }
 func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
 
 func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
-func (w *worker) AwaitReplay(r *replica.Replica) { w.replays = append(w.replays, r) }
+func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays, g) }
 
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
 func (w *worker) Held() int                             { return w.store.index.len() }

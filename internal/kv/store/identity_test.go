@@ -9,7 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -109,10 +110,10 @@ func TestSurveyGoesOnUntilTheStoresKnowOfTheSameStores(t *testing.T) {
 func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
 	c := newStepped(t)
 	s, asker := c.stores[1], c.stores[0].ID()
-	w, r := s.workerOf(replica.FirstRange), s.index.get(replica.FirstRange)
+	w, r := s.workerOf(rangestate.FirstRange), s.index.get(rangestate.FirstRange)
 	answered := func() bool {
 		w.outbox = nil
-		w.answerSurvey(asker, replica.FirstRange, &wire.Survey{})
+		w.answerSurvey(asker, rangestate.FirstRange, &wire.Survey{})
 		return len(w.outbox) > 0
 	}
 	if c.run(time.Second); !answered() {
@@ -120,10 +121,10 @@ func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
 	}
 	v := r.View()
 	entry := &wire.Entry{Term: v.Term}
-	r.Step(replica.Sender{Store: asker}, &wire.Message{
+	r.Step(raftgroup.Sender{Store: asker}, &wire.Message{
 		Type: uint32(raftpb.MsgApp), From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied, Commit: v.Applied + 1, Entries: []*wire.Entry{entry},
 	})
-	if r.Advance(); answered() {
+	if r.Raft().Advance(); answered() {
 		t.Error("it answered with a committed entry unapplied")
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -42,8 +42,8 @@ func (w *worker) NextRangeID() (id uint64, ok bool) {
 	defer p.mu.Unlock()
 	if route := s.env.Directory.Lookup(nil); route != nil && len(p.free) <= lowIDs && w.now >= p.askAt {
 		p.askAt = w.now + idRetry
-		for _, store := range replica.Voters(route.Range) {
-			w.Send(store, s.env.Control(replica.FirstRange, &wire.Control{IdsWanted: s.env.Boot}))
+		for _, store := range route.Range.Voters() {
+			w.Send(store, s.env.Control(rangestate.FirstRange, &wire.Control{IdsWanted: s.env.Boot}))
 		}
 	}
 	if len(p.free) == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -41,15 +42,15 @@ func (s *Store) Engine() *mvcc.Engine { return s.env.Engine }
 func (s *Store) Owed() int64 { return s.env.Engine.Unflushed() + 2*s.env.Log.Unreleased() }
 
 // SetSpace tells the store how much room its disk has.
-func (s *Store) SetSpace(space replica.Space) { s.env.SetSpace(space) }
+func (s *Store) SetSpace(space storeenv.Space) { s.env.SetSpace(space) }
 
 // SetFree tells the store the size of its disk, and how much of it is free.
 func (s *Store) SetFree(free, total uint64) {
-	s.staging.SetFree(int64(free), int64(replica.Reserve(total)))
+	s.staging.SetFree(int64(free), int64(storeenv.Reserve(total)))
 }
 
 // Space returns what SetSpace was last told.
-func (s *Store) Space() replica.Space { return s.env.Space() }
+func (s *Store) Space() storeenv.Space { return s.env.Space() }
 
 // Replicas describes every replica that is not destroyed.
 func (s *Store) Replicas() []*seampb.ReplicaInfo {
@@ -125,7 +126,7 @@ func (s *Store) Stats() Stats {
 		if v.Halted != "" {
 			stats.Halted++
 		}
-		if len(r.WaitingFor()) > 0 {
+		if len(r.Raft().WaitingFor()) > 0 {
 			stats.Waiting++
 		}
 		if v.Leader == s.env.Store {

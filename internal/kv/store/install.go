@@ -74,7 +74,7 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 	if plan.target == nil || desc.OnStore(s.env.Store).GetReplica() != h.To || !bytes.Equal(plan.target.View().Start, desc.Start) {
 		return plan, errors.New("the store has no such replica")
 	}
-	if err := plan.target.WantsSnapshot(h); err != nil {
+	if err := plan.target.Raft().WantsSnapshot(h); err != nil {
 		return plan, err
 	}
 	for _, held := range s.index.overlapping(desc.Span()) {

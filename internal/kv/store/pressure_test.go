@@ -51,7 +51,7 @@ func TestLargeReadsAwaitingConfirmationAreBounded(t *testing.T) {
 	if !c.ask(write) {
 		t.Fatal("the write failed")
 	}
-	for _, end := range []func(){c.runTasks, s.abandonRounds} {
+	for _, end := range []func(){c.runTasks, s.confirmer.Abandon} {
 		refused := 0
 		for range flood {
 			s.Submit([]*seampb.Request{{Read: &seampb.Read{Key: []byte("key")}}}, responder(func(r *seampb.Response) {
@@ -60,11 +60,13 @@ func TestLargeReadsAwaitingConfirmationAreBounded(t *testing.T) {
 				}
 			}))
 		}
-		if held := int64(flood-refused) * size; held != s.confirmer.limit {
-			t.Errorf("%d bytes were held, with a limit of %d", held, s.confirmer.limit)
+		_, limit := s.confirmer.Held()
+		if held := int64(flood-refused) * size; held != limit {
+			t.Errorf("%d bytes were held, with a limit of %d", held, limit)
 		}
-		if end(); s.confirmer.held.Load() != 0 {
-			t.Errorf("%d bytes are still counted", s.confirmer.held.Load())
+		end()
+		if held, _ := s.confirmer.Held(); held != 0 {
+			t.Errorf("%d bytes are still counted", held)
 		}
 	}
 }

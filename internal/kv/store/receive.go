@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -16,7 +17,7 @@ const maxInboxBytes = 64 << 20
 // delivery is a message, and the boot of the store that it came from.
 type delivery struct {
 	*wire.Message
-	from replica.Sender
+	from raftgroup.Sender
 	boot uint64
 }
 
@@ -62,7 +63,7 @@ func (s *Store) dispatch(b *wire.Batch) {
 		s.vouch(b.From, b.Confirm)
 	}
 	if b.Confirmed != nil {
-		s.takeConfirmed(replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.Confirmed)
+		s.confirmer.TakeAnswer(raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.Confirmed)
 	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
@@ -82,7 +83,7 @@ func (w *worker) accept(b *wire.Batch) {
 	w.deposit(func(in *inbox) {
 		for _, m := range b.Messages[first:] {
 			if mine(m) && in.bytes < maxInboxBytes {
-				in.messages, in.bytes = append(in.messages, delivery{m, replica.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.FromBoot}), in.bytes+weight(m)
+				in.messages, in.bytes = append(in.messages, delivery{m, raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.FromBoot}), in.bytes+weight(m)
 			}
 		}
 	})
@@ -120,7 +121,7 @@ func (w *worker) deliver(deliveries []delivery) {
 	}
 }
 
-func (w *worker) step(from replica.Sender, m *wire.Message) {
+func (w *worker) step(from raftgroup.Sender, m *wire.Message) {
 	if news := m.Control.GetNews(); news.GetRange() != nil {
 		w.store.env.Directory.Learn(news)
 	}
@@ -140,7 +141,7 @@ func (w *worker) step(from replica.Sender, m *wire.Message) {
 }
 
 // stepAbsent takes a message for a range that has no replica here.
-func (w *worker) stepAbsent(from replica.Sender, m *wire.Message) {
+func (w *worker) stepAbsent(from raftgroup.Sender, m *wire.Message) {
 	s := w.store
 	if m.Control != nil {
 		return
@@ -154,7 +155,7 @@ func (w *worker) stepAbsent(from replica.Sender, m *wire.Message) {
 	case m.To > grave.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
 		s.index.add(r)
-		r.Start()
+		r.Raft().Start()
 		r.Step(from, m)
 	case m.To <= grave.Replica && grave.Proof != nil:
 		w.Send(from.Store, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
@@ -170,12 +171,12 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	}
 	var held *seampb.Descriptor
 	if r := s.index.holder(q.Start); r != nil {
-		if r.Applying() {
-			return // it will be asked again
+		if r.Raft().Committed() > r.View().Applied {
+			return // it may know of a newer descriptor than it shows, and will be asked again
 		}
 		held = r.View().RangeState.GetRange()
 	}
-	w.Send(asker, s.env.AnswerSurvey(rangeID, q, grave.Proof, held))
+	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, grave.Proof, held))
 }
 
 func (s *Store) leaving() bool {

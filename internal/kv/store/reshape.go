@@ -44,7 +44,7 @@ func (s owners) Absorb(left, right *replica.Replica) {
 	s.index.assign([]*replica.Replica{right}, holding{Span: left.View().Span(), Value: left})
 }
 
-func (s owners) Bury(r *replica.Replica) {
+func (s owners) ClearAfterSync(r *replica.Replica) {
 	s.workerOf(r.RangeID()).AfterSync(func() { s.clear(r) })
 }
 
@@ -75,7 +75,7 @@ func (w *worker) remove(r *replica.Replica, proof *replica.Dismissal) error {
 		return err
 	}
 	s.index.assign([]*replica.Replica{r})
-	owners{s}.Bury(r)
+	owners{s}.ClearAfterSync(r)
 	s.collected.Add(1)
 	s.env.Logger.Debug("replica collected", "range", r.RangeID())
 	return nil

@@ -52,7 +52,7 @@ func (s *Store) runScan(reading replica.Reading) {
 		if err := reading.Finish(); err != nil {
 			s.failCall(reading.Call, err)
 		} else {
-			s.confirm(s.conclude(reading, nil))
+			s.confirmer.Confirm(s.conclude(reading, nil))
 		}
 		for next, ok := s.scans.next(); ok; next, ok = s.scans.next() {
 			if s.runtime.Mono() < next.since+scanPatience && !s.stopped.Load() {

@@ -12,18 +12,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
+	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
-
-// mergesPerSecond bounds the automatic merges that one store's leaders begin.
-const mergesPerSecond = 100
 
 // engineWorkBytes is what the engine takes beside its cache, to compact and read large values.
 const engineWorkBytes = 80 << 20
@@ -43,7 +43,7 @@ type Store struct {
 	control *control
 	index   index
 
-	confirmer confirmer
+	confirmer *readindex.Confirmer
 	scans     scanQueue
 	syncer    syncer
 	ids       idPool
@@ -67,19 +67,16 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Accompanied, s.env.ReconcileShare = cfg.Accompanied, cmp.Or(cfg.ReconcileShare, time.Millisecond)
+	s.env.Accompanied, s.env.Pacing = cfg.Accompanied, controller.NewPacing(cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
-	s.env.MergePace = rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)
 	s.jobs = [...]jobQueue{
 		replica.Idle: {pace: idlePace, slots: 1}, replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
 	}
-	s.confirmer.limit = max(cfg.Settings.NodeMemory/32, 16<<20)
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1
-	s.confirmer.rounds, s.confirmer.voters = map[uint64]round{}, map[uint64]*voter{}
-	s.confirmer.lastRound = random.Uint64() >> 32
+	s.confirmer = readindex.New(&s.env.Env, forReads{s}, random.Uint64()>>32)
 
 	cfg.FS = watchedFS{cfg.FS, s.fail}
 	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}.keep
@@ -109,7 +106,7 @@ func (cfg *Config) memTableBytes() int64 {
 }
 
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
-	memory, reserve := cfg.Settings.NodeMemory, int64(replica.Reserve(uint64(cfg.DiskBytes)))
+	memory, reserve := cfg.Settings.NodeMemory, int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
@@ -183,7 +180,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 			s.index.assign(nil, holding{Span: v.Span(), Value: r})
 		}
 		w := s.workerOf(r.RangeID())
-		w.inbox.posts = append(w.inbox.posts, r.Start)
+		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)
 	}
 	return nil
 }
@@ -193,7 +190,7 @@ func classify(err error) error {
 	switch {
 	case errors.Is(err, raftlog.ErrOtherFormat):
 		return fmt.Errorf("%w: %w", ErrOtherFormat, err)
-	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, replica.ErrCorrupt):
+	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, storeenv.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, replica.ErrUndecodable):
 		return fmt.Errorf("%w: %w", ErrUndecodable, err)
@@ -221,9 +218,9 @@ func (s *Store) Bootstrap() error {
 	if err != nil {
 		return err
 	}
-	w := s.workerOf(replica.FirstRange)
+	w := s.workerOf(rangestate.FirstRange)
 	w.now = s.runtime.Mono()
-	r := replica.New(&s.env, w, replica.FirstRange, 1, &wire.Introduction{})
+	r := replica.New(&s.env, w, rangestate.FirstRange, 1, &wire.Introduction{})
 	r.Bootstrap(w.batch, identity.Cluster)
 	s.index.add(r)
 	s.index.assign(nil, holding{Value: r})
@@ -257,7 +254,7 @@ func (s *Store) Close() error {
 	for _, r := range s.index.all() {
 		r.Abandon()
 	}
-	s.abandonRounds()
+	s.confirmer.Abandon()
 	s.control.close()
 	if err := s.closeFiles(); s.failure.Load() == nil { // or it would only repeat what Fail was told
 		return err

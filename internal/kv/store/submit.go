@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
@@ -46,7 +47,7 @@ func (s *Store) route(calls []replica.Call) {
 	s.enqueue(queued) // writes have further to go, so they leave first
 
 	queued = queued[:0]
-	var current []unconfirmed
+	var current []readindex.Read
 	now := s.Now()
 	for _, c := range calls {
 		if c.Request.Read == nil {
@@ -68,7 +69,7 @@ func (s *Store) route(calls []replica.Call) {
 		}
 	}
 	s.enqueue(queued)
-	s.confirm(current)
+	s.confirmer.Confirm(current)
 }
 
 // holderFor returns nil if it has answered the call.
@@ -85,10 +86,10 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 }
 
 // conclude answers a read, or adds it to those that must be confirmed first.
-func (s *Store) conclude(reading replica.Reading, current []unconfirmed) []unconfirmed {
+func (s *Store) conclude(reading replica.Reading, current []readindex.Read) []readindex.Read {
 	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT {
 		reading.Call.Respond(reading.Response)
-	} else if read, ok := s.confirmer.hold(reading); ok {
+	} else if read, ok := s.confirmer.Hold(reading); ok {
 		return append(current, read)
 	} else {
 		s.env.Counters.Refused.Add(1)

@@ -4,12 +4,12 @@ import (
 	"container/heap"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 type timer struct {
-	at      time.Duration
-	replica *replica.Replica
+	at    time.Duration
+	alarm *storeenv.Alarm
 }
 
 // timerHeap also holds timers that were replaced, which Ring ignores.

@@ -11,9 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -105,7 +104,7 @@ func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
 			for _, e := range m.Entries {
-				if change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); change.GetCommit() != nil {
+				if change, _ := raftgroup.ChangeIn(e); change.GetCommit() != nil {
 					change.Commit.Closed++
 					body, _ := change.MarshalVT()
 					e.Data, altered = append(e.Data[:1], body...), altered+1

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -53,15 +54,16 @@ type worker struct {
 	chores               []func()
 	scheduled            []*replica.Replica
 	active               []*replica.Replica
-	replays              []*replica.Replica
+	replays              []*raftgroup.Group
 	replayAllowance      int
 	// taken is the round's calls that no replica has yet. A disk error may leave some.
 	taken []assignedCall
 
-	scratch  replica.Scratch
-	batch    *mvcc.Batch
-	logBatch *raftlog.Batch
-	outbox   outbox
+	scratch     replica.Scratch
+	raftScratch raftgroup.Scratch
+	batch       *mvcc.Batch
+	logBatch    *raftlog.Batch
+	outbox      outbox
 	// acks and afterLog wait for logBatch to be durable.
 	acks      outbox
 	afterLog  []func()
@@ -133,7 +135,7 @@ func (w *worker) run() (next time.Duration) {
 		w.busySince.Store(0)
 		switch p := recover().(type) {
 		case nil:
-		case replica.LogFailure:
+		case raftgroup.LogFailure:
 			s.fail(p.Err)
 		default:
 			panic(p)
@@ -161,7 +163,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.active, w.scheduled = w.scheduled, w.active[:0]
 	for _, r := range w.active {
 		r.Queued = false
-		r.Advance()
+		r.Raft().Advance()
 	}
 	w.flush() // the followers and the disk get to work while this store applies
 	awaited := 0
@@ -230,7 +232,7 @@ func (w *worker) takeInputs() time.Duration {
 	}
 	var due [maxTimers]timer
 	for _, t := range w.timers.expired(w.now, due[:0]) {
-		t.replica.Ring(t.at)
+		t.alarm.Ring(t.at)
 	}
 
 	clear(in.posts)
@@ -244,9 +246,9 @@ func (w *worker) takeInputs() time.Duration {
 func (w *worker) resumeReplays() {
 	w.replayAllowance = maxReplayed
 	for len(w.replays) > 0 && w.replayAllowance > 0 {
-		r := w.replays[0]
+		g := w.replays[0]
 		w.replays[0], w.replays = nil, w.replays[1:]
-		r.ResumeReplay()
+		g.ResumeReplay()
 		w.replayAllowance--
 	}
 }

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
@@ -94,7 +92,7 @@ func (s *storm) aimDamage(p Packet) {
 func commitsMerge(b *wire.Batch) bool {
 	return slices.ContainsFunc(b.Messages, func(m *wire.Message) bool {
 		return slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool {
-			change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data)
+			change, _ := raftgroup.ChangeIn(e)
 			return change.GetCommit() != nil
 		})
 	})

@@ -6,12 +6,11 @@ import (
 	"slices"
 	"strings"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -62,7 +61,7 @@ func describeMessage(m *wire.Message) string {
 }
 
 func describeEntry(e *wire.Entry) string {
-	switch change, err := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); {
+	switch change, err := raftgroup.ChangeIn(e); {
 	case err != nil:
 		return err.Error()
 	case change != nil:

@@ -6,7 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // A storm asks for progress only once it has healed. An ordeal is a fault that leaves every
@@ -57,7 +57,7 @@ var ordeals = []struct {
 func (o *ordeal) fill(nodes ...*Node) {
 	o.full = nodes
 	for _, n := range nodes {
-		n.SetSpace(replica.Exhausted)
+		n.SetSpace(storeenv.Exhausted)
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // maxNodes is where a storm stops adding nodes, unless to replace one.
@@ -174,8 +174,8 @@ func (s *storm) stallWorker(n *Node) func() {
 }
 
 func (s *storm) fullDisk(n *Node) func() {
-	n.SetSpace(pick(s.c, replica.Full, replica.Exhausted, replica.Spent))
-	return func() { n.SetSpace(replica.Ample) }
+	n.SetSpace(pick(s.c, storeenv.Full, storeenv.Exhausted, storeenv.Spent))
+	return func() { n.SetSpace(storeenv.Ample) }
 }
 
 func (s *storm) clockJump(n *Node) func() {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // Gossip is modelled, not run: each round, a node may or may not hear the facts
@@ -66,7 +66,7 @@ func (n *Node) publish() {
 	}
 	n.identity.facts = &placement.Store{
 		ID: s.ID(), Incarnation: s.Incarnation(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
-		Full: n.Store().Space() != replica.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
+		Full: n.Store().Space() != storeenv.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
 		Delay: s.Delay(), Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
 	}
 }

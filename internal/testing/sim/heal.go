@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 const (
@@ -58,7 +59,7 @@ func (n *Node) heal() {
 	n.Disarm()
 	n.Hush(0)
 	n.Start()
-	n.SetSpace(replica.Ample)
+	n.SetSpace(storeenv.Ample)
 }
 
 // Settle runs the cluster until it is whole, and fails if it does not get there.

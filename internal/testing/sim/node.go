@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -30,7 +30,7 @@ type Node struct {
 	links     map[*Node]*link
 	everCut   bool
 	firewalls int
-	space     replica.Space
+	space     storeenv.Space
 	// addr and seeds are its --advertise and --join, and refused is set while it
 	// will not start on its folder. They matter only with Config.Mistakes.
 	addr    string
@@ -142,7 +142,7 @@ func (n *Node) Disarm() {
 }
 
 // SetSpace says how much room the disk has, which a restart does not change.
-func (n *Node) SetSpace(space replica.Space) {
+func (n *Node) SetSpace(space storeenv.Space) {
 	n.space = space
 	n.act(func(p *process) { p.store.SetSpace(space) })
 }

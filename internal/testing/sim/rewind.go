@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
@@ -49,7 +47,7 @@ func (s *storm) rewind(n *Node) func() {
 func changesMembers(p Packet) bool {
 	for _, m := range p.Batch.Messages {
 		for _, e := range m.Entries {
-			if change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); change.GetMembers() != nil {
+			if change, _ := raftgroup.ChangeIn(e); change.GetMembers() != nil {
 				return true
 			}
 		}
@@ -123,5 +121,5 @@ func (w *rewind) reassemble(bystander *Node) {
 }
 
 func hasSoleVoter(d *seampb.Descriptor) bool {
-	return len(replica.Voters(d)) == 1 || len(replica.Voters(d)) == 2 && d.Joint()
+	return len(d.Voters()) == 1 || len(d.Voters()) == 2 && d.Joint()
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/ops/health"
 )
 
@@ -91,7 +91,7 @@ func breakAllButFirst(c *Cluster) (cut bool) {
 		case "hung log":
 			n.Hold(func(w Work) bool { return w.Task == "log" })
 		case "full disk":
-			n.SetSpace(replica.Exhausted)
+			n.SetSpace(storeenv.Exhausted)
 		case "deaf":
 			c.Drop(func(p Packet) bool { return p.To == n && len(p.Batch.Messages) > 0 })
 		case "cut off":

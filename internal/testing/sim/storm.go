@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -114,7 +112,7 @@ func (s *storm) ambush(p Packet) {
 func eventful(b *wire.Batch) bool {
 	for _, m := range b.Messages {
 		for _, e := range m.Entries {
-			if change, _ := replica.DecodeChange(raftpb.EntryType(e.Type), e.Data); change != nil {
+			if change, _ := raftgroup.ChangeIn(e); change != nil {
 				return true
 			}
 		}

@@ -3,7 +3,7 @@ package scenario
 import (
 	"slices"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -59,7 +59,7 @@ func (s *Script) nodeCommand(verb string, a *args) bool {
 	case "drain":
 		a.node().Draining = true
 	case "space":
-		n, spaces := a.node(), map[string]replica.Space{"ample": replica.Ample, "full": replica.Full, "exhausted": replica.Exhausted, "spent": replica.Spent}
+		n, spaces := a.node(), map[string]storeenv.Space{"ample": storeenv.Ample, "full": storeenv.Full, "exhausted": storeenv.Exhausted, "spent": storeenv.Spent}
 		n.SetSpace(named(a, spaces))
 	case "corrupt":
 		err := a.node().Corrupt(a.key())

@@ -1,0 +1,207 @@
+// Package controller is what a range's leader decides: when to split, merge, move, collect
+// history and check its replicas. There is no master, so every leader has a Controller of
+// its own, for one term.
+//
+// A Controller reads facts and proposes changes, one at a time. What a change does is package
+// rangestate's business, and package placement is the policy on where replicas belong. Only
+// the deciding of a merge (merge.go) bears on safety. Anything else costs at worst a wasted entry.
+//
+// It belongs to its replica's worker.
+package controller
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// Group is the leader's Raft group, as package raftgroup describes it.
+type Group interface {
+	Serving() bool
+	Applied() rangestate.Position
+	HasLoggedChanges() bool
+	Review()
+	AbdicateIfStuck()
+	HasQuorum() bool
+	ReachableVoters() []uint64
+	CaughtUp(replica uint64) bool
+	StalledFor(replica uint64) time.Duration
+	ProposeChange(*wire.Change) (index uint64, ok bool)
+	HurryNotices()
+	TransferLeadership(replica uint64)
+	CancelTransfer()
+}
+
+// Range is the leader's replica.
+type Range interface {
+	State() rangestate.State
+	Route() *seampb.Route
+	// Data must not be changed. Its sizes are not to be trusted while SizeStale.
+	Data() *eval.State
+	SizeStale() bool
+
+	// FrozenRight returns the Commit of a merge, if this store's right range is durably frozen for it.
+	FrozenRight(*wire.Attempt) *wire.Commit
+	// HasCommitted reports whether this store's replica of another range has applied an entry of its own.
+	HasCommitted(rangeID uint64) bool
+
+	// SplitsAsked returns the keys at which callers are waiting for splits.
+	SplitsAsked() [][]byte
+	// FindSplit looks in the background for the key that halves the live data, if halveLive says so
+	// then, or else all that is stored. It reports nil if there is none, and 0 if it could not look.
+	FindSplit(halveLive func() bool, report func(found *wire.Split, generation uint64))
+
+	// FlushWrites proposes all that wait, fenced or not. RetryCalls gives parked calls another try.
+	FlushWrites()
+	RetryCalls()
+	CollectIfObsolete()
+}
+
+// Host is the leader's store.
+type Host interface {
+	Send(store uint64, m *wire.Message)
+	// Held is how many replicas it has, and SnapshotBacklog how many of its snapshots have not ended yet.
+	Held() int
+	SnapshotBacklog() int
+	// NextRangeID returns an unused ID, or false while more are being fetched.
+	NextRangeID() (uint64, bool)
+	Fail(error)
+}
+
+// mergesPerSecond bounds the automatic merges that one store's leaders begin.
+const mergesPerSecond = 100
+
+// Pacing spreads out the work of all of a store's leaders. It is safe for concurrent use.
+type Pacing struct {
+	reconcileShare time.Duration
+	merges         *rate.Limiter
+	learners       learnerPace
+	// checkedUntil is when the consistency checks begun so far will have been within their rate.
+	checkedUntil atomic.Int64
+}
+
+// NewPacing takes what each replica adds to the time between an idle range's reconciliations.
+func NewPacing(reconcileShare time.Duration) *Pacing {
+	return &Pacing{reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)}
+}
+
+// Config is what a Controller works with.
+type Config struct {
+	Env    *storeenv.Env
+	Pacing *Pacing
+	Host   Host
+	Clock  *storeenv.Alarm
+	Group  Group
+	Range  Range
+	Meter  *Meter
+}
+
+// Controller is one term's leader at work on its range.
+type Controller struct {
+	env     *storeenv.Env
+	pacing  *Pacing
+	host    Host
+	clock   *storeenv.Alarm
+	group   Group
+	replica Range
+	meter   *Meter
+
+	// since is when the term began.
+	since, reconcileAt time.Duration
+	// changeIndex is the latest change proposed. One is in flight at a time.
+	changeIndex uint64
+
+	moves    moves
+	transfer transfer
+	search   splitSearch
+	splits   map[uint64]openSplit
+	talks    talks
+	merging  merging
+	check    *consistencyCheck
+	// keptBy is the diverged replica, once it has kept a copy of its data.
+	keptBy uint64
+}
+
+// New returns the controller of a term that begins now.
+func New(c Config) *Controller {
+	now := c.Clock.Now()
+	return &Controller{
+		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, replica: c.Range, meter: c.Meter,
+		since: now, moves: moves{settledAt: now + reconcileInterval/2},
+	}
+}
+
+// Step takes a control message for a leader that is serving.
+func (ctl *Controller) Step(c *wire.Control) {
+	switch {
+	case c.MergeQuestion != nil:
+		ctl.answerMergeQuestion(c.Origin, c.MergeQuestion)
+	case c.MergeAnswer != nil:
+		ctl.takeMergeAnswer(c.MergeAnswer)
+	case c.MergeInvitation:
+		ctl.takeMergeInvitation()
+	case c.Freeze != nil:
+		ctl.proposeFreeze(c.Origin, c.Freeze)
+	case c.Frozen != nil:
+		ctl.takeFrozenReport(c.Origin, c.Frozen)
+	case c.FreezeRefused != nil:
+		ctl.takeFreezeRefusal(c.FreezeRefused)
+	case c.Thaw != nil:
+		ctl.proposeThaw(c.Origin, c.Thaw)
+	case c.DigestAnswer != nil:
+		ctl.takeDigest(c.Origin, c.DigestAnswer)
+	case c.CopyKept != 0:
+		ctl.takeKept(c.CopyKept)
+	case c.IdsWanted != 0:
+		ctl.group.ProposeChange(&wire.Change{GrantIds: &wire.IDRequest{Store: c.Origin, Boot: c.IdsWanted}})
+	}
+}
+
+func (ctl *Controller) state() rangestate.State  { return ctl.replica.State() }
+func (ctl *Controller) desc() *seampb.Descriptor { return ctl.state().Range }
+func (ctl *Controller) data() *eval.State        { return ctl.replica.Data() }
+func (ctl *Controller) logger() *slog.Logger     { return ctl.env.Logger.With("range", ctl.desc().Id) }
+
+// changing reports whether the leader must wait before it proposes a change.
+func (ctl *Controller) changing() bool {
+	return ctl.group.Applied().Index < ctl.changeIndex || ctl.Transferring()
+}
+
+// propose reports whether the change is in the log.
+func (ctl *Controller) propose(c *wire.Change) bool {
+	index, ok := ctl.group.ProposeChange(c)
+	if ok {
+		ctl.changeIndex = index
+		ctl.group.HurryNotices()
+	} else {
+		ctl.ReconcileIn(retrySoon)
+	}
+	return ok
+}
+
+// tell sends a control message to a store's replica of a range.
+func (ctl *Controller) tell(store, rangeID uint64, c *wire.Control) {
+	ctl.host.Send(store, ctl.env.Control(rangeID, c))
+}
+
+// tellLeader sends a control message to another range's leader: to the store that
+// the route names if that answers, and otherwise to all. The caller repeats it
+// until it is answered.
+func (ctl *Controller) tellLeader(route *seampb.Route, c *wire.Control) {
+	stores := []uint64{route.Leader}
+	if route.Leader == 0 || ctl.env.Peers.Health(route.Leader) == peers.Silent {
+		stores = route.Range.Voters()
+	}
+	for _, store := range stores {
+		ctl.tell(store, route.Range.Id, c)
+	}
+}

@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// fake is a store, its leader of a left range, and that range's group. It commits nothing.
+type fake struct {
+	Group
+	Range
+	now         time.Duration
+	state       rangestate.State
+	rightFrozen bool
+	proposed    []*wire.Change
+}
+
+func (f *fake) Now() time.Duration                    { return f.now }
+func (*fake) Rand() *rand.Rand                        { return rand.New(rand.NewPCG(1, 1)) }
+func (*fake) SetTimer(*storeenv.Alarm, time.Duration) {}
+func (*fake) Send(uint64, *wire.Message)              {}
+func (*fake) Held() int                               { return 1 }
+func (*fake) SnapshotBacklog() int                    { return 0 }
+func (*fake) NextRangeID() (uint64, bool)             { return 0, false }
+func (*fake) Fail(error)                              {}
+
+func (*fake) Serving() bool                { return true }
+func (*fake) HasQuorum() bool              { return true }
+func (*fake) HasLoggedChanges() bool       { return false }
+func (*fake) Review()                      {}
+func (*fake) HurryNotices()                {}
+func (*fake) Applied() rangestate.Position { return rangestate.Origin }
+func (*fake) ReachableVoters() []uint64    { return []uint64{1, 2} }
+
+func (f *fake) ProposeChange(c *wire.Change) (uint64, bool) {
+	f.proposed = append(f.proposed, c)
+	return rangestate.Origin.Index + uint64(len(f.proposed)), true
+}
+
+func (f *fake) State() rangestate.State { return f.state }
+func (*fake) CollectIfObsolete()        {}
+
+func (f *fake) FrozenRight(*wire.Attempt) *wire.Commit {
+	if !f.rightFrozen {
+		return nil
+	}
+	return &wire.Commit{}
+}
+
+func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
+	for name, c := range map[string]struct {
+		frozenHere bool
+		reports    []uint64
+		commits    bool
+	}{
+		"here and on another store":   {true, []uint64{2}, true},
+		"only here":                   {true, []uint64{1}, false},
+		"on the others, and not here": {false, []uint64{2, 3}, false},
+		"here and on a stranger":      {true, []uint64{9}, false},
+	} {
+		attempt := &wire.Attempt{Left: 1, Index: 1, Right: 2}
+		f := &fake{now: time.Second, rightFrozen: c.frozenHere, state: rangestate.State{RangeState: &wire.RangeState{
+			Range: &seampb.Descriptor{Id: 1, End: []byte("g"), Members: []*seampb.Member{{Store: 1}, {Store: 2}, {Store: 3}}},
+			Merge: &wire.OpenMerge{Attempt: attempt},
+		}}}
+		env := &storeenv.Env{
+			Store: 1, Settings: new(settings.Default()), Directory: directory.New(),
+			Cluster: func() *placement.Cluster { return placement.NewCluster(nil) },
+		}
+		ctl := New(Config{Env: env, Pacing: NewPacing(0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Range: f, Meter: &Meter{}})
+		for range 3 { // the reports are repeated, also after the timeout
+			for _, store := range c.reports {
+				ctl.Step(&wire.Control{Origin: store, Frozen: attempt})
+			}
+			f.now += mergeTimeout
+		}
+		if len(f.proposed) != 1 || (f.proposed[0].Commit != nil) != c.commits || (f.proposed[0].Abort != nil) == c.commits {
+			t.Errorf("frozen %s: it proposed %v", name, f.proposed)
+		}
+	}
+}

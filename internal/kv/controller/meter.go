@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+)
+
+const (
+	// While a range is hot, one request in sampleEvery has its key kept.
+	sampleEvery = 61
+	sampleSize  = 256
+	// hotFor is how long a range must be hot before it splits by load.
+	hotFor = 5 * time.Second
+	never  = time.Duration(math.MinInt64 / 2)
+)
+
+// Meter is a replica's traffic and its recent past. Followers keep one too, so that
+// a new leader has something to decide by.
+type Meter struct {
+	requests atomic.Uint64
+	rate     atomic.Uint64
+	hot      atomic.Bool
+
+	mu      sync.Mutex
+	samples [][]byte
+
+	// The rest belongs to the worker.
+	counted                  uint64
+	countedAt, hotSince      time.Duration
+	splitAt, largeAt, busyAt time.Duration
+	large                    bool
+	// markedAt is when the replica learned of the request marks. checkAt is when the
+	// replicas' consistency is next checked, if this one leads then.
+	markedAt, checkAt time.Duration
+}
+
+// Begin starts a zero Meter.
+func (m *Meter) Begin(now time.Duration) {
+	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt = now, now, now, now, never
+}
+
+// Count takes a request. It may be called from anywhere.
+func (m *Meter) Count(key []byte) {
+	n := m.requests.Add(1)
+	if n%sampleEvery != 0 || !m.hot.Load() {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.samples) < sampleSize {
+		m.samples = append(m.samples, bytes.Clone(key))
+	} else {
+		m.samples[n/sampleEvery%sampleSize] = bytes.Clone(key)
+	}
+}
+
+// Load is in requests a second. It may be called from anywhere.
+func (m *Meter) Load() float64 { return float64(m.rate.Load()) }
+
+// Sample works out the load, about once a second.
+func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
+	elapsed := now - m.countedAt
+	if elapsed < 900*time.Millisecond {
+		return
+	}
+	total := m.requests.Load()
+	rate := int64(float64(total-m.counted) / elapsed.Seconds())
+	m.counted, m.countedAt = total, now
+	m.rate.Store(uint64(rate))
+	if rate > env.Settings.RangeColdLoad {
+		m.busyAt = now
+	}
+	if hot := rate > env.Cluster().SplitLoad(env.Settings); m.hot.Swap(hot) != hot {
+		m.restartSamples(now)
+	}
+}
+
+func (m *Meter) restartSamples(now time.Duration) [][]byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	samples := m.samples
+	m.samples, m.hotSince = nil, now
+	return samples
+}
+
+// Weigh notes the range's size.
+func (m *Meter) Weigh(now time.Duration, liveBytes int64, s *settings.Settings) {
+	if m.large {
+		m.largeAt = now
+	}
+	m.large = liveBytes >= s.RangeMinBytes
+}
+
+func (m *Meter) usage(now time.Duration, liveBytes int64) placement.Usage {
+	return placement.Usage{LiveBytes: liveBytes, SinceSplit: now - m.splitAt, SinceLarge: now - m.largeAt, SinceBusy: now - m.busyAt}
+}
+
+// busyMedian returns a key that divides the traffic of a range that has long
+// been hot, or nil. A split cannot help if one key takes nearly all of it.
+func (m *Meter) busyMedian(span keys.Span) []byte {
+	if !m.hot.Load() || m.countedAt < m.hotSince+hotFor {
+		return nil
+	}
+	samples := slices.DeleteFunc(m.restartSamples(m.countedAt), func(key []byte) bool { return !span.Contains(key) })
+	slices.SortFunc(samples, bytes.Compare)
+	n := len(samples)
+	for offset := range n / 4 {
+		for _, i := range []int{n/2 + offset, n/2 - offset} {
+			if !bytes.Equal(samples[i-1], samples[i]) {
+				return samples[i]
+			}
+		}
+	}
+	return nil
+}
+
+// NoteSplit records that the range has just split. right is the other half's meter, or nil.
+func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
+	if m.splitAt = now; right != nil {
+		right.splitAt, right.busyAt = now, m.busyAt
+	}
+}
+
+// NoteMerge takes in the past of a neighbor that the range has absorbed.
+func (m *Meter) NoteMerge(right *Meter) { m.busyAt = max(m.busyAt, right.busyAt) }
+
+// NoteMarks records that the replica has just learned of the range's request marks.
+func (m *Meter) NoteMarks(now time.Duration) { m.markedAt = now }

@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	// maxFailed is how many failed learners a leader remembers.
+	maxFailed = 4
+	// unsettledFor keeps a range that has just moved or merged from being moved for balance.
+	unsettledFor = 3 * time.Second
+)
+
+// moves is what the leader remembers of moving its range.
+type moves struct {
+	// settledAt is when the range may next be moved for balance, and movedAt when
+	// this leader last changed its members.
+	settledAt, movedAt time.Duration
+	// failed are the stores of the learners that were last given up on.
+	failed []uint64
+}
+
+// nextPlacement asks the policy for the range's next move.
+func (ctl *Controller) nextPlacement() placement.Step {
+	desc, now := ctl.desc(), ctl.clock.Now()
+	facts := placement.Range{
+		ID: ctl.desc().Id, Leader: ctl.env.Store, Load: ctl.meter.Load(), Failed: ctl.moves.failed,
+		Left:    boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
+		Newborn: now < ctl.meter.splitAt+3*reconcileInterval/2,
+		Settled: ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
+		Backlog: max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().LearnerStore())),
+		Held:    ctl.host.Held(),
+		Bytes:   ctl.data().DataBytes(), Dying: ctl.dying(),
+	}
+	if len(desc.End) > 0 {
+		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())
+	}
+	if ctl.engagedTo() != 0 {
+		facts.Align = ctl.talks.align
+	} else {
+		facts.Heading, facts.Splitting = desc.Heading, (ctl.moves.movedAt == 0 || now >= ctl.moves.movedAt+unsettledFor) && ctl.state().Steady() && ctl.dueToSplit()
+	}
+	for _, m := range desc.Members {
+		member := placement.Member{Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving, Reachable: true, CaughtUp: true, Diverged: m.Replica == ctl.state().Diverged}
+		if m.Store != ctl.env.Store {
+			health := ctl.env.Peers.Health(m.Store)
+			member.Reachable, member.Exhausted = health > peers.Sick, health == peers.Exhausted
+			member.CaughtUp = member.Reachable && ctl.group.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
+			member.Lagging = ctl.env.Peers.Lagging(m.Store)
+			if m.Learner && !member.CaughtUp {
+				member.StalledFor = ctl.group.StalledFor(m.Replica)
+				ctl.ReconcileIn(retrySoon)
+			}
+		}
+		facts.Members = append(facts.Members, member)
+	}
+	return placement.Next(ctl.env.Cluster(), facts, ctl.clock.Rand())
+}
+
+// boundFor returns the stores that a range is on its way to, or else is on.
+func boundFor(desc *seampb.Descriptor) []uint64 {
+	if heading := desc.GetHeading(); len(heading) > 0 {
+		return heading
+	}
+	return slices.DeleteFunc(desc.Voters(), func(store uint64) bool { return desc.OnStore(store).Leaving })
+}
+
+// takeStep reports whether it set a step going.
+func (ctl *Controller) takeStep(step placement.Step) bool {
+	if step.Action == placement.Stay || ctl.changing() {
+		return false
+	}
+	if step.Action == placement.Transfer {
+		return ctl.TransferTo(step.Store)
+	}
+	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Outgoing: step.Outgoing, Heading: step.Heading}
+	if !ctl.state().Allows(change) {
+		return false
+	}
+	if step.Action == placement.AddLearner && !ctl.pacing.learners.admit(ctl.clock.Now(), ctl.desc().Id, step.Store, step.Repair) {
+		ctl.ReconcileIn(ctl.clock.Jitter(reconcileInterval / 2)) // so that those who wait do not all ask at once
+		return false
+	}
+	if !ctl.propose(&wire.Change{Generation: ctl.desc().Generation, Members: change}) {
+		return false
+	}
+	ctl.moves.movedAt, ctl.moves.settledAt = ctl.clock.Now(), ctl.clock.Now()+unsettledFor
+	if step.Action == placement.Remove && !ctl.desc().OnStore(step.Store).Leaving {
+		ctl.moves.failed = append(ctl.moves.failed[max(0, len(ctl.moves.failed)+1-maxFailed):], step.Store)
+	}
+	ctl.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "outgoing", step.Outgoing, "reason", step.Reason)
+	return true
+}
+
+var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
+	placement.AddLearner: wire.MemberChange_ADD_LEARNER,
+	placement.EnterJoint: wire.MemberChange_ENTER_JOINT,
+	placement.LeaveJoint: wire.MemberChange_LEAVE_JOINT,
+	placement.Remove:     wire.MemberChange_REMOVE_LEARNER,
+}
+
+// SnapshotSettled is for one that has filled a follower, or keeps failing to.
+func (ctl *Controller) SnapshotSettled(installed bool) {
+	if !installed {
+		ctl.ReconcileIn(0)
+		return
+	}
+	ctl.meter.checkAt = ctl.clock.Now() // until then the copy is no second opinion
+	ctl.ReconcileIn(retryAtOnce)
+}

@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+)
+
+const (
+	// reconcileInterval is how often a leader looks its range over when nothing prompts it.
+	reconcileInterval = time.Second
+	// longestQuiet is the same for an idle range among thousands.
+	longestQuiet = 8 * time.Second
+	// retrySoon is for what waits on a follower or a neighbor, and retryAtOnce for what
+	// takes only a round trip.
+	retrySoon   = 100 * time.Millisecond
+	retryAtOnce = 5 * time.Millisecond
+)
+
+// ReconcileIn has the range looked over no later than that.
+func (ctl *Controller) ReconcileIn(d time.Duration) {
+	ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+d)
+	ctl.clock.WakeAt(ctl.reconcileAt)
+}
+
+// ReconcileNow has it looked over before it returns.
+func (ctl *Controller) ReconcileNow() {
+	ctl.reconcileAt = 0
+	ctl.Tick()
+}
+
+// Tick looks the range over, if that is due.
+func (ctl *Controller) Tick() {
+	if !ctl.clock.Due(ctl.reconcileAt) {
+		return
+	}
+	ctl.reconcileAt = ctl.clock.Now() + ctl.pacing.QuietFor(ctl.env.Cluster(), ctl.host)
+	if !ctl.reconcile() || ctl.meter.Load() > float64(ctl.env.Settings.RangeColdLoad) {
+		ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+reconcileInterval)
+	}
+	ctl.clock.WakeAt(ctl.reconcileAt)
+}
+
+// QuietFor is how long a range that needs nothing is left alone. It grows with the store's
+// replicas, so that an idle store's cost does not; but only while the cluster is calm, and
+// Unquiesce ends it when that is no longer so.
+func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
+	if !cluster.Calm() {
+		return reconcileInterval
+	}
+	return min(max(time.Duration(host.Held())*p.reconcileShare, reconcileInterval), longestQuiet)
+}
+
+// Unquiesce has an idle range looked over soon.
+func (ctl *Controller) Unquiesce() {
+	if ctl.reconcileAt > ctl.clock.Now()+reconcileInterval {
+		ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(reconcileInterval))))
+	}
+}
+
+// reconcile first finishes what is under way. It reports whether the range needs nothing.
+func (ctl *Controller) reconcile() (idle bool) {
+	ctl.group.Review()
+	ctl.replica.CollectIfObsolete()
+	ctl.checkTransfer()
+	if !ctl.group.Serving() {
+		ctl.group.AbdicateIfStuck()
+		return false
+	}
+	if !ctl.group.HasQuorum() || ctl.outlived() {
+		return false
+	}
+	ctl.closeSplits()
+	if ctl.changing() || ctl.state().Frozen != nil {
+		return false
+	}
+	if ctl.state().Merge != nil {
+		ctl.driveMerge()
+		return false
+	}
+	return ctl.beginChange()
+}
+
+// beginChange does the most urgent thing that the range needs: restore its replicas, split,
+// move, collect history, check its replicas, and last of all merge.
+func (ctl *Controller) beginChange() (idle bool) {
+	state, step := ctl.state(), ctl.nextPlacement()
+	if ctl.holdsBack(step) {
+		step = placement.Step{}
+	}
+	switch {
+	case step.Action == placement.AddLearner && ctl.SplitsFirst():
+		ctl.split()
+	case ctl.yieldsToOperator():
+	case (step.Repair || step.BeforeSplit) && ctl.takeStep(step):
+	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
+	case step.BeforeSplit && ctl.splitCanWait():
+		ctl.ReconcileIn(ctl.clock.Jitter(reconcileInterval / 4))
+	case state.LearnerStore() == 0 && state.Splittable() && ctl.split():
+	case ctl.takeStep(step):
+	case ctl.raiseThresholds():
+	case ctl.checkConsistency():
+	case state.Steady():
+		ctl.seekMerge()
+		return step.Action == placement.Stay && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+	}
+	return false
+}
+
+// outlived stops the store if its range has changed without its only voter, which
+// proves that the disk is an old copy.
+func (ctl *Controller) outlived() bool {
+	desc := ctl.desc()
+	applied := ctl.state().Frozen == nil && !ctl.group.HasLoggedChanges() // or a learner may have been quicker
+	if !applied || len(desc.Voters()) > 1 || ctl.env.Superseded(desc.Start, desc.Generation) == nil {
+		return false
+	}
+	ctl.host.Fail(fmt.Errorf("%w: range %d has gone on without this copy of the disk", storeenv.ErrCorrupt, desc.Id))
+	return true
+}

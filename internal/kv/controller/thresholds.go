@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// Old versions go in two steps. The leader raises the range's GC threshold through the
+// log, which makes them unreadable; then each replica collects them at its own pace.
+const (
+	// minHistory is kept whatever history.keep says, because a retried write is
+	// recognized by the version that it left (R3).
+	minHistory = 10 * time.Second
+	// reclaimEvery is how often the threshold may rise for deleted data, however long the history is.
+	reclaimEvery = 30 * time.Second
+)
+
+// raiseThresholds reports whether it proposed to.
+func (ctl *Controller) raiseThresholds() bool {
+	d, h := ctl.data(), ctl.requestThresholds()
+	keep := int64(max(ctl.env.Settings.HistoryKeep, minHistory))
+	history := ctl.env.Peers.Expired(time.Duration(keep))
+	deleted := d.WorthReclaiming(history) && history >= d.GCThreshold+min(keep/2, int64(reclaimEvery))
+	soonVacant := history < d.VacantAt && d.VacantAt < history+min(keep/2, int64(reclaimEvery)) // and then far cheaper to clear
+	if !soonVacant && (deleted || d.WorthCollecting(history, keep) && history >= d.GCThreshold+keep/2) {
+		h = cmp.Or(h, &wire.Thresholds{})
+		h.History = history
+	}
+	if h != nil {
+		ctl.propose(&wire.Change{Thresholds: h})
+	}
+	return h != nil
+}
+
+// A request ID is forgotten once it is request.keep old. Its timestamp cannot say
+// when that is, since any clock may have been wrong. So a range that has records
+// logs marks: "the closed timestamp was here at least so long ago". Every replica times them on its
+// monotonic clock, and the leader now and then logs the new ages, so that they
+// outlast restarts and moves. Time that nobody measured does not count.
+//
+// A key's records cannot be split apart, so they are bounded too. Those of dated IDs
+// go early, oldest first, which is safe because a retry gives away its age. Others
+// never do: new ones are refused instead.
+const (
+	marksPerKeep = 4
+	// longestUnlogged is the most ageing that a restart of all the replicas can lose.
+	longestUnlogged = time.Hour
+)
+
+// RequestLimit is the room for the records of each kind of request ID. A range with
+// several keys splits before it gets there.
+func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*s.RangeMaxBytes) }
+
+// requestThresholds returns what the leader should log about request IDs, or nil.
+func (ctl *Controller) requestThresholds() *wire.Thresholds {
+	d, keep := ctl.data(), ctl.env.Settings.RequestKeep
+	if d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold {
+		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, ctl.env.Peers.Expired(minHistory)); to > d.DatedSince {
+			return &wire.Thresholds{Dated: to}
+		}
+	}
+	marks, elapsed := ctl.state().RequestMarks, ctl.clock.Now()-ctl.meter.markedAt
+	if d.RequestsSince == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
+		return nil
+	}
+	marks, expired := ageMarks(marks, elapsed, keep, d.Closed)
+	// A merge gives the threshold to a neighbor, whose records these marks say nothing of.
+	return &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep)), RequestMarks: marks}
+}
+
+// ageMarks returns the marks as they are after some time, with one for the closed timestamp if that
+// is due. It leaves out those that are keep old, and returns the latest of them, or 0.
+func ageMarks(marks []*wire.AgeMark, elapsed, keep time.Duration, closed int64) (aged []*wire.AgeMark, expired int64) {
+	for _, m := range marks {
+		if age := m.Age + int64(elapsed); age >= int64(keep) {
+			expired = m.Closed
+		} else {
+			aged = append(aged, &wire.AgeMark{Closed: m.Closed, Age: age})
+		}
+	}
+	if len(aged) == 0 || aged[len(aged)-1].Age >= int64(keep/marksPerKeep) {
+		aged = append(aged, &wire.AgeMark{Closed: closed})
+	}
+	return aged, expired
+}

@@ -1,0 +1,59 @@
+package controller
+
+import "time"
+
+const (
+	// transferTimeout bounds the pause of writes if a new leader fails to take over.
+	transferTimeout = 400 * time.Millisecond
+	// maxTransferShift bounds the doubling of the wait before a follower is tried again.
+	maxTransferShift = 7
+)
+
+// transfer is the handing of the leadership to a follower.
+type transfer struct {
+	// to is the replica that is being made leader, until the deadline.
+	to       uint64
+	deadline time.Duration
+	// failures spaces out the attempts on a replica that is too slow to take over.
+	// Each pauses writes, so one after another would stop the range.
+	failures map[uint64]failures
+}
+
+type failures struct {
+	count   int
+	retryAt time.Duration
+}
+
+// Transferring reports whether the leadership is being handed over. Writes wait meanwhile.
+func (ctl *Controller) Transferring() bool { return ctl.transfer.to != 0 }
+
+// TransferTo begins to hand the leadership to a store's replica, and reports whether it could.
+func (ctl *Controller) TransferTo(store uint64) bool {
+	replica := ctl.desc().OnStore(store).Replica
+	if ctl.changing() || !ctl.group.CaughtUp(replica) || ctl.state().Merge != nil {
+		return false
+	}
+	ctl.replica.FlushWrites()
+	ctl.transfer.to, ctl.transfer.deadline = replica, ctl.clock.Now()+transferTimeout
+	ctl.group.TransferLeadership(replica)
+	ctl.ReconcileIn(transferTimeout)
+	return true
+}
+
+func (ctl *Controller) checkTransfer() {
+	switch t, now := &ctl.transfer, ctl.clock.Now(); {
+	case t.to == 0:
+	case now < t.deadline:
+		ctl.ReconcileIn(t.deadline - now)
+	default:
+		ctl.logger().Info("the hand-over timed out", "replica", t.to)
+		if t.failures == nil {
+			t.failures = map[uint64]failures{}
+		}
+		count := t.failures[t.to].count
+		t.failures[t.to] = failures{count + 1, now + transferTimeout<<min(count, maxTransferShift)}
+		t.to = 0
+		ctl.group.CancelTransfer()
+		ctl.replica.RetryCalls()
+	}
+}

@@ -1,0 +1,73 @@
+package raftgroup
+
+import "github.com/seamkv/seam/internal/kv/wire"
+
+// stuckCommit is a Commit that a follower was sent and could not take.
+type stuckCommit struct {
+	index   uint64
+	attempt *wire.Attempt
+}
+
+// admit cuts an append short before any Commit whose right range is not durably
+// frozen on this store (R8). A committed merge is thus on a majority of stores
+// that each hold both halves.
+//
+// Replicas are removed only exclusively, and by then the entry is among the
+// LoggedChanges, where replica.PinnedBy looks. So the check and the pin are one step (R9).
+func (g *Group) admit(m *wire.Message) *stuckCommit {
+	for i, e := range m.Entries {
+		at := wire.Position{Index: m.Index + 1 + uint64(i), Term: e.Term}
+		change, err := ChangeIn(e)
+		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
+			g.Halt(at.Index, err)
+			m.Entries = m.Entries[:i]
+			return nil
+		}
+		freeze := change.GetCommit().GetFreeze()
+		if freeze == nil || g.holds(&at) || g.owner.RightFrozen(freeze.Attempt) {
+			continue
+		}
+		// The Commit proves that the Freeze is committed, which the right range's
+		// own peers may no longer be there to say.
+		g.owner.FreezeCommitted(freeze)
+		m.Entries = m.Entries[:i]
+		return &stuckCommit{at.Index, freeze.Attempt}
+	}
+	return nil
+}
+
+// stuckAt returns the index that this follower cannot get past, or 0.
+func (g *Group) stuckAt() uint64 {
+	if g.stuck != nil && g.owner.RightFrozen(g.stuck.attempt) {
+		g.stuck = nil
+	}
+	if g.stuck == nil {
+		return 0
+	}
+	return g.stuck.index
+}
+
+// noteStuck takes a follower's report. Entries were withheld from it while it
+// was stuck, so Raft has to start over from what it matches.
+func (g *Group) noteStuck(f *follower, index uint64) {
+	if index <= f.match {
+		index = 0
+	}
+	switch {
+	case index == f.stuck:
+		return
+	case index == 0:
+		g.node.ReportUnreachable(f.replica)
+	default:
+		g.env.Counters.StuckFollowers.Add(1)
+	}
+	f.stuck, f.stuckSince = index, g.clock.Now()
+}
+
+// RightFroze has a stuck follower tell its leader that it may be stuck no more.
+func (g *Group) RightFroze() {
+	if g.run != nil && g.stuck != nil {
+		g.pokedAt = 0
+		g.ProbeLeader() // the heartbeat's answer will say so
+	}
+}

@@ -1,0 +1,225 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A follower trusts its leader for as long as the leader's store is healthy, and
+// is quiescent. It checks on the leader itself only when it has a reason to: somebody
+// asked it the way, a commit is overdue, or it has heard nothing for a long time.
+const (
+	commitOverdue = 500 * time.Millisecond
+	auditInterval = 10 * time.Second
+	auditQuiets   = 4
+	probeRetry    = 250 * time.Millisecond
+	probeTimeout  = time.Second
+
+	// CampaignRetry is the least time between campaigns.
+	CampaignRetry = 200 * time.Millisecond
+	// campaignStagger separates the voters' first campaigns, to avoid split votes.
+	campaignStagger = 60 * time.Millisecond
+	maxBackoffShift = 4
+)
+
+type election struct {
+	// heardAt is the time of the leader's last message.
+	heardAt time.Duration
+	// probedAt is when an unanswered check on the leader began, or 0.
+	probedAt, pokedAt time.Duration
+	// deferred is a pre-vote that came while the leader was still trusted.
+	deferred *wire.Message
+	// timeoutNow is the leader's request to take over (MsgTimeoutNow), until takeOver acts on it.
+	timeoutNow *wire.Message
+
+	campaignAt time.Duration
+	campaigns  int
+	ballot     ballot
+}
+
+func (g *Group) tickElection() {
+	if g.lead != 0 && !g.trustsLeader() {
+		g.env.Counters.Failovers.Add(1)
+		g.forgetLeader()
+	}
+	if g.lead != 0 {
+		g.watchLeader()
+	} else if g.clock.Due(g.campaignAt) {
+		g.campaign()
+	}
+}
+
+func (g *Group) trustsLeader() bool {
+	store := g.storeOf(g.lead)
+	unanswered := g.probedAt != 0 && g.clock.Due(g.probedAt+probeTimeout+g.env.Peers.Slack(store))
+	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.shuns(store)
+}
+
+// shuns reports whether a store is too sick to lead, and the others can do without it.
+func (g *Group) shuns(store uint64) bool {
+	return g.env.Peers.AnySick() && g.env.Peers.Health(store) == peers.Sick && g.Healthy() && g.enoughAtLeast(peers.Exhausted)
+}
+
+// healthy reports whether this store's disk answers.
+// Healthy reports whether this store is fit to lead.
+func (g *Group) Healthy() bool { return g.env.Peers.Health(g.env.Store) > peers.Sick }
+
+func (g *Group) watchLeader() {
+	quiet := commitOverdue
+	if g.log.LastIndex() <= g.meta.Commit && g.Recorded() {
+		quiet = max(auditInterval, auditQuiets*g.owner.QuietFor())
+	}
+	if g.probedAt != 0 || g.clock.Due(g.heardAt+quiet) {
+		g.ReachableVoters() // keeps the heartbeats going that an election would need
+		if g.Unrecorded() {
+			g.quorumReachable()
+		}
+		g.owner.CollectIfObsolete()
+		g.ProbeLeader()
+	}
+}
+
+// ProbeLeader asks the leader for a sign of life.
+func (g *Group) ProbeLeader() {
+	now := g.clock.Now()
+	if g.lead == 0 || g.leader != nil {
+		return
+	}
+	if g.probedAt == 0 {
+		g.probedAt = now
+	}
+	if g.pokedAt == 0 || g.clock.Due(g.pokedAt+probeRetry) {
+		g.pokedAt = now
+		g.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead})
+		g.clock.WakeIn(probeRetry)
+	}
+}
+
+func (g *Group) forgetLeader() {
+	deferred := g.deferred
+	_ = g.node.ForgetLeader()
+	g.Advance()
+	g.election = election{campaignAt: g.clock.Now() + g.stagger()}
+	g.clock.WakeAt(g.campaignAt)
+	if deferred != nil {
+		g.stepPreVoteRequest(deferred)
+	}
+}
+
+// stagger is this replica's wait before a first campaign. The order of voters
+// differs from range to range, so a dead store's leaders scatter.
+func (g *Group) stagger() time.Duration {
+	voters := g.ReachableVoters()
+	wait := time.Duration(g.clock.Rand().Int64N(int64(campaignStagger / 3)))
+	if self, _ := g.env.Cluster().Store(g.env.Store); self.Draining || self.Leaving || g.state.GetDiverged() == g.id || g.env.Space() != storeenv.Ample {
+		return wait + 2*CampaignRetry
+	}
+	if i := slices.Index(voters, g.env.Store); i >= 0 {
+		wait += time.Duration((uint64(i)+g.rangeID)%uint64(len(voters))) * campaignStagger
+	}
+	return wait
+}
+
+func (g *Group) campaignBackoff() time.Duration {
+	return g.clock.Jitter(CampaignRetry << min(g.campaigns, maxBackoffShift))
+}
+
+// campaign starts with a pre-vote, which disturbs nobody if there is a leader,
+// and draws a heartbeat from it. A replica that cannot win only asks for that.
+func (g *Group) campaign() {
+	g.campaignAt = g.clock.Now() + g.campaignBackoff()
+	g.campaigns++
+	g.clock.WakeAt(g.campaignAt)
+	g.owner.CollectIfObsolete()
+	g.learnFromDirectory()
+	if g.votes() && g.quorumReachable() {
+		g.ballot = ballot{}
+		_ = g.node.Campaign()
+	} else {
+		g.pokeMembers()
+	}
+}
+
+func (g *Group) pokeMembers() {
+	for _, m := range g.desc().GetMembers() {
+		if m.Replica != g.id {
+			poke := &wire.Message{Kind: wire.Message_POKE, To: m.Replica}
+			g.tellCommitted(poke)
+			g.send(poke)
+		}
+	}
+}
+
+// stepVoteRequest grants one vote in a term, and not even that one twice: the candidate
+// may be a restored disk that has led in this term, and would fill it with other entries.
+// The vote names the incarnation whose log it was given for.
+func (g *Group) stepVoteRequest(from Sender, m *wire.Message) {
+	if m.Term != g.meta.Term || m.From != g.meta.Vote {
+		g.stepWire(m)
+		g.candidate = from.Incarnation
+		g.Advance()
+	}
+}
+
+func (g *Group) stepPreVoteRequest(m *wire.Message) {
+	theirs := &wire.Position{Index: m.Index, Term: m.LogTerm}
+	switch {
+	case g.lead != 0 && m.Term > g.meta.Term+1:
+		// The sender has seen a later term, and may be too new a member to be told of this one.
+	case g.leader != nil && g.leader.quorum && g.Healthy():
+		g.heartbeat(m.From)
+		return
+	case g.leader != nil:
+	case g.lead == m.From && m.Term > g.meta.Term:
+		g.deferred = m
+		g.forgetLeader() // it no longer thinks that it leads
+		return
+	case g.lead != 0:
+		g.deferred = m
+		g.env.Peers.Doubt(g.storeOf(g.lead))
+		g.ProbeLeader()
+		return
+	case !theirs.Before(g.lastEntry()):
+		g.campaignAt = max(g.campaignAt, g.clock.Now()+campaignStagger) // let it win
+	case g.campaigns == 0:
+		g.campaignAt = g.clock.Now() // it cannot win without this replica's log
+		g.clock.WakeIn(0)
+	}
+	g.stepWire(m)
+}
+
+func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
+	switch kind := m.RaftType(); {
+	case m.Reject:
+		g.stepWire(m)
+	case kind == raftpb.MsgPreVoteResp || m.ToIncarnation == g.env.Incarnation:
+		g.takeGrant(kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation})
+	}
+}
+
+// TransferLeadership asks a follower to take over, once it has the whole log. The
+// leader takes no entries until it has, or until CancelTransfer.
+func (g *Group) TransferLeadership(replica uint64) {
+	g.node.TransferLeader(replica)
+	g.owner.Schedule()
+}
+
+// CancelTransfer has the leader go on leading.
+func (g *Group) CancelTransfer() { g.node.TransferLeader(g.id) }
+
+// takeOver campaigns at the leader's request, once all that is committed is applied.
+// Raft would ignore the request while a change of members is not, and the range
+// would pause until the transfer timed out; and any other backlog would pause it afterwards.
+func (g *Group) takeOver() {
+	if g.run != nil && g.timeoutNow != nil && g.applied.Index >= g.meta.Commit {
+		g.stepWire(g.timeoutNow)
+		g.timeoutNow = nil
+	}
+}

@@ -1,0 +1,92 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+func (g *Group) stepFromLeader(m *wire.Message) {
+	if m.Term < g.meta.Term {
+		g.stepWire(m) // the answer deposes the sender
+		return
+	}
+	if g.shuns(g.storeOf(m.From)) || g.swamped(m) || !g.makeRoom(m) {
+		return
+	}
+	if m.RaftType() == raftpb.MsgHeartbeat && m.ToIncarnation != g.env.Incarnation {
+		m.Commit = 0 // it speaks of a log that this disk may not have
+	}
+	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > g.log.LastIndex() {
+		g.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", storeenv.ErrCorrupt, g.rangeID))
+		return
+	}
+	if m.RaftType() == raftpb.MsgApp && m.Commit > m.Index+caughtUpWithin {
+		g.noteLag()
+	}
+	stuck := g.admit(m)
+	g.stepWire(m)
+	if m.Term > g.meta.Term || g.lead != m.From {
+		g.Advance()
+	}
+	if stuck != nil {
+		g.stuck = stuck
+	}
+	g.heardAt, g.probedAt = g.clock.Now(), 0
+	if m.Kept > g.kept {
+		g.kept = m.Kept
+		g.Truncate()
+	}
+}
+
+// silent marks a heartbeat whose answer is not to be sent.
+var silent = []byte{0}
+
+// stepNotice takes a commit index as a heartbeat would, but sends no answer.
+func (g *Group) stepNotice(m *wire.Message) {
+	if m.Term == g.meta.Term && m.From == g.lead {
+		m.Type, m.Context = uint32(raftpb.MsgHeartbeat), silent
+		g.stepFromLeader(m)
+	}
+}
+
+// noteLag is for a sign that the replica is far behind, which is news only of a voter.
+func (g *Group) noteLag() {
+	if m := g.desc().Replica(g.id); m != nil && !m.Learner {
+		g.env.Peers.NoteLag()
+	}
+}
+
+// swamped reports whether to drop an append because applying has fallen behind. A
+// follower acknowledges what it has logged and holds it in memory until it is applied,
+// so nothing else would slow its leader. Only a replica with committed entries left to
+// apply drops any, so the wait ends whatever other ranges hold.
+func (g *Group) swamped(m *wire.Message) bool {
+	return len(m.Entries) > 0 && g.meta.Commit > g.applied.Index && g.env.Log.Unreleased() > g.env.Settings.NodeMemory/16
+}
+
+// makeRoom cuts an append short before any entry that an exhausted store has no
+// room for. It reports false if that leaves none: an answer would only have the
+// leader send them again at once.
+func (g *Group) makeRoom(m *wire.Message) bool {
+	if g.env.TakesData(m.Pressing) {
+		return true
+	}
+	first := slices.IndexFunc(m.Entries, func(e *wire.Entry) bool {
+		var writes wire.Writes
+		return len(e.Data) > 0 && e.Data[0] == writesTag && writes.UnmarshalVTUnsafe(e.Data[1:]) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData)
+	})
+	if first >= 0 {
+		m.Entries = m.Entries[:first]
+	}
+	return first != 0
+}
+
+// AskToAdvance asks the leader to raise the closed timestamp.
+func (g *Group) AskToAdvance(to int64) {
+	g.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
+}

@@ -1,0 +1,184 @@
+package raftgroup
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// Host is the group's worker: its way to the network and the disk. Every callback runs on it.
+type Host interface {
+	// Post may be called from anywhere.
+	Post(func())
+	// Send takes the message over, as SendAfterLog does.
+	Send(store uint64, m *wire.Message)
+	// SendAfterLog and AfterLog wait until LogBatch, and all before it, is durable.
+	SendAfterLog(store uint64, m *wire.Message)
+	AfterLog(func())
+	LogBatch() *raftlog.Batch
+	RaftScratch() *Scratch
+
+	// ReplayAllowance is how many more entries the round may read for followers that
+	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
+	ReplayAllowance() *int
+	AwaitReplay(*Group)
+
+	// Fail stops the store, whose disk cannot be trusted.
+	Fail(error)
+}
+
+// Scratch is memory that a worker's groups use in turn.
+type Scratch struct {
+	message raftpb.Message
+	ack     wire.Message
+}
+
+// Owner is the replica that the group works for.
+type Owner interface {
+	// Schedule asks for Advance, and for what is committed to be applied.
+	Schedule()
+	// Publish follows a change in the term, the leader or whose words count, and comes
+	// before any message that reveals it. Route returns what was last published.
+	Publish()
+	Route() *seampb.Route
+
+	// Started follows the beginning of a run, and Halted the end of the last.
+	Started()
+	Halted()
+	// Elected comes as a term of leading begins. RoleChanged follows any change of term
+	// or leader, once its messages are sent.
+	Elected()
+	RoleChanged()
+
+	// ProposeWaiting is a leader's last chance to add entries to the round.
+	ProposeWaiting()
+	// AdvanceTo is a follower's request to raise the closed timestamp.
+	AdvanceTo(timestamp int64)
+	// CollectIfObsolete is called while the replica hears from no leader.
+	CollectIfObsolete()
+	// QuietFor is how long an idle leader may leave its range alone.
+	QuietFor() time.Duration
+
+	// RightFrozen reports whether this store's right range is durably frozen for an attempt
+	// at a merge. FreezeCommitted passes on the proof that it is going to be.
+	RightFrozen(*wire.Attempt) bool
+	FreezeCommitted(*wire.Freeze)
+
+	// MaySendSnapshot reports whether the leader's data may replace a follower's, and
+	// SplitsFirst whether it had better wait. OfferSnapshot leads to SnapshotEnded.
+	// SnapshotSettled follows one that has filled a follower, or that keeps failing to.
+	MaySendSnapshot(replica uint64) bool
+	SplitsFirst() bool
+	OfferSnapshot(store uint64)
+	SnapshotSettled(installed bool)
+}
+
+// Group is a replica's log, and the runs of the Raft library over it.
+type Group struct {
+	env         *storeenv.Env
+	host        Host
+	owner       Owner
+	clock       *storeenv.Alarm
+	rangeID, id uint64
+
+	// committed is the commit index. It is stored before any message reveals it.
+	committed atomic.Uint64
+	// promised is the term. It is stored before any vote is sent.
+	promised  atomic.Uint64
+	awaited   atomic.Pointer[[]uint64]
+	condition condition
+
+	phase phase
+	// reloaded is set if the replica had data when the store started.
+	reloaded bool
+	// run is nil unless the phase is running or halting.
+	*run
+	haltedBy string
+	// early holds the first messages that come while there is no run.
+	early []earlyMessage
+
+	log  *raftlog.Range
+	meta raftlog.Meta
+	// changes are the structural entries in the log that are not yet applied.
+	changes []loggedChange
+	// state is as of applied. durable is the index up to which it would survive a power cut.
+	state   rangestate.State
+	applied rangestate.Position
+	durable uint64
+	// members follows from state and changes.
+	members *quorum.Config
+}
+
+// noPromise is the term of a replica that vouches for no leader.
+const noPromise = math.MaxUint64
+
+// Init readies a zero Group. Create or Load comes next.
+func (g *Group) Init(env *storeenv.Env, host Host, owner Owner, clock *storeenv.Alarm, rangeID uint64) {
+	g.env, g.host, g.owner, g.clock, g.rangeID, g.log = env, host, owner, clock, rangeID, env.Log.Range(rangeID)
+	g.promised.Store(noPromise)
+	g.recountMembers()
+}
+
+// SetState follows every change to the range's replicated state.
+func (g *Group) SetState(state rangestate.State) {
+	g.state = state
+	g.recountMembers()
+}
+
+// ID is the replica's ID within its range. It may be called from anywhere.
+func (g *Group) ID() uint64 { return g.id }
+
+// StartKey returns the range's first key, which even an uninitialized replica knows.
+func (g *Group) StartKey() []byte { return g.meta.Start }
+
+// Generation is that of the newest descriptor known to list the replica.
+func (g *Group) Generation() uint64 { return max(g.meta.Generation, g.desc().GetGeneration()) }
+
+// Term is the latest that the replica has seen.
+func (g *Group) Term() uint64 { return g.meta.Term }
+
+// Committed is the commit index. It may be called from anywhere.
+func (g *Group) Committed() uint64 { return g.committed.Load() }
+
+// Vouches reports whether the replica has so far voted in no term after the
+// given one. It may be called from anywhere.
+func (g *Group) Vouches(term uint64) bool { return g.promised.Load() <= term }
+
+// Leads reports whether the replica is the leader, as far as it knows.
+func (g *Group) Leads() bool { return g.run != nil && g.leader != nil }
+
+// Serving reports whether the replica leads, and has applied all that earlier leaders committed.
+func (g *Group) Serving() bool { return g.Leads() && g.applied.Term == g.meta.Term }
+
+// HasLeader reports whether the replica leads, or follows another.
+func (g *Group) HasLeader() bool { return g.run != nil && g.lead != 0 }
+
+// LeaderStore returns the store of the leader, or 0.
+func (g *Group) LeaderStore() uint64 {
+	if g.run == nil {
+		return 0
+	}
+	return g.storeOf(g.lead)
+}
+
+func (g *Group) desc() *seampb.Descriptor { return g.state.GetRange() }
+
+func (g *Group) logger() *slog.Logger { return g.env.Logger.With("range", g.rangeID) }
+
+// assert is for bugs. A fault that can be expected gets an error instead.
+func (g *Group) assert(ok bool, what string) {
+	if !ok {
+		panic(fmt.Sprintf("store %d: range %d (Raft is %s): %s", g.env.Store, g.rangeID, g.phase, what))
+	}
+}

@@ -1,0 +1,136 @@
+package raftgroup
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/quorum"
+)
+
+// caughtUpWithin is how many entries a follower may lack and still count as caught up.
+const caughtUpWithin = 64
+
+// Review has a leader look again at which stores answer, and what follows from that.
+func (g *Group) Review() {
+	g.countQuorum()
+	g.reviewIncarnations()
+	g.recount()
+	g.noteCondition()
+}
+
+func (g *Group) countQuorum() {
+	l := g.leader
+	l.quorum = g.quorumReachable()
+	l.full = l.quorum && g.lacksRoom()
+}
+
+// HasQuorum reports whether a leader hears from enough of the voters' stores to commit.
+func (g *Group) HasQuorum() bool { return g.leader.quorum }
+
+// Full reports whether too few of those have room for more data.
+func (g *Group) Full() bool { return g.leader.full }
+
+// lacksRoom reports whether a majority of the voters is full, by gossip, or whether every
+// majority that answers includes an exhausted one.
+func (g *Group) lacksRoom() bool {
+	cluster := g.env.Cluster()
+	notFull := func(m *seampb.Member) bool {
+		store, _ := cluster.Store(m.Store)
+		return !store.Full
+	}
+	stores := func(m *seampb.Member) bool {
+		health := g.env.Peers.Health(m.Store)
+		return health != peers.Silent && health != peers.Exhausted
+	}
+	return !g.desc().HasMajority(notFull) || !g.desc().HasMajority(stores)
+}
+
+// CutOff reports whether the replica is out of touch with a majority, which may
+// well have a leader of its own.
+func (g *Group) CutOff() bool {
+	if g.Leads() {
+		return !g.leader.quorum
+	}
+	return g.run != nil && g.state.Initialized() && g.lead == 0 && !g.members.Majority(g.membersAtLeast(peers.Sick))
+}
+
+// ReachableVoters returns the stores of the voters that answer.
+func (g *Group) ReachableVoters() []uint64 {
+	return slices.DeleteFunc(g.desc().Voters(), func(store uint64) bool { return g.env.Peers.Health(store) == peers.Silent })
+}
+
+// membersAtLeast returns the members whose stores are in that health, or better.
+func (g *Group) membersAtLeast(health peers.Health) quorum.Set {
+	return g.members.Where(func(m quorum.Member) bool { return g.env.Peers.Health(m.Store) >= health })
+}
+
+// enoughAtLeast reports whether the members in that health, or better, can commit by themselves.
+func (g *Group) enoughAtLeast(health peers.Health) bool {
+	return g.members.Majority(g.membersAtLeast(health) & g.members.Where(func(m quorum.Member) bool {
+		return m.Incarnation == g.env.Peers.Incarnation(m.Store)
+	}))
+}
+
+// CaughtUp reports whether a follower has about all of a leader's log, and counts in full.
+func (g *Group) CaughtUp(replica uint64) bool {
+	f := g.leader.follower(replica)
+	return f != nil && g.caughtUp(f)
+}
+
+func (g *Group) caughtUp(f *follower) bool {
+	fresh := f.match+caughtUpWithin >= g.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
+	return f.flowing && f.stuck == 0 && f.match+1 >= g.log.FirstIndex() && fresh && g.members.Full(f.replica, f.incarnation)
+}
+
+// StalledFor is how long a learner has got nowhere. Waiting for a snapshot does
+// not count, unless they keep failing; and one under way is never cut short.
+func (g *Group) StalledFor(replica uint64) time.Duration {
+	f := g.leader.follower(replica)
+	if !f.offered {
+		return g.clock.Now() - f.advancedAt
+	}
+	if f.failures < hopelessAfter {
+		f.advancedAt = g.clock.Now()
+	}
+	return 0
+}
+
+// condition is what only a leader knows of its range's health, kept where any
+// goroutine can read it. It is apart from the replica's view, which every write replaces.
+type condition struct {
+	mu       sync.Mutex
+	behind   []uint64
+	proposed uint64
+	full     bool
+}
+
+// Describe adds a leader's condition to its account of itself. It may be called from anywhere.
+func (g *Group) Describe(info *seampb.ReplicaInfo) {
+	c := &g.condition
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	info.Behind, info.Proposed, info.Full = slices.Clone(c.behind), c.proposed, c.full
+}
+
+// noteCondition runs whenever a leader has looked at its followers.
+func (g *Group) noteCondition() {
+	if !g.Leads() {
+		return
+	}
+	c, l := &g.condition, g.leader
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.behind, c.proposed, c.full = c.behind[:0], l.lastIndex, l.full
+	if !g.Recorded() {
+		c.behind = append(c.behind, g.env.Store)
+	}
+	for _, f := range l.followers {
+		recorded := g.members.Full(f.replica, g.env.Peers.Incarnation(f.store))
+		if g.env.Peers.Health(f.store) != peers.Healthy || !g.caughtUp(f) || !recorded || f.replica == g.state.Diverged {
+			c.behind = append(c.behind, f.store)
+		}
+	}
+}

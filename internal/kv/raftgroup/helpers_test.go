@@ -1,0 +1,59 @@
+package raftgroup
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// idle is a worker and a replica that do nothing that they are asked to.
+type idle struct {
+	Host
+	Owner
+	batch             *raftlog.Batch
+	allowance, awaits int
+}
+
+func (*idle) Now() time.Duration                      { return time.Second }
+func (*idle) Mono() time.Duration                     { return time.Second }
+func (*idle) Wall() int64                             { return int64(time.Hour) }
+func (*idle) Rand() *rand.Rand                        { return rand.New(rand.NewPCG(1, 1)) }
+func (*idle) SetTimer(*storeenv.Alarm, time.Duration) {}
+func (h *idle) LogBatch() *raftlog.Batch              { return h.batch }
+func (h *idle) ReplayAllowance() *int                 { return &h.allowance }
+func (h *idle) AwaitReplay(*Group)                    { h.awaits++ }
+func (*idle) Post(func())                             {}
+func (*idle) Schedule()                               {}
+func (*idle) Publish()                                {}
+func (*idle) Started()                                {}
+
+// runningGroup returns a range's only voter, before it has campaigned. Its store is 1, in incarnation 1.
+func runningGroup(t *testing.T) (*Group, *idle) {
+	host, defaults, logger := &idle{}, settings.Default(), slog.New(slog.DiscardHandler)
+	log, err := raftlog.Open(vfs.NewMem(), "log", raftlog.Options{SegmentBytes: 16 << 10, Logger: logger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = log.Close() })
+	host.batch = log.NewBatch()
+	env := &storeenv.Env{Store: 1, Incarnation: 1, Settings: &defaults, Log: log, Peers: peers.NewTable(1, 1, 1, host), Logger: logger}
+	g := &Group{}
+	g.Init(env, host, host, new(storeenv.NewAlarm(host, nil)), rangestate.FirstRange)
+	g.Create(1, &wire.Introduction{})
+	g.BeginInstall(rangestate.Origin, 0)
+	g.SetState(rangestate.Founded(&seampb.Descriptor{Id: g.rangeID, Members: []*seampb.Member{{Store: 1, Replica: 1}}}, 1))
+	g.FinishInstall()
+	g.Resume(time.Hour)
+	return g, host
+}

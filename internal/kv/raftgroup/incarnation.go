@@ -1,0 +1,92 @@
+package raftgroup
+
+import (
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A range records the incarnation of each member's store, so that package quorum can
+// tell a word that may rest on a forgetful disk from one that cannot (R19). This file
+// keeps those records; count.go holds back from Raft the words that do not count yet,
+// and survey.go is for a range whose other voters are gone.
+
+// Members returns the configuration by which this replica counts.
+func (g *Group) Members() *quorum.Config { return g.members }
+
+func (g *Group) recountMembers() { g.members = quorum.New(g.desc(), g.trusted) }
+
+// trusted returns the incarnation whose words count in full, or 0. One stops counting
+// as soon as its replacement is logged: the two may be copies that both still run, and
+// the record may be committed without this replica ever hearing so.
+func (g *Group) trusted(replica uint64) uint64 {
+	applied := g.state.IncarnationOf(replica)
+	for _, c := range g.changes {
+		if logged := c.Record.Of(replica); logged != 0 && logged != applied {
+			return 0
+		}
+	}
+	return applied
+}
+
+// Recorded reports whether this replica has applied the record of its own store's
+// incarnation. It then has all that it may have forgotten.
+func (g *Group) Recorded() bool { return g.members.Full(g.id, g.env.Incarnation) }
+
+// Unrecorded reports whether the replica is a voter that is not Recorded. A learner from
+// before the restart may have become one unawares.
+func (g *Group) Unrecorded() bool { return !g.Recorded() && (g.votes() || g.reloaded) }
+
+// votes reports whether the replica is a voter.
+func (g *Group) votes() bool {
+	c := g.members
+	position := c.Position(g.id)
+	return position >= 0 && c.Voters().Has(position)
+}
+
+// memberStore returns the store of a replica that the descriptor lists, or 0.
+func (g *Group) memberStore(replica uint64) uint64 {
+	c := g.members
+	if i := c.Position(replica); i >= 0 {
+		return c.Members[i].Store
+	}
+	return 0
+}
+
+// reviewIncarnations has the leader compare its log with the stores that it hears.
+func (g *Group) reviewIncarnations() {
+	g.leader.reviewing = true
+	g.owner.Schedule()
+}
+
+// proposeRecord records the incarnations that the log lacks. It cannot wait for the
+// leader to commit an entry first, which may be impossible without it. Call it just
+// before Raft's entries are taken, so that the next call finds this one's in the log.
+func (g *Group) proposeRecord() {
+	g.leader.reviewing = false
+	record := &wire.Incarnations{}
+	for _, m := range g.members.Members {
+		newest := g.state.IncarnationOf(m.Replica)
+		for _, c := range g.changes {
+			if logged := c.Record.Of(m.Replica); logged != 0 {
+				newest = logged
+			}
+		}
+		if heard := g.env.Peers.Incarnation(m.Store); heard != 0 && heard != newest {
+			record.Set(m.Replica, heard)
+		}
+	}
+	if len(record.Members) == 0 {
+		return
+	}
+	if _, ok := g.ProposeChange(&wire.Change{Record: record}); ok {
+		g.HurryNotices()
+	}
+}
+
+// RecordApplied follows the SetState of a record.
+func (g *Group) RecordApplied() {
+	g.saveMeta() // or a restart would not know that it is committed
+	if g.awaited.Store(nil); g.Leads() {
+		g.countQuorum()
+	}
+}

@@ -1,0 +1,213 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+)
+
+// phase says whether the library runs, and if not, why.
+type phase int
+
+const (
+	// A stopped group is about to run, once its log is durable.
+	stopped phase = iota
+	running
+	// An installing group waits for a snapshot or a split to give the replica a new state.
+	installing
+	// A halting group has met an entry that it cannot apply, such as one from a newer version
+	// of Seam. It applies nothing more, and is halted once the round is over.
+	halting
+	// To its range a halted replica is as if its node were down. Skipping the entry would make
+	// it differ from the others, and stopping the store would take every other range with it.
+	// Nothing on disk says so: a node that is started again tries the entry again.
+	halted
+	// A destroyed group never runs again.
+	destroyed
+)
+
+var transitions = map[phase][]phase{
+	stopped:    {running, installing, halted, destroyed},
+	running:    {stopped, halting},
+	installing: {stopped},
+	halting:    {halted},
+	halted:     {destroyed},
+}
+
+func (p phase) String() string {
+	return [...]string{"stopped", "running", "installing", "halting", "halted", "destroyed"}[p]
+}
+
+func (g *Group) become(next phase) {
+	g.assert(slices.Contains(transitions[g.phase], next), "it cannot become "+next.String())
+	g.phase = next
+}
+
+// haltedCheck is how often a halted replica looks whether its range has moved on without it.
+const haltedCheck = 5 * time.Second
+
+// A run is one instance of the library. A snapshot ends it and starts another.
+type run struct {
+	node *raft.RawNode
+	// lead is the leader's replica ID, or 0.
+	lead uint64
+	// leader is set while this replica leads.
+	leader *leader
+	// queue is the committed entries that the library has yet to hear are applied.
+	// The first taken of them are.
+	queue []*raftpb.Entry
+	taken int
+	// kept is the index up to which the leader says that nobody needs the log.
+	kept uint64
+	// strangers are the stores of senders that the descriptor does not list.
+	strangers map[uint64]uint64
+
+	election
+	// candidate is the incarnation whose request for a vote is being answered.
+	candidate uint64
+	survey    *survey
+	stuck     *stuckCommit
+}
+
+// Running reports whether the library runs.
+func (g *Group) Running() bool { return g.run != nil }
+
+// Start sets a group that was created or loaded going, once its log is durable.
+func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.stagger()) }) }
+
+// start begins a run. A campaign follows after the delay, if no leader has spoken.
+func (g *Group) start(campaignDelay time.Duration) {
+	if g.phase == halted {
+		g.stayHalted()
+	}
+	if g.phase != stopped {
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.id, Storage: storage{g.log, g}, Applied: g.applied.Index, Logger: raftLogger{},
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		ElectionTick: 2, HeartbeatTick: 1,
+		MaxSizePerMsg: 512 << 10, MaxCommittedSizePerReady: 1 << 20, MaxUncommittedEntriesSize: 16 << 20,
+		MaxInflightMsgs: 1024, MaxInflightBytes: 4 << 20,
+	})
+	g.assert(err == nil, "it refused its configuration")
+	g.become(running)
+	g.run = &run{node: node}
+	g.campaignAt = g.clock.Now() + campaignDelay
+	g.promised.Store(g.meta.Term)
+	g.committed.Store(g.meta.Commit)
+	g.owner.Publish()
+	early := g.early
+	g.early = nil
+	for _, m := range early {
+		g.Step(m.from, m.Message)
+	}
+	g.owner.Started()
+	g.owner.Schedule()
+}
+
+// stop ends the run. Whatever Raft has promised is in the log batch by then.
+func (g *Group) stop() {
+	if g.run == nil {
+		return
+	}
+	g.Advance()
+	if g.run = nil; g.phase == halting {
+		g.become(halted)
+	} else {
+		g.become(stopped)
+	}
+}
+
+// abdicate has a leader start over as a follower that knows the log to be committed
+// up to an index, and campaign for a new term.
+func (g *Group) abdicate(committed uint64) {
+	g.stop()
+	g.meta.Commit = max(g.meta.Commit, committed)
+	g.committed.Store(g.meta.Commit)
+	g.saveMeta()
+	g.owner.Publish()
+	g.host.AfterLog(func() { g.start(0) })
+}
+
+// Halt is for an entry that cannot be applied.
+func (g *Group) Halt(index uint64, why error) {
+	switch g.phase {
+	case halting, halted:
+		return
+	case running:
+		g.become(halting)
+	default:
+		g.become(halted)
+	}
+	g.haltedBy = fmt.Sprintf("entry %d: %v", index, why)
+	g.logger().Error("this replica cannot apply an entry, and has stopped; upgrade the node, or remove it", "entry", index, "err", why)
+	g.host.Post(func() {
+		if g.phase == halting {
+			g.stop()
+			g.stayHalted()
+		}
+	})
+}
+
+// Halted says why the replica will apply nothing more, or "".
+func (g *Group) Halted() string { return g.haltedBy }
+
+// stayHalted takes the place of running.
+func (g *Group) stayHalted() {
+	g.saveMeta() // so that a restart gets as far
+	g.log.Release(g.log.LastIndex())
+	g.owner.Halted()
+	g.clock.WakeIn(haltedCheck)
+}
+
+// Destroy ends the group for good. It vouches for no leader from now on.
+func (g *Group) Destroy() {
+	g.stop()
+	g.become(destroyed)
+	g.early = nil
+	g.promised.Store(noPromise)
+}
+
+// Tick does whatever is due, and reports whether it did so as the leader.
+func (g *Group) Tick() (leading bool) {
+	if g.run != nil {
+		g.tickSurvey()
+	}
+	switch {
+	case g.haltedBy != "":
+		g.owner.CollectIfObsolete()
+		g.clock.WakeIn(haltedCheck)
+	case g.run == nil:
+	case g.leader != nil:
+		g.tickFollowers()
+		return true
+	default:
+		g.tickElection()
+	}
+	return false
+}
+
+// PeerChanged takes a change in a store's health, and reports whether it calls for a Tick.
+func (g *Group) PeerChanged(c peers.Change) bool {
+	switch member := g.desc().OnStore(c.Store) != nil; {
+	case g.run == nil, g.leader != nil && !member:
+		return false
+	case g.leader != nil:
+		g.followerChanged(c)
+	case g.lead == 0:
+		if c.Health != peers.Silent && member {
+			g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
+		}
+	case g.storeOf(g.lead) != c.Store:
+		return false
+	case c.Restarted:
+		g.forgetLeader()
+	}
+	return true
+}

@@ -1,0 +1,191 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	// voterGrace is how long a voter that lacks the log gets to apply a split or a
+	// freeze by itself, before it is sent a snapshot.
+	voterGrace = 150 * time.Millisecond
+	// splitGrace is how long it waits for a range that is over the budget to split.
+	splitGrace = 10 * time.Second
+	// The log is held for a snapshot in flight, and a little after (R17). Beyond
+	// holdInFlight, that is only while the logs are within log.max-bytes.
+	holdInFlight = 5 * time.Minute
+	holdAfter    = 2 * time.Second
+	// hopelessAfter is how many snapshots may fail before offering more is no progress.
+	hopelessAfter = 2
+)
+
+// catchUp is a follower's need of a snapshot.
+type catchUp struct {
+	// neededAt is when it turned out to lack entries that are truncated, or 0.
+	neededAt time.Duration
+	// stuck is the index of a Commit that it cannot admit, or 0 (R8).
+	stuck      uint64
+	stuckSince time.Duration
+	// offered is set from OfferSnapshot until SnapshotEnded.
+	offered bool
+	// failures counts the snapshots in a row that were not installed.
+	failures  int
+	hold      uint64
+	holdUntil time.Duration
+}
+
+// needsSnapshotSince returns 0 for a follower that the log can serve.
+func (g *Group) needsSnapshotSince(f *follower) time.Duration {
+	switch {
+	case !g.owner.MaySendSnapshot(f.replica):
+		return 0
+	case f.neededAt != 0:
+		return f.neededAt
+	case f.stuck != 0 && f.stuck <= g.applied.Index:
+		return f.stuckSince
+	}
+	return 0
+}
+
+func (g *Group) considerSnapshot(f *follower) {
+	if f.offered || f.neededAt == 0 && f.stuck == 0 {
+		return
+	}
+	since := g.needsSnapshotSince(f)
+	if since != 0 && g.owner.SplitsFirst() && g.clock.Now() < since+splitGrace {
+		return
+	}
+	if since != 0 && (g.desc().Replica(f.replica).Learner || g.clock.Now() >= since+voterGrace) {
+		f.offered = true
+		g.owner.OfferSnapshot(f.store)
+	}
+}
+
+func (g *Group) followerOn(store uint64) *follower {
+	if !g.Leads() {
+		return nil
+	}
+	return g.leader.follower(g.desc().OnStore(store).GetReplica())
+}
+
+// logTooShort reports whether the next entry for a follower has been truncated.
+func (g *Group) logTooShort(f *follower) (short bool) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		short = short || id == f.replica && p.Next < g.log.FirstIndex()
+	})
+	return short
+}
+
+// probeLogStart asks whether a follower can do without a snapshot after all, as
+// it can once it has applied a split. Raft would not ask again.
+func (g *Group) probeLogStart(f *follower) {
+	index := g.log.FirstIndex() - 1
+	term, _ := g.log.Term(index) // a log always knows this one
+	g.send(&wire.Message{Type: uint32(raftpb.MsgApp), To: f.replica, Term: g.meta.Term, Index: index, LogTerm: term})
+}
+
+// BeginSending returns Raft's part of the header of a snapshot that was offered, or nil if
+// the follower no longer needs one. It holds the log for the snapshot of the applied state.
+func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
+	f := g.followerOn(store)
+	if f == nil || !f.offered || g.needsSnapshotSince(f) == 0 {
+		return nil
+	}
+	f.hold, f.holdUntil = g.applied.Index, g.clock.Now()+holdInFlight
+	return &wire.SnapshotHeader{From: g.id, To: f.replica, Term: g.meta.Term, Pressing: f.pressed}
+}
+
+// SnapshotEnded follows every OfferSnapshot. Whatever the outcome, a heartbeat finds out what
+// the follower needs now.
+func (g *Group) SnapshotEnded(store uint64, installed bool) {
+	f := g.followerOn(store)
+	if f == nil {
+		return
+	}
+	now := g.clock.Now()
+	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
+	if f.failures++; installed {
+		f.holdUntil, f.advancedAt, f.failures = now+holdAfter, now, 0
+		g.heartbeat(f.replica)
+	}
+	if installed || f.failures >= hopelessAfter {
+		g.owner.SnapshotSettled(installed)
+	}
+	g.watchFollowers()
+}
+
+// WantsSnapshot says why the replica should not install a snapshot, or nil. It
+// makes every check that Raft would, so Raft never gets to ignore one (R14).
+func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
+	g.Advance()
+	at := &wire.Position{Index: h.Progress.Index, Term: h.Progress.Term}
+	switch {
+	case h.To != g.id:
+		return errors.New("it is for another replica")
+	case g.haltedBy != "":
+		return errors.New("the replica has halted")
+	case g.run == nil:
+		return fmt.Errorf("the replica is %s, and not running", g.phase)
+	case h.Term < g.meta.Term || h.Term == g.meta.Term && g.Leads():
+		return errors.New("its sender no longer leads")
+	case !g.env.TakesData(h.Pressing):
+		return errors.New("the disk is full")
+	case g.holds(at):
+		g.LearnCommitted(at)
+		return errors.New("the log already reaches that far")
+	}
+	g.noteLag()
+	for _, split := range h.RangeState.Splits {
+		if split.At.GetIndex() > g.applied.Index && g.holds(split.At) {
+			// This store may be one of the few that can give the right half its state (R12).
+			g.LearnCommitted(split.At)
+			return errors.New("a split in the log must be applied first")
+		}
+	}
+	return nil
+}
+
+// BeginInstall stops the group, whose replica is being given a whole new state as of a
+// position, by a leader of that term or by a split. It keeps a later term, and its vote (R11).
+func (g *Group) BeginInstall(at rangestate.Position, term uint64) {
+	g.stop()
+	g.become(installing)
+	g.raiseTerm(term)
+	g.applied = at
+}
+
+// FinishInstall is for when that state is durable. Only now may the old log go, and with it the
+// pins that it held (R18). Once the log is durable too, Resume follows.
+func (g *Group) FinishInstall() {
+	g.durable, g.changes = g.applied.Index, nil
+	g.recountMembers()
+	g.alignLog()
+}
+
+// Resume runs the group again. A campaign follows after the delay, if no leader has spoken.
+func (g *Group) Resume(campaignDelay time.Duration) {
+	g.become(stopped)
+	g.start(campaignDelay)
+}
+
+// FindLeader asks the other members for a heartbeat, unless the replica has a leader.
+func (g *Group) FindLeader() {
+	if g.run != nil && g.lead == 0 {
+		g.pokeMembers()
+	}
+}
+
+// AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
+func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
+	if g.run != nil && g.meta.Term == h.Term {
+		g.send(&wire.Message{Type: uint32(raftpb.MsgAppResp), To: h.From, Term: h.Term, Index: h.Progress.Index})
+	}
+}

@@ -1,0 +1,373 @@
+// Package readindex confirms current reads.
+//
+// A current read is answered only after a majority has said, since the read was
+// done, that it has voted for no later leader (R2). That is Raft's ReadIndex,
+// except that one message asks a peer about the reads of many ranges, and is
+// answered from atomics, so neither end involves a worker. Only words that count in
+// full confirm a read (R19): a restored disk has forgotten whom it voted for.
+//
+// Reads gather while a peer has a round to answer. So rounds grow with the load,
+// and a slow peer is not asked about reads that another has confirmed meanwhile.
+// One prompt voter is enough for a read, so the others are asked less often.
+package readindex
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	// confirmTimeout is when the reads of an unanswered round are refused, but for any slack.
+	confirmTimeout = 500 * time.Millisecond
+	// GatherFor is the longest that one round holds back the next, while reads come.
+	GatherFor = time.Millisecond
+	// OverdueAfter is how long a voter may leave a round unanswered, and still be prompt.
+	OverdueAfter = 500 * time.Microsecond
+	// ChaseEvery is how often the reads that have gathered are asked about, if no others come.
+	ChaseEvery = 3 * time.Millisecond
+	// Responses of up to smallResponse bytes are bounded by the number of requests.
+	smallResponse = 512
+)
+
+// Host is the store.
+type Host interface {
+	Mono() time.Duration
+	Send(*wire.Batch)
+	// Wake asks for Chase. Doubt has a replica find out whether it still leads.
+	Wake()
+	Doubt(*replica.Replica)
+}
+
+// Confirmer is safe for concurrent use.
+type Confirmer struct {
+	env  *storeenv.Env
+	host Host
+
+	mu        sync.Mutex
+	lastRound uint64
+	rounds    map[uint64]round
+	voters    map[uint64]*voter
+	// chaseAt is 0 only while no voter has reads gathered.
+	chaseAt time.Duration
+
+	// held is the size of the larger responses that await confirmation.
+	held  atomic.Int64
+	limit int64
+}
+
+// New returns a Confirmer whose rounds are numbered after firstRound.
+func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
+	return &Confirmer{
+		env: env, host: host, lastRound: firstRound, rounds: map[uint64]round{}, voters: map[uint64]*voter{},
+		limit: max(env.Settings.NodeMemory/32, 16<<20),
+	}
+}
+
+// Read is one that needs some more voters to vouch for it.
+type Read struct {
+	replica.Reading
+	vouched, unanswered quorum.Set
+	settled             bool
+	held                int64 // its share of the confirmer's
+}
+
+// voter is another store, and the reads that it is yet to be asked about.
+type voter struct {
+	store    uint64
+	gathered []*Read
+	// needed is set if some of them are counting on it.
+	needed bool
+	// round is its latest, until that is answered, and owesSince is when the first
+	// since its last answer began.
+	round              uint64
+	askedAt, owesSince time.Duration
+	wonAt              time.Duration
+}
+
+func (v *voter) prompt(now time.Duration) bool { return v.round == 0 || now < v.owesSince+OverdueAfter }
+
+type round struct {
+	store uint64
+	at    time.Duration
+	reads []*Read
+}
+
+// Hold counts a read's response until it is settled, unless the limit has been reached.
+func (c *Confirmer) Hold(reading replica.Reading) (Read, bool) {
+	size := int64(reading.Response.SizeVT())
+	switch {
+	case size <= smallResponse:
+		size = 0
+	case c.held.Add(size)-size >= c.limit:
+		c.held.Add(-size)
+		return Read{}, false
+	}
+	return Read{Reading: reading, held: size}, true
+}
+
+func (c *Confirmer) release(read *Read) {
+	if read.held > 0 {
+		c.held.Add(-read.held)
+	}
+}
+
+// Confirm answers the reads once they are confirmed. It keeps the slice.
+func (c *Confirmer) Confirm(reads []Read) {
+	if len(reads) == 0 {
+		return
+	}
+	now := c.host.Mono()
+	var few [4]*voter
+	asked := few[:0]
+	var out outcome
+	c.mu.Lock()
+	for i := range reads {
+		read := &reads[i]
+		var own [4]*voter
+		voters := own[:0]
+		members := read.View.Members
+		for position, m := range members.Members {
+			if !members.Voters().Has(position) || m.Incarnation == 0 {
+				continue
+			}
+			if m.Store == c.env.Store { // it passed the gate, so its own word counts in full
+				read.vouched = quorum.At(position)
+				continue
+			}
+			read.unanswered |= quorum.At(position)
+			at := slices.IndexFunc(asked, func(v *voter) bool { return v.store == m.Store })
+			if at < 0 {
+				at, asked = len(asked), append(asked, c.voter(m.Store))
+			}
+			voters = append(voters, asked[at])
+		}
+		if out.settle(read); !read.settled {
+			read.enlist(voters, now)
+		}
+	}
+	wake := false
+	for _, v := range asked {
+		if c.ask(v, now, &out); len(v.gathered) > 0 && c.chaseAt == 0 {
+			c.chaseAt, wake = now+ChaseEvery, true
+		}
+	}
+	c.mu.Unlock()
+	if c.carryOut(&out); wake {
+		c.host.Wake()
+	}
+}
+
+// enlist gives the read to all its other voters, and counts on as few as it needs:
+// the prompt ones that were last the first to confirm a read, or else on all.
+func (read *Read) enlist(voters []*voter, now time.Duration) {
+	lacking := read.View.Members.Voters().Len() / 2
+	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
+	for _, v := range voters {
+		if v.gathered = append(v.gathered, read); lacking > 0 && v.prompt(now) {
+			v.needed = true
+			lacking--
+		}
+	}
+	for _, v := range voters {
+		v.needed = v.needed || lacking > 0
+	}
+}
+
+func (c *Confirmer) voter(store uint64) *voter {
+	v := c.voters[store]
+	if v == nil {
+		v = &voter{store: store}
+		c.voters[store] = v
+	}
+	return v
+}
+
+// outcome is what is left to do once the confirmer is unlocked.
+type outcome struct {
+	questions          []*wire.Batch
+	confirmed, refused []*Read
+}
+
+// ask begins a round for what has gathered, unless it is too soon.
+func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
+	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor {
+		return
+	}
+	reads := slices.DeleteFunc(v.gathered, func(read *Read) bool { return read.settled })
+	if v.gathered, v.needed = reads, false; len(reads) == 0 {
+		return
+	}
+	if v.round == 0 {
+		v.owesSince = now
+	}
+	claims := make([]uint64, 0, 3*len(reads))
+	for _, read := range reads {
+		members := read.View.Members
+		claims = append(claims, read.Replica.RangeID(), members.Members[members.OnStore(v.store)].Replica, read.View.Term)
+	}
+	c.lastRound++
+	c.rounds[c.lastRound] = round{v.store, now, reads}
+	v.gathered, v.round, v.askedAt = make([]*Read, 0, len(reads)), c.lastRound, now
+	out.questions = append(out.questions, &wire.Batch{To: v.store, Confirm: &wire.Confirm{Round: v.round, Claims: claims}})
+}
+
+// TakeAnswer takes a peer's answer to a round.
+func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.Confirmed) {
+	now, denied := c.host.Mono(), answer.Denied
+	var out outcome
+	c.mu.Lock()
+	if rd := c.rounds[answer.Round]; rd.store == from.Store {
+		delete(c.rounds, answer.Round)
+		out.confirmed = rd.reads[:0]
+		allCounted := true
+		for position, read := range rd.reads {
+			word := from
+			if len(denied) > 0 && int(denied[0]) == position {
+				denied, word.Incarnation = denied[1:], 0
+			}
+			allCounted = out.count(read, word) && allCounted
+		}
+		v := c.voter(from.Store)
+		if v.owesSince = rd.at; v.round == answer.Round {
+			v.round = 0
+		}
+		if len(out.confirmed) > 0 {
+			v.wonAt = now
+		}
+		if c.ask(v, now, &out); !allCounted {
+			c.askAll(now, &out)
+		}
+	}
+	c.mu.Unlock()
+	c.carryOut(&out)
+}
+
+// askAll turns to every voter that has reads waiting, and forgets those long unused.
+func (c *Confirmer) askAll(now time.Duration, out *outcome) {
+	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+		v := c.voters[store]
+		v.needed = true
+		if c.ask(v, now, out); now >= v.askedAt+confirmTimeout {
+			delete(c.voters, store)
+		}
+	}
+}
+
+// count takes one voter's word on a read, which has no incarnation if it is a refusal.
+// It reports false if the read needed the word, and it did not count.
+func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
+	if read.settled {
+		return true
+	}
+	members := read.View.Members
+	position := members.OnStore(word.Store)
+	full := members.Members[position].Incarnation == word.Incarnation
+	if read.unanswered &^= quorum.At(position); full {
+		read.vouched |= quorum.At(position)
+	}
+	out.settle(read)
+	return full
+}
+
+func (out *outcome) settle(read *Read) {
+	switch members := read.View.Members; {
+	case members.Majority(read.vouched):
+		read.settled, out.confirmed = true, append(out.confirmed, read)
+	case !members.Majority(read.vouched | read.unanswered):
+		read.settled, out.refused = true, append(out.refused, read)
+	}
+}
+
+// giveUp takes one voter's silence on some reads.
+func (out *outcome) giveUp(store uint64, reads []*Read) {
+	for _, read := range reads {
+		out.count(read, raftgroup.Sender{Store: store})
+	}
+}
+
+// carryOut lets go of each response, since a round that nobody answers keeps its reads.
+func (c *Confirmer) carryOut(out *outcome) {
+	for _, b := range out.questions {
+		c.host.Send(b)
+	}
+	for _, read := range out.confirmed {
+		c.release(read)
+		read.Call.Respond(read.Response)
+		read.Reading = replica.Reading{}
+	}
+	for _, read := range out.refused {
+		r := read.Replica
+		c.release(read)
+		c.env.Counters.Refused.Add(1)
+		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
+		read.Reading = replica.Reading{}
+		c.host.Doubt(r)
+	}
+}
+
+// Expire gives up on old rounds, and asks about the reads that one held back.
+func (c *Confirmer) Expire(now time.Duration) {
+	var out outcome
+	c.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
+		if rd := c.rounds[id]; now >= rd.at+confirmTimeout+c.env.Peers.Slack(rd.store) {
+			delete(c.rounds, id)
+			out.giveUp(rd.store, rd.reads)
+		}
+	}
+	c.askAll(now, &out)
+	c.mu.Unlock()
+	c.carryOut(&out)
+}
+
+// Chase asks about the reads that count on a voter that may have stalled, since
+// no later read may come to do so. It returns the earlier of next and its own next time.
+func (c *Confirmer) Chase(now, next time.Duration) time.Duration {
+	var out outcome
+	c.mu.Lock()
+	if c.chaseAt != 0 && now >= c.chaseAt {
+		c.chaseAt = 0
+		for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+			v := c.voters[store]
+			if c.ask(v, now, &out); len(v.gathered) > 0 {
+				c.chaseAt = now + ChaseEvery
+			}
+		}
+	}
+	if c.chaseAt != 0 {
+		next = min(next, c.chaseAt)
+	}
+	c.mu.Unlock()
+	c.carryOut(&out)
+	return next
+}
+
+// Abandon refuses every read that awaits confirmation.
+func (c *Confirmer) Abandon() {
+	var out outcome
+	c.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
+		out.giveUp(c.rounds[id].store, c.rounds[id].reads)
+	}
+	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
+		out.giveUp(store, c.voters[store].gathered)
+	}
+	clear(c.rounds)
+	clear(c.voters)
+	c.mu.Unlock()
+	c.carryOut(&out)
+}
+
+// Held returns the bytes of the larger responses that await confirmation, and their limit.
+func (c *Confirmer) Held() (bytes, limit int64) { return c.held.Load(), c.limit }

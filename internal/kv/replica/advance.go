@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A read that cannot pass the gate waits here. If the closed timestamp is too early for it,
+// the leader appends an empty entry that raises it (R1).
+
+func (q *requests) handleCurrentRead(c Call) {
+	r := q.replica
+	if c.ofRange != r.rangeID || c.term != r.raft.Term() {
+		c.ofRange, c.term, c.index = r.rangeID, r.raft.Term(), r.raft.Committed()
+	}
+	now := c.arrival(r.env.Peers.Now())
+	if _, ok := r.timestampFor(r.View(), c.Request.Read, c.index, now); ok {
+		r.host.Resubmit(c)
+		return
+	}
+	if oldest := r.oldestCurrent(now); r.data.Closed < oldest {
+		q.advanceTo(oldest)
+	}
+	q.park(c, "the leader is behind in applying its log")
+}
+
+func (q *requests) handleFollowerRead(c Call) {
+	r := q.replica
+	read, now := c.Request.Read, r.env.Peers.Now()
+	_, ready := r.timestampFor(r.View(), read, 0, now)
+	if _, hopeless := r.check(r.View(), read, now); ready || hopeless != "" {
+		r.host.Resubmit(c)
+		return
+	}
+	need := read.Timestamp
+	if read.Mode == seampb.Read_RECENT {
+		need = max(now-recentAge/2, r.data.Closed+1)
+	}
+	q.seekAdvance(need)
+	q.park(c, "this replica has not reached the timestamp")
+}
+
+// seekAdvance sets about raising the closed timestamp.
+func (q *requests) seekAdvance(to int64) {
+	switch r := q.replica; {
+	case !r.raft.HasLeader() || r.state != Live:
+	case r.raft.Leads():
+		q.advanceTo(to)
+	case q.advanceAsked <= r.data.Closed || r.host.Now() >= q.advanceAskedAt+followerTimeout:
+		q.advanceAsked, q.advanceAskedAt = to, r.host.Now()
+		r.raft.AskToAdvance(to)
+	case to > q.advanceAsked:
+		r.clock.WakeAt(q.advanceAskedAt + followerTimeout)
+	}
+}
+
+// advanceTo makes sure that an entry will raise the closed timestamp that far, and that
+// the followers hear promptly when it has. Nobody's word raises it past the clock's limit.
+func (q *requests) advanceTo(to int64) {
+	r := q.replica
+	l, now := r.leading, r.env.Peers.Now()
+	if r.state != Live {
+		return
+	}
+	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
+		r.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
+		return
+	}
+	// An entry comes to nothing if a split or a Freeze gets in before it, so only
+	// one that is yet to be applied can be counted on.
+	coming := to <= l.newestProposed && r.raft.Applied().Index < l.newestIndex
+	if to > r.data.Closed && !coming {
+		q.proposeWrites(&wire.Writes{Proposed: max(now, to)})
+	}
+	r.raft.HurryNotices()
+}

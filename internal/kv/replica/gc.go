@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// gcStepKeys bounds one step of a collection.
+const gcStepKeys = 2048
+
+// A range that has span deletes all day is being counted for one part in
+// recountShare of the time, and at least once in longestRecountPause.
+const (
+	recountShare        = 20
+	longestRecountPause = 10 * time.Second
+)
+
+// collector removes from a replica's disk what its GC thresholds have made unreadable. Each
+// replica does so at its own pace. A collection also counts the range, after a split or a span delete.
+type collector struct {
+	replica *Replica
+	queued  bool
+	// counting is set while a collection has taken over data.SizeStale.
+	counting bool
+	// collectedTo is the GC threshold of the last whole collection.
+	collectedTo int64
+	// recountAt is when a span delete may next cause one.
+	recountAt time.Duration
+}
+
+func (c *collector) sizeStale() bool { return c.replica.data.SizeStale || c.counting }
+
+// consider queues a collection if there is something to count or to remove.
+func (c *collector) consider() {
+	r := c.replica
+	d := &r.data
+	if c.queued || !r.state.HasData() {
+		return
+	}
+	since := d.OldestGarbage()
+	expired := since != 0 && since <= d.GCThreshold && c.collectedTo < d.GCThreshold || d.HasExpiredRequests()
+	urgency := Idle
+	switch {
+	case d.Divided, d.SizeStale && r.clock.Due(c.recountAt):
+		urgency = Urgent
+	case !expired:
+		return
+	case d.Vacant():
+		urgency = Urgent // it takes no time
+	case d.WorthReclaiming(d.GCThreshold), d.DatedBytes > controller.RequestLimit(r.env.Settings):
+		urgency = Reclaiming
+	}
+	c.queued = true
+	r.host.Background(urgency, c.start)
+}
+
+// vacate clears a range in which all is garbage, without visiting its keys. The
+// collection that follows finds nothing, and puts the sizes right.
+func (c *collector) vacate() error {
+	r := c.replica
+	if !r.state.HasData() || !r.data.Vacant() {
+		return nil
+	}
+	b := r.env.Engine.NewBatch()
+	if err := b.Clear(r.desc().Span()); err != nil {
+		return err
+	}
+	return b.Commit()
+}
+
+func (c *collector) start() Job {
+	r := c.replica
+	if err := c.vacate(); err != nil {
+		r.host.Fail(err)
+		return nil
+	}
+	data, ok := r.pin()
+	if !ok {
+		c.queued = false
+		return nil
+	}
+	d := &r.data
+	c.counting, d.SizeStale = d.SizeStale, false
+	return &gcJob{
+		View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d,
+		options: mvcc.GCOptions{
+			Closed: d.Closed, GCThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, DatedThreshold: d.DatedThreshold, MaxKeys: gcStepKeys,
+		},
+	}
+}
+
+type gcJob struct {
+	*mvcc.View
+	replica *Replica
+	options mvcc.GCOptions
+	// These are as they were when the data was pinned.
+	epoch  uint64
+	began  time.Duration
+	before eval.State
+}
+
+func (j *gcJob) Step() (bool, error) {
+	r := j.replica
+	garbage, done, err := j.FindGarbage(j.options)
+	if err != nil {
+		return true, err
+	}
+	current, err := r.gate.whileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage) })
+	if err != nil || current && !done {
+		return err != nil, err
+	}
+	tally := j.Tally()
+	r.host.Post(func() { r.gc.finish(j, tally) })
+	return true, nil
+}
+
+// finish takes the collection's counts, plus whatever was written meanwhile.
+func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
+	r := c.replica
+	d := &r.data
+	counting := c.counting
+	c.queued, c.counting = false, false
+	if r.View().epoch != j.epoch {
+		d.SizeStale = d.SizeStale || counting
+		c.consider()
+		return
+	}
+	d.Recount(tally, &j.before)
+	c.recountAt = r.host.Now() + min(recountShare*(r.host.Now()-j.began), longestRecountPause)
+	d.Tombstones, c.collectedTo = d.Tombstones.DropThrough(j.options.GCThreshold), j.options.GCThreshold
+
+	b := r.env.Engine.NewBatch()
+	r.saveProgress(b)
+	r.spanDeletes.update(b, r.rangeID, d.Tombstones)
+	if err := b.Commit(); err != nil {
+		r.host.Fail(err)
+		return
+	}
+	r.publish()
+	r.meter.Weigh(r.host.Now(), d.LiveBytes, r.env.Settings)
+	c.consider()
+	if r.raft.Serving() {
+		r.leading.ReconcileNow()
+	}
+}

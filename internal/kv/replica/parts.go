@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// forRaft is the replica as raftgroup.Owner, which documents the methods.
+type forRaft struct{ r *Replica }
+
+func (o forRaft) Schedule()                      { o.r.host.Schedule(o.r) }
+func (o forRaft) Publish()                       { o.r.publish() }
+func (o forRaft) Route() *seampb.Route           { return o.r.View().Route() }
+func (o forRaft) AdvanceTo(timestamp int64)      { o.r.requests.advanceTo(timestamp) }
+func (o forRaft) CollectIfObsolete()             { o.r.collectIfObsolete() }
+func (o forRaft) SplitsFirst() bool              { return o.r.leading.SplitsFirst() }
+func (o forRaft) OfferSnapshot(store uint64)     { o.r.host.OfferSnapshot(o.r, store) }
+func (o forRaft) SnapshotSettled(installed bool) { o.r.leading.SnapshotSettled(installed) }
+
+func (o forRaft) QuietFor() time.Duration {
+	return o.r.env.Pacing.QuietFor(o.r.env.Cluster(), o.r.host)
+}
+
+func (o forRaft) Started() {
+	o.r.gc.consider()
+	o.r.tick()
+}
+
+func (o forRaft) Halted() {
+	o.r.publish()
+	o.r.requests.release()
+}
+
+func (o forRaft) Elected() {
+	r := o.r
+	r.leading = &leadership{Controller: controller.New(controller.Config{
+		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Group: &r.raft, Range: forController{r}, Meter: &r.meter,
+	})}
+}
+
+func (o forRaft) RoleChanged() {
+	if !o.r.raft.Leads() {
+		o.r.leading = nil
+	}
+	o.r.requests.startOver()
+}
+
+func (o forRaft) ProposeWaiting() {
+	if q := &o.r.requests; len(q.writes) > 0 && !q.fenced() {
+		q.proposeWaitingWrites()
+	}
+}
+
+func (o forRaft) RightFrozen(a *wire.Attempt) bool { return o.r.frozenRight(a) != nil }
+
+func (o forRaft) FreezeCommitted(f *wire.Freeze) {
+	if right := o.r.host.Local(f.Attempt.GetRight()); right != nil {
+		right.host.Post(func() { right.raft.LearnCommitted(f.At) })
+	}
+}
+
+func (o forRaft) MaySendSnapshot(replica uint64) bool {
+	return o.r.splitSettled() && o.r.leading.MayOverwrite(replica)
+}
+
+// forController is the replica as controller.Range, which documents the methods.
+type forController struct{ r *Replica }
+
+func (c forController) State() rangestate.State { return c.r.rangeState }
+func (c forController) Route() *seampb.Route    { return c.r.View().Route() }
+func (c forController) Data() *eval.State       { return &c.r.data }
+func (c forController) SizeStale() bool         { return c.r.gc.sizeStale() }
+func (c forController) SplitsAsked() [][]byte   { return c.r.requests.splitsAsked() }
+func (c forController) RetryCalls()             { c.r.requests.unpark() }
+func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
+
+func (c forController) FlushWrites() {
+	c.r.leading.fences = fences{}
+	c.r.requests.proposeWaitingWrites()
+}
+
+func (c forController) FrozenRight(a *wire.Attempt) *wire.Commit {
+	if v := c.r.frozenRight(a); v != nil {
+		return &wire.Commit{Freeze: v.RangeState.Frozen, Right: v.RangeState.Range, Closed: v.Closed}
+	}
+	return nil
+}
+
+func (c forController) HasCommitted(rangeID uint64) bool {
+	other := c.r.host.Local(rangeID)
+	return other != nil && other.View().Applied > rangestate.Origin.Index
+}
+
+func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split, uint64)) {
+	c.r.host.Background(Urgent, func() Job { return c.r.startSplitSearch(halveLive(), report) })
+}

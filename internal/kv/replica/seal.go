@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A current scan of several ranges needs an instant at which all of them stood still
+// (R23). Its caller notes each one's closed timestamp, and then has each sealed: an empty entry
+// raises the closed timestamp to the scan's timestamp, and applying it shows whether any write came
+// between. So the proof is the order of the log, whoever leads and whatever has split
+// or merged. A fence (fence.go) only makes it likely that no write did come.
+
+// sealed reports whether a step is a seal with no fence to lift, nothing to raise and
+// plainly no write to find. It is then a current read like any other.
+func (v *View) sealed(read *seampb.Read) bool {
+	fix := read.Fix
+	return fix.Step == seampb.Fix_SEAL && fix.Fence == 0 && fix.Since == v.Closed && read.Timestamp <= v.Closed
+}
+
+func (q *requests) handleFix(c Call) {
+	switch c.Request.Read.Fix.Step {
+	case seampb.Fix_LOOK:
+		q.handleLook(c)
+	case seampb.Fix_FENCE:
+		q.handleFence(c)
+	case seampb.Fix_SEAL:
+		q.handleSeal(c)
+	}
+}
+
+// handleLook needs no majority to confirm it: if it is out of date, the seal fails.
+func (q *requests) handleLook(c Call) {
+	r := q.replica
+	f := &r.leading.fences
+	if oldest := r.oldestCurrent(c.arrival(r.env.Peers.Now())); r.data.Closed < oldest {
+		q.advanceTo(oldest)
+		q.park(c, "the leader is behind in applying its log")
+	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
+		q.park(c, "another scan has fenced it")
+	} else {
+		c.Respond(q.bounded(c, &seampb.Response{Written: r.written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
+	}
+}
+
+func (q *requests) handleFence(c Call) {
+	fix := c.Request.Read.Fix
+	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
+	switch {
+	case !q.replica.leading.fences.put(fix.Fence, c.since, time.Duration(fix.Hold), q.replica.host.Now()):
+		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
+	case slices.ContainsFunc(q.proposed, writes):
+		q.park(c, "its writes are slow to commit")
+	default:
+		c.Respond(q.bounded(c, &seampb.Response{}))
+	}
+}
+
+// handleSeal lets the writes go at once, since they enter the log behind the seal. If
+// none is waiting it may put off its entry, so that a wide scan's thousands of entries
+// do not delay the lifting of its other fences.
+func (q *requests) handleSeal(c Call) {
+	r := q.replica
+	read, f := c.Request.Read, &r.leading.fences
+	f.lift(read.Fix.Fence)
+	if len(q.writes) == 0 && !r.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
+		f.sealParked = true
+		q.park(c, "its seal was put off")
+		return
+	}
+	r.host.Schedule(r)
+	if read.Timestamp > max(r.env.Peers.Limit(), r.data.Closed) {
+		r.clock.WakeIn(followerTimeout)
+		q.park(c, "the timestamp is ahead of the clock")
+		return
+	}
+	entry := &wire.Writes{Proposed: read.Timestamp}
+	index, ok := q.proposeWrites(entry)
+	if !ok {
+		q.refuse(c, seampb.Error_OVERLOADED, "the log cannot take an entry now")
+		return
+	}
+	q.await(index, entry, []Call{c})
+}
+
+// fenced reports whether the leader's writes must wait, and sets the timer for them.
+func (q *requests) fenced() bool {
+	r := q.replica
+	f := &r.leading.fences
+	if f.sealParked {
+		f.sealParked = false
+		q.unpark()
+	}
+	until := f.holdUntil(r.host.Now())
+	if until != 0 {
+		r.clock.WakeAt(until)
+	}
+	return until != 0
+}
+
+// bounded adds to a response the range's timestamp, and how far the range reaches.
+func (q *requests) bounded(c Call, response *seampb.Response) *seampb.Response {
+	_ = eval.Scan(nil, q.replica.desc().Span(), q.replica.data.Closed, c.Request.Read, response) // it reads no data
+	return response
+}

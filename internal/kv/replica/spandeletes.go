@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// spanDeleteRecords keeps a replica's span deletes in the engine. Each has a record
+// of its own, so that one more costs the same however many there are.
+type spanDeleteRecords struct{ saved mvcc.Tombstones }
+
+func (t *spanDeleteRecords) load(env *Env, rangeID uint64) error {
+	return env.readRecord(spanDeleteRecord, rangeID, func(value []byte) error {
+		one, err := mvcc.DecodeTombstones(value)
+		t.saved = t.saved.Join(one)
+		return err
+	})
+}
+
+// update takes a set that differs from the saved one only in having newer
+// tombstones, or in lacking the oldest.
+func (t *spanDeleteRecords) update(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+	dropped := int64(math.MaxInt64)
+	if now.Len() > 0 {
+		dropped = now.Oldest() - 1
+	}
+	key := func(name []byte) []byte { return append(recordKey(spanDeleteRecord, rangeID), name...) }
+	t.saved.EncodeEach(0, dropped, func(name, _ []byte) { w.DeleteMeta(key(name)) })
+	now.EncodeEach(t.saved.Newest(), math.MaxInt64, func(name, data []byte) { w.SetMeta(key(name), data) })
+	t.saved = now
+}
+
+// replace takes any set.
+func (t *spanDeleteRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+	t.update(w, rangeID, mvcc.Tombstones{})
+	t.update(w, rangeID, now)
+}
+
+// tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
+func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
+	const each = 512 // besides its keys
+	return t.Bytes()+each*int64(t.Len()) >= max(nodeMemory/16, 8<<20)
+}

@@ -1,0 +1,67 @@
+// Package storeenv is what the parts of all the replicas on one store have in common:
+// who the store is, what it knows of the others, and how much room its disk has.
+package storeenv
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// ErrCorrupt means that a store's records or logs contradict each other.
+var ErrCorrupt = errors.New("replica state is corrupt")
+
+// Env is safe for concurrent use.
+type Env struct {
+	Store, Incarnation, Boot uint64
+	// Accompanied means that the node was told of other nodes, so its cluster
+	// may have grown, whatever an old copy of its disk says (R19).
+	Accompanied bool
+
+	Settings  *settings.Settings
+	Log       *raftlog.Log
+	Peers     *peers.Table
+	Directory *directory.Table
+	Cluster   func() *placement.Cluster
+	Logger    *slog.Logger
+	Counters  Counters
+
+	space atomic.Int32
+}
+
+// Counters count events since the store started.
+type Counters struct {
+	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
+	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
+	Reads, FollowerReads, Writes, Refused                  atomic.Uint64
+}
+
+// Control wraps a control message from this store.
+func (e *Env) Control(rangeID uint64, c *wire.Control) *wire.Message {
+	if c.Origin == 0 { // otherwise it has been sent before, and may be being read
+		c.Origin = e.Store
+	}
+	return &wire.Message{Kind: wire.Message_CONTROL, Range: rangeID, Control: c}
+}
+
+// Superseded returns a committed descriptor that covers key and is newer than generation, or nil.
+func (e *Env) Superseded(key []byte, generation uint64) *seampb.Descriptor {
+	if desc := e.Directory.Lookup(key).GetRange(); desc.GetGeneration() > generation {
+		return desc
+	}
+	return nil
+}
+
+// Gone reports whether a store is proved never to return.
+func (e *Env) Gone(store uint64) bool {
+	facts, known := e.Cluster().Store(store)
+	return known && facts.Status == placement.Gone
+}

@@ -1,0 +1,46 @@
+package storeenv
+
+import "github.com/seamkv/seam/api/seampb"
+
+// Space is how much room a store's disk has. It must never run out altogether,
+// because deleting data takes some too.
+type Space int32
+
+const (
+	// Ample is room enough.
+	Ample Space = iota
+	// Full stores pass their leaders to those that are not, and get no new replicas.
+	// A range takes no more data if its leader's store is full, or a majority's.
+	Full
+	// Exhausted stores are full, and also fall behind rather than store more data. Their
+	// replicas are rebuilt where there is room. A range that cannot commit without one takes
+	// no more data, and presses on it what is in the log already: deletes, reads and
+	// repair would all wait behind that.
+	Exhausted
+	// Spent stores are exhausted, and take no data even when they are pressed.
+	Spent
+)
+
+// Reserve is the free space below which a disk counts as Full. Deletes, and the
+// compactions that turn them into free space, need room to work in.
+func Reserve(diskBytes uint64) uint64 { return min(diskBytes/8, 1<<30) }
+
+// LastReserve is the free space below which a disk counts as Spent.
+func LastReserve(diskBytes uint64) uint64 { return Reserve(diskBytes) / 8 }
+
+// SetSpace may be called from anywhere.
+func (e *Env) SetSpace(s Space) { e.space.Store(int32(s)) }
+
+// Space may be called from anywhere.
+func (e *Env) Space() Space { return Space(e.space.Load()) }
+
+// TakesData reports whether the store accepts entries and snapshots that add data.
+func (e *Env) TakesData(pressed bool) bool {
+	return e.Space() < Exhausted || pressed && e.Space() < Spent
+}
+
+// AddsData is false for the writes that a full disk still takes.
+func AddsData(w *seampb.Write) bool {
+	m := w.GetMutation()
+	return m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
+}
