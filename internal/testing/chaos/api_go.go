@@ -98,6 +98,9 @@ func (g *goAPI) write(ctx context.Context, op *checker.Op) (err error) {
 		return err
 	case checker.Add:
 		options := []client.WriteOption{client.RequestID(op.RequestID)}
+		if op.Date != 0 {
+			options[0] = client.DatedRequestID(op.RequestID, op.Date)
+		}
 		if op.Floor != nil {
 			options = append(options, client.Floor(*op.Floor))
 		}

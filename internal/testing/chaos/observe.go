@@ -116,7 +116,8 @@ func (r *run) ranges(ctx context.Context) (ranges []checker.Range, err error) {
 }
 
 // whole returns nil if, by the cluster's own account, every range has all its
-// replicas and they agree.
+// replicas and they agree. Status lags by seconds, so only a check that has
+// read every voter shows that none has just died.
 func (r *run) whole(ctx context.Context) error {
 	var status struct {
 		UnderReplicated int `json:"under_replicated"`
@@ -132,7 +133,7 @@ func (r *run) whole(ctx context.Context) error {
 	if err := r.seam(ctx, &check, "check"); err != nil {
 		return err
 	}
-	if check["ok"] != true {
+	if check["ok"] != true || check["complete"] != true {
 		return fmt.Errorf("seam check: %v", check)
 	}
 	return nil

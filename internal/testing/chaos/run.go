@@ -81,6 +81,7 @@ type run struct {
 	cluster *local.Cluster // nil, as network is, if the nodes are elsewhere
 	network *network
 
+	secure        *tls.Config
 	endpoints     []string
 	goClients     []*goAPI
 	etcd          []*etcdAPI // one for each endpoint
@@ -175,23 +176,20 @@ func (r *run) connect(script Script) (err error) {
 			script.metrics = append(script.metrics, n.HTTP)
 		}
 	}
-	var secure *tls.Config
-	scheme := "http://"
 	if r.cfg.Certs != "" {
-		if secure, err = certs.ClientTLS(r.cfg.Certs, certs.Admin); err != nil {
+		if r.secure, err = certs.ClientTLS(r.cfg.Certs, certs.Admin); err != nil {
 			return err
 		}
-		scheme = "https://"
 	}
-	web := &http.Transport{TLSClientConfig: secure.Clone(), IdleConnTimeout: time.Second}
+	web := &http.Transport{TLSClientConfig: r.secure.Clone(), IdleConnTimeout: time.Second}
 	for _, addr := range script.metrics {
-		r.meters = append(r.meters, &meter{web: web, url: scheme + addr})
+		r.meters = append(r.meters, &meter{web: web, url: r.scheme() + addr})
 	}
 	if err := inParallel(len(r.meters), 64, func(i int) error { return r.meters[i].sample(r.ctx) }); err != nil {
 		return err
 	}
 	for _, addr := range r.endpoints {
-		via, err := dialEtcd(addr, secure)
+		via, err := dialEtcd(addr, r.secure)
 		if err != nil {
 			return err
 		}
@@ -199,13 +197,20 @@ func (r *run) connect(script Script) (err error) {
 	}
 	// Several clients, so that a request ID is retried by one that did not make it.
 	for range 3 {
-		via, err := dialGo(r.endpoints, secure)
+		via, err := dialGo(r.endpoints, r.secure)
 		if err != nil {
 			return err
 		}
 		r.goClients = append(r.goClients, via)
 	}
 	return nil
+}
+
+func (r *run) scheme() string {
+	if r.secure == nil {
+		return "http://"
+	}
+	return "https://"
 }
 
 func (r *run) launch(script Script) (err error) {

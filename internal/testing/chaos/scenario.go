@@ -30,6 +30,8 @@ var Scenarios = []Scenario{
 	{"restart", "two of three serve after one restarts while the third is dead; then all reboot", restartScript},
 	{"wide", "scans and counts of every range stay exact during a storm, on enough nodes to be relayed", wideScript},
 	{"large-values", "replicas agree although bursts of small writes find large values, during a storm", largeValuesScript},
+	{"elastic", "one node grows to seven, shrinks to three and grows again, while disks are restored", elasticScript},
+	{"dated-ids", "a dated request applies once, however long after its ID has expired it is repeated", datedScript},
 	{"forgetful", "a node restored from an old copy and a stale node refuse to form a majority", forgetfulScript(false, false)},
 	{"forgetful-reboot", "the same after a reboot, which clears shared memory", forgetfulScript(false, true)},
 	{"forgetful-wiped", "the same with an empty disk and a reboot", forgetfulScript(true, true)},

@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/testing/checker"
@@ -76,5 +77,48 @@ func largeValuesScript(full bool) Script {
 			}
 		})
 		return r.deal(deck, duration)
+	}}
+}
+
+// datedScript repeats adds with dated request IDs, from any client, until long after
+// the IDs are forgotten. A repeat may get the first answer or none, and must change nothing.
+func datedScript(full bool) Script {
+	const counters, addsEach = 8, 10
+	duration := sized(full, time.Minute, 15*time.Second)
+	names := sized(full, []string{"kill", "kill-all", "reboot-all", "pause", "wipe", "restore", "partition"}, []string{"kill", "pause"})
+	settings := override(StormSettings, []string{"request.keep=2s", "history.keep=2s"})
+	demands := checker.Demands{Successes: map[string]int{"go add": sized(full, 500, 50)}}
+	return Script{nodes: 3, settings: settings, demands: demands, play: func(r *run) error {
+		deck, err := deckOf(names...)
+		if err != nil {
+			return err
+		}
+		var forgotten atomic.Int64
+		for caller := range counters {
+			rng := r.random(uint64(800 + caller))
+			var answered []checker.Op
+			made := 0
+			r.repeat(time.Second/10, func() {
+				via := r.goClients[rng.IntN(len(r.goClients))]
+				op := checker.Op{Client: 800 + caller, Kind: checker.Add, Key: r.bulkKey(made/addsEach*counters + caller), Delta: rng.Int64N(1 << 50)}
+				op.RequestID, op.Date = fmt.Sprint("dated-", r.serial.Add(1)), via.Now()
+				if made++; r.do(r.ctx, via, patience, op).Outcome == checker.OK {
+					answered = append(answered, op)
+				}
+				if len(answered) == 0 {
+					return
+				}
+				// An unknown outcome that comes before the caller gives up is the cluster's word.
+				again := r.do(r.ctx, via, patience, answered[rng.IntN(len(answered))])
+				if again.Outcome == checker.Unknown && again.Return-again.Call < patience/2 {
+					forgotten.Add(1)
+				}
+			})
+		}
+		if err := r.deal(deck, duration); err != nil {
+			return err
+		}
+		r.measure("%d repeats came after their IDs were forgotten", forgotten.Load())
+		return expect(!full || forgotten.Load() > 0, "no ID was forgotten, so nothing was shown")
 	}}
 }

@@ -38,6 +38,7 @@ const (
 // workload is a ledger's kinds of traffic, through both APIs, on few keys.
 type workload struct {
 	*run
+	pace     time.Duration // of each worker
 	tails    [lanes]atomic.Int64
 	receipts atomic.Int64
 	// written holds the timestamps of some recent writes, at which reads aim.
@@ -70,12 +71,16 @@ func (r *run) startWorkload() {
 	for i := range etcdWorkersPerNode * len(r.etcd) {
 		vias = append(vias, r.etcd[i%len(r.etcd)])
 	}
-	pace := time.Duration(len(vias)) * time.Second / time.Duration(r.cfg.Rate)
+	w.pace = time.Duration(len(vias)) * time.Second / time.Duration(r.cfg.Rate)
 	for id, via := range vias {
-		wk := &worker{w, r.random(uint64(100 + id)), id, via}
-		r.repeat(pace, wk.step)
+		w.startWorker(id, via)
 	}
 	w.startOrderProbe(vias)
+}
+
+func (w *workload) startWorker(id int, via api) {
+	wk := &worker{w, w.random(uint64(100 + id)), id, via}
+	w.repeat(w.pace, wk.step)
 }
 
 func (w *worker) step() {

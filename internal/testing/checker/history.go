@@ -66,7 +66,9 @@ type Op struct {
 	Delta     int64  `json:"delta,omitempty"`
 	Floor     *int64 `json:"floor,omitempty"`
 	RequestID string `json:"request_id,omitempty"`
-	Limit     int    `json:"limit,omitempty"`
+	// Date makes the request ID a dated one.
+	Date  int64 `json:"date,omitempty"`
+	Limit int   `json:"limit,omitempty"`
 	// Page makes a scan with no limit fetch so many rows at a time, all at the first page's timestamp.
 	Page int `json:"page,omitempty"`
 	// Counted makes a current scan with no limit count its keys first, and then read them at the count's timestamp.
