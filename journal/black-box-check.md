@@ -74,3 +74,74 @@ wrong answer, lost write or crash. One of them ran nodes built with the race det
 One thing is unexplained. In one `restart`, while the second proxy was collapsing, a returned node refused reads at recent
 timestamps for over 30 s, more than 45 s after its start. 135 more runs, three to twelve at once on one core, did not
 repeat it.
+
+## Later results
+
+Each was run once, from a clean copy of its commit, by someone who did not write Seam, but for the one fix below, and added only the scenarios
+`wide` and `large-values` to the check. The machine had 32 cores, shared with other work (load average about 50 to 90). The storms dealt every fault, and ended with 0 bytes staged.
+The programs at 70921b3 and 0366b07 are the same, and d007b38 differs only in that fix.
+
+| commit | run | seed | operations | merges | snapshots | subsumptions | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0366b07 | 5 nodes, 25 minutes | 888971309 | 3,567,715 | 18,612 | 16,945 | 3,080 | every check held |
+| d007b38 | 3 nodes, 10 minutes | 807251576 | 1,256,803 | 6,748 | 4,297 | 2,669 | every check held |
+| 70921b3 | 3 nodes built with the race detector, 3 minutes, on a machine of their own | 858796618 | 178,951 | 1,338 | 678 | 520 | every check held |
+
+Eight earlier storms passed too: two of 30 minutes, at 386c5dc and 45576ac, and one with TLS, at 8329597.
+
+At 0366b07, on three cores each, 11 of the 12 scenarios passed, and 24 of the 25 drills that are not about overload. **Two failed,** neither by a wrong answer:
+
+- **Scenario `wide`** failed `sufficient`: 45 of 142 wide scans were answered within their 4 s, and it needs 50 through each API. Its 27 nodes were
+  too many for three cores, where a get of one key took 0.2 s. It was not run again. While it was being written it had passed once, with larger ranges and `--rate 400`.
+- **Drill `sleepers`** counted 90 hand-overs after a node's return, and allows 85. That was [wasteful balancing](placement.md#leaders-that-are-due-elsewhere),
+  which d007b38 fixes. On starved cores it then passed five runs of six; the other had 3 elections too many after a freeze, for a reason not known.
+  Eight other drills that move leaders and replicas passed again at d007b38.
+
+At ec0c6ba, on 16 cores of a machine that ran only one other drill, `wide`, `sleepers` and the six overload drills were each run once, and passed.
+
+| run | measured |
+| --- | --- |
+| `forgetful`, `forgetful-reboot`, `forgetful-wiped` | In 30 s each, the forgetful majority answered no write or current read. Healed, it took writes within 0.3 s. |
+| `fold`; `fold-one-down` | 2,000 emptied ranges merged in 9 s; in 12 s. Meanwhile the longest write took 439 ms; 410. |
+| `merge-pause` | The longest write to a merging range took 26 ms. On starved cores, at c285886, it had taken 237. |
+| `failover` | All 2,000 ranges took writes within 0.84 s of a kill, and 1.46 s of a freeze. |
+| drills `clocks`, `clocks-all` | No request failed, and 100.00% of the follower reads were answered. |
+
+The overload drills have [results of their own](../docs/resilience.md).
+The journal has [the bugs that were found](bugs.md), and [a verdict](changed-fault-tests.md) on each fault test that was changed.
+
+## On separate machines
+
+At commit 70921b3, five nodes on five virtual machines of 2 cores were recorded for 290 s of a merge storm. A power cut
+here kills the node and discards what it had written without fsync. A reboot also deletes its witness.
+
+| fault | times |
+| --- | --- |
+| power cut of one node; with a reboot | 2; 1 |
+| power cut of three nodes of five, within a second; with a reboot | 1; 1 |
+| power cut of all five at once; with a reboot | 3, one with slow disks and one during a partition; 2 |
+| one clock an hour ahead; an hour behind, across a restart | 12 s; 14 s |
+| one disk at 20 operations a second; all at 200 | 15 s; 12 s |
+| one disk filled to its last block | 22 s |
+| two nodes cut off from three; one muted; one cut off | 10 s; 8 s; 9 s |
+
+In its one run, every check held and no node exited by itself. It had 475,386 operations, 5,183 splits, 5,041 merges, 1,977 snapshots and
+236 subsumptions, and ended with 0 bytes staged. The same faults had passed at 13f18c3, 09e3581 and 45576ac, once each.
+
+The machines' power cut tears no 4 KiB block, and any fsync saves all renames, so only the simulator's disk tests those.
+[scale.md](../docs/scale.md) has the faults at 300 servers.
+
+## Trials by hand
+
+The trials by hand were at 386c5dc. They found no broken promise, but three things that a script should know. `seam check`
+is `ok` with a node down, though not `complete`. `seam status` took about 5 s to notice a death, which is now one. And `seam init`
+on an empty node founds a new cluster if none of its `--join` nodes is running, so it does not belong in a start-up script.
+
+## Wide scans in a storm
+
+A current count of about 100 ranges was timed under the storm's load with no faults, while they split or merged 25 times a second. Three nodes
+shared four cores with five other clusters. One caller took 1.0 to 3.6 s, and three at once took up to 10 s, in up to nine attempts. Each attempt
+first waits about a second for the writers' rest, and then fails if any one fence has run out or was lost with its leader.
+
+The first guess was that fences ran out too soon for so slow a machine. But holding them for twice as long as the last attempt had taken
+left one caller at 2.5 to 5.2 s, so that change was dropped. Not tried: looking at the ranges again after the rest, and handing a fence on to the right half of a split.

@@ -356,3 +356,10 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | the seeds with a bad disk | They are new, and were changed three times after they had failed. They need three nodes, since one disk of two is a majority. They have no lasting fault, since damage found during one takes the majority that it demands. And whoever hears of the bad node's new store hears that its last is gone, as a real node publishes both. |
 | the simulated network | A batch that a node relays to its own earlier store is dropped. It used to go round for ever, which no real connection allows. |
 | the scripts' `corrupt` | It changes a value's first byte, where it appended one. The longer value broke the check of a snapshot's size. |
+
+## When the outside check met clusters that change size
+
+| test | change |
+| --- | --- |
+| the wait for a whole cluster, before a disk is lost or a lasting fault begins, and at the end of every run | It now also needs `seam check` to be complete. With seed 930273008, a storm of three nodes walled one in 2 s after `clone` had killed a voter. Status had not yet noticed the death, as it is allowed not to, and the check was `ok` without that voter. So the storm demanded progress of ranges with one voter of three. No limit, seed or workload changed. |
+| scenario `elastic`, which is new | Its first form required a current count of all keys through every member at once, within 30 s of each change. With five members that failed, on a starved machine, while single keys were served. The documents allow such a scan to be refused, and [it is slow there](black-box-check.md#wide-scans-in-a-storm). It now requires a snapshot count, which every leader must confirm, and writes and current reads in every lane through every member. The end of every run still requires the current count through each node. |
