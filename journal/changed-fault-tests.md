@@ -296,34 +296,74 @@ By the same reader, from the diffs.
 | `wide`, `large-values`, and the judge's check of counts | Only additions. The other storms draw the same faults and make the same demands. |
 | the ledger loads in smaller batches after a failure (e3c3f0b, unlisted) | As strict in what the drills measure: it still loads every account, and does so before the measured traffic. |
 
-## When the rule for returning disks was replaced
+## When incarnations, joint changes, relays and the cluster's clock came in
 
-| change | why |
+Many mechanisms changed at once, and their tests with them. A second reader, who wrote none of it, went through the difference in the
+tests, scripts, drills, simulator checks and mutants that existed before, and ran 35 mutants against the tests that had changed. "Read" means that
+the verdict rests on the difference alone.
+
+### Checks that had become weaker
+
+All are strict again, and the system passes them. The first two were on nobody's list, because no test was edited: the product stopped
+treating something as fatal, and the tests had relied on its being fatal.
+
+| check | what had happened | now |
+| --- | --- | --- |
+| A replica cannot apply an entry | This used to stop the store, which failed any run. Now the replica [halts](halting.md), and only seeds with a bad disk looked for that. Any other run could pass, if the replica was replaced before the end. | Every simulated run fails, unless it corrupted a replica on purpose. So does a storm of real processes, if a sample of the metrics shows a halt on a node that it began with. |
+| A merge finds another closed timestamp in the right range than its leader did | This too was fatal, and became a line in the log. The mutant `R1 frozen-last` survived. | It counts as a disagreement, which fails a simulated run and raises the alert. `schedule4` also demands that the write is unanswered until the merge commits, and catches the mutant. |
+| `bug_fast_clock` | It still passes if a client ignores the birth that a range names, since the clock now has a floor. | `TestWriteIsBornAgainWhenItsRangeSays`, and the mutant `clock good-birth`. |
+| `returning_disks`, an acknowledgement from a boot that has ended | The record of the restart hid the guard, and `R19 from-boot` had been moved to a unit test. | A new case stalls the leader's worker, and catches the mutant. |
+| An acknowledged write is on two disks | One disk was allowed throughout the first storm of a cluster begun with one node, even after it had grown. | One is allowed only if the key had never had two voters when the write began. |
+| `TestRandomStorms` | A quarter of the seeds now begin with one or two nodes, and their first storm has no rehearsal, wipe or death. | It runs 32 seeds, not 24. |
+| `TestAnyRangeConvergesSafely` | Four and five voters rightly went, but no case began in their successor, a joint configuration. | 25,000 more cases are drawn for that. |
+| The engine's model of `LiveKeys`; `TestRecordsExpireByTheirOwnHorizon`; `TestFirstAttemptLeavesNoRecord` | The first accepted a wrong list where a span had been deleted before. The others compared fewer fields. | They compare what they did. |
+
+### `TestStatusTellsTheTruth` and seed 1413
+
+Its first form probed each range through the simulated client, and failed at seed 1413. It then asked every node directly. **The probe was wrong,
+and status was right.** On the code of that time the seed fails again. Its only fault pauses B, which leads range 3. C is elected 0.7 s later, and
+acknowledges the client's first write once that reaches it. But the simulated client learns routes only from refusals, and a paused node sends none. It goes
+to the leader that it knows three times, and then about two times in three. All 14 attempts at the second write went to B: about one chance in a hundred.
+The Go client avoids a node that is silent. The new probe is as strict for a range that is said to serve (one success in 12 s, where it was 15 s), and
+stricter for one that is said not to, since no node may acknowledge any of six writes.
+
+### Scripts
+
+| change | verdict |
 | --- | --- |
-| `returning_disks` lost "A votes for B, and forgets it" and "D's promotion is committed" | Both watched the old rule's questions. A restored disk may now vote twice, and is not counted. `unrecorded_words`, `bug_third_voter_forgotten` and `survey` take their place. |
-| Its two cases of a forgotten split now stop B, where they only dropped B's messages | With A and B up, the new rule rightly records C's restart. They now also ask for a read and a write, which must be refused. |
-| `bug_floor_rolled_back` drops `MsgApp\b` | The old pattern dropped acknowledgements too, which the wide quorum needs. |
-| `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | B is no longer asked anything. |
-| `schedule1` and `schedule6` keep gossip and requests for votes from B | B can now learn from those that the split is committed, and the schedule needs it not to. The expected output is unchanged. |
-| `forgetful_majority_…`, `bug_floor_of_a_lost_store`, `bug_all_witnesses_gone`, `bug_merge_known_only_by_descriptor` print other status lines | Every voter that knows says whom the range waits for, and a replica now runs Raft while it waits. |
-## Additions for linearizable scans
+| `returning_disks` lost "A votes for B, and forgets it" and "D's promotion is committed" | Right: both watched the old rule's questions, and a restored disk may now vote twice without being counted. `unrecorded_words`, `bug_third_voter_forgotten` and `survey` take their place. `R19 vote-once` and `R19 survey-newer` are caught. |
+| Its two forgotten splits stop B, where they dropped B's messages | Right: with all three up, the restart is recorded. Stricter, as a read and a write must now be refused. |
+| `forgetful_majority_…`, `bug_floor_of_a_lost_store` and `bug_merge_known_only_by_descriptor` print other lines | As strict: whatever was refused still is. The seven mutants that name them are caught. |
+| `bug_all_witnesses_gone` | Stricter, in that a read must be refused. It passes without the survey, since one voter of three is no majority; `bug_stale_pair` catches that, as it did before. |
+| `bug_floor_rolled_back` no longer drops acknowledgements | Right (read): the wide quorum needs them, and the appends are dropped as before. |
+| `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | Right, since B is no longer asked. It now passes without the guard that it was written for: the entry that records C's restart keeps the leader awake. That guard is listed as spare. |
+| `schedule1` and `schedule6` keep gossip and requests for votes from B | As strict: the transcripts are the same, and their five mutants are caught. |
+| `timestamps_across_splits_and_merges` and `bug_recent_read_ahead_of_the_clock` push the closed timestamp 490 ms ahead, not an hour | Right: the hour was [a bug](clocks.md). Their nine mutants are caught, and the second gets its hour from three wrong clocks. |
+| `partition` for `cut` in two scripts, now that a third store relays | As strict (read): it is what `cut` was. Every other old `cut` takes all of a node's links in that direction, so nothing can relay. |
+| `corrupt` changes a value's first byte, where it added one | As strict (read): the added byte tripped the simulator's own check of a snapshot's size. |
 
-Nothing was loosened. The simulator's workload and the storms' each gained a caller that writes keys in turn while their span is scanned, so every
-seed now runs differently, and both judges gained the check across keys. The scenario `wide` gained a caller of snapshot scans, because its other
-scans are no longer relayed. The client's two tests of relays ask for snapshots for the same reason. The simulator's callers now follow the Go
-client's rules for retries, so a write that is not in doubt is born again at each attempt. See [scans.md](scans.md).
-## Cut links, now that a third store relays
+### Storms, simulated and real
 
-| test | change |
+These were read.
+
+| change | verdict |
 | --- | --- |
-| scripts `bug_all_witnesses_gone` and `repair_past_a_bad_learner`; the storm's `partition` | They say `partition`, which stops relayed batches too, as `cut` used to stop everything. The transcripts are the same. |
-| the storm's `cut link` and `full disk` | A cut may be one way, and may or may not be relayed around. A disk stays full across a restart, and may have used up its reserve. |
-| `TestMissedHeartbeatsStartTheClock` | It demanded that a store which answers only gossip stay silent for ever. It now demands that it be dead after `node.dead-after`. |
-| `TestProgressWhileFaultsLast`, which is new | With its three lasting faults alone it failed the storm's demand for one subsumption, which they do not provoke. It also has `kill` and `pause`, and the same seed and demands. |
+| New faults, scans across ranges, the check of order across keys, wrong clocks, and the Go client's rules for retries | Stricter. But every seed now tells another story, so the seeds that once failed are only so many more seeds. |
+| With a wrong clock, only that clock jumps, and a key with six writes in doubt gets no more | Kept. It is one seed in four, and the others jump any clock as before. |
+| After a reboot, the storm's operator declares wiped stores gone | Right, as a reused address is [no longer proof](identity.md). It is a weaker promise: the cluster used to recover from that unaided. |
+| The seeds with mistakes or a bad disk have three nodes or more, and a rewind spares a sole voter | Right: losing one disk of two, or a sole voter's, is outside the promises. |
+| The seeds with a bad disk have no lasting fault, and a failure to close the damaged store is excused | Right, but no seed has damage during a lasting fault. The seeds with mistakes have no rehearsals. |
+| In those seeds, whoever hears of a node's new store hears that its last is gone | Fair: a node durably marks the old store gone as it sets it aside. It does not if the folder last ran at another address, which these seeds never do. |
+| The simulated network drops a batch that a node sends to its own earlier store | Right: a real connection refuses it. The endless relay that it ended was also fixed in the store. |
+| etcd's client sends nothing while another cluster has its address | Right, and [a stated limit](../docs/irreversible-steps.md#what-cannot-be-decided). The Go clients still call there. |
+| `TestProgressWhileFaultsLast` gained `kill` and `pause` | As strict: the seed and the demands are the same. |
+| `wide` and the client's two tests of relays ask for snapshot scans | Right: only those are relayed. `wide` keeps its current scans too. |
 
-## A caller can no longer push a range an hour ahead
+### Other tests
 
-| test | change |
+These were read too.
+
+| change | verdict |
 | --- | --- |
 | `timestamps_across_splits_and_merges` | It pushed `last` an hour ahead with a read, which was [a bug](clocks.md) and is now refused. It pushes 490 ms, and catches the same mutants. |
 | `bug_recent_read_ahead_of_the_clock` | The same. A second part gets the hour from three wrong clocks, and adds a restart. |
@@ -363,3 +403,10 @@ client's rules for retries, so a write that is not in doubt is born again at eac
 | --- | --- |
 | the wait for a whole cluster, before a disk is lost or a lasting fault begins, and at the end of every run | It now also needs `seam check` to be complete. With seed 930273008, a storm of three nodes walled one in 2 s after `clone` had killed a voter. Status had not yet noticed the death, as it is allowed not to, and the check was `ok` without that voter. So the storm demanded progress of ranges with one voter of three. No limit, seed or workload changed. |
 | scenario `elastic`, which is new | Its first form required a current count of all keys through every member at once, within 30 s of each change. With five members that failed, on a starved machine, while single keys were served. The documents allow such a scan to be refused, and [it is slow there](black-box-check.md#wide-scans-in-a-storm). It now requires a snapshot count, which every leader must confirm, and writes and current reads in every lane through every member. The end of every run still requires the current count through each node. |
+| `TestMissedHeartbeatsStartTheClock`, `TestWipedNodeAndItsOldDisk`, `TestOnlyANewStoreDisplacesAnother`, `TestFastClockThatCannotBeOutvotedKnowsIt` | They asserted bugs, and now assert the new outcomes. The last became `TestEarlierOfTwoNewClocksIsTaken`, and the end of `TestNothingAgesByAJump` became `TestClockKeepsUpWithWhatIsCommitted`. |
+| `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | They moved to `health.TestJudge`, `inquiry.TestDecisions` and `server.TestMarks`, which have more cases. A node that is leaving and down now stays listed until it is retired. |
+| `TestAnswerEndsWhatTheAskerSentBefore`, and 13 mutants of R19 | Gone with the old rule's questions. The new rule has more than 20 mutants. |
+| `TestAllTheStoresAnswerBeforeTheNextSurvey` | Gone with them. The new survey also avoids counting anew for each answer, but **that test has no successor**. |
+| `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
+| `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
+| `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestTeamsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |

@@ -27,7 +27,7 @@ can serve, or none of the node's own, which is what a node that is cut off sees.
 ## How it is tested
 
 `TestStatusTellsTheTruth` breaks a simulated cluster in up to four lasting ways, and compares each range's status with whether it takes a write. It found a
-wrong guess at seed 166: that a leader which is not live has been replaced, so its reports can be ignored. With its log hung and another voter rebooted, it cannot be. Its first form probed through the simulated client, which at seed 1413 kept to a deposed leader for 15 s; it now asks every node directly. Over 1,500 seeds status then agreed with all 7,500 ranges, of which 2,527 could not serve.
+wrong guess at seed 166: that a leader which is not live has been replaced, so its reports can be ignored. With its log hung and another voter rebooted, it cannot be. Its first form probed through the simulated client, which at seed 1413 [kept to a paused leader for 15 s](changed-fault-tests.md#teststatustellsthetruth-and-seed-1413); it now asks every node directly. Over 1,500 seeds status then agreed with all 7,500 ranges, of which 2,527 could not serve.
 
 Every storm on real processes reads the whole workload's span twice a second. It fails if, for eight seconds, a node says that all is well while that read
 fails, or all nodes say otherwise while it succeeds.

@@ -100,7 +100,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("elections_total", "Elections won here, leaders handed over included.", st.Elections)
 	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
 	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.ConsistencyChecks)
-	s.counter("disagreements_total", "ConsistencyChecks that found a difference.", st.Disagreements)
+	s.counter("disagreements_total", "Consistency checks, and merges, that found a difference between replicas.", st.Disagreements)
 	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Diverged)
 	s.gauge("replicas_wrong", "Diverged replicas on this store that are not yet replaced.", float64(st.Wrong))
 	s.gauge("replicas_disputed", "Replicas of ranges whose copies differ, with nothing to show which is right.", float64(st.Disputed))

@@ -83,7 +83,7 @@ func TestFirstAttemptLeavesNoRecord(t *testing.T) {
 	w := r.newWrite("k", put("v"))
 	first := r.apply(w)
 	same(t, r.apply(asReplay(w)), first)
-	if tally, _ := r.sweep(1, 0); tally.LiveBytes != 2 || tally.GarbageBytes != 0 || tally.RequestsSince != 0 || r.RecordsUntil != 0 {
+	if tally, _ := r.sweep(1, 0); tally.LiveBytes != 2 || tally.GarbageBytes != 0 || tally.GarbageSince != 0 || tally.RequestsSince != 0 || r.RecordsUntil != 0 {
 		t.Errorf("left %+v, and records until %d", tally, r.RecordsUntil)
 	}
 }

@@ -159,12 +159,30 @@ func randomCase(rnd *rand.Rand) (stores []Store, r Range) {
 	return stores, r
 }
 
+// catchMidChange makes a range joint, whatever has since become of the stores: its last
+// member is joining, in place of another if there are three.
+func catchMidChange(r *Range, rnd *rand.Rand) {
+	last := len(r.Members) - 1
+	if last == 0 {
+		return
+	}
+	for i := range r.Members {
+		r.Members[i].Learner, r.Members[i].Joining = false, i == last
+	}
+	if last == Replication {
+		r.Members[rnd.IntN(last)].Leaving = true
+	}
+}
+
 // Whatever the facts, every step is safe, the steps end, and they end where
 // they should if nothing stands in the way.
 func TestAnyRangeConvergesSafely(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(2, 2))
-	for range 50_000 {
+	for i := range 75_000 {
 		stores, r := randomCase(rnd)
+		if i >= 50_000 {
+			catchMidChange(&r, rnd)
+		}
 		c, before := NewCluster(stores), fmt.Sprintf("%+v", r)
 		steps, err := converge(c, &r, rnd)
 		p := plan{c: c, r: &r}

@@ -87,6 +87,7 @@ func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Co
 		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.
 		// A healthy replica must outlive that, to vote on which.
 		r.logger().Error("the merged range had another closed timestamp on its leader", "here", right.data.Closed, "there", c.Closed)
+		r.env.Counters.Disagreements.Add(1)
 		r.data.Closed = max(r.data.Closed, c.Closed)
 	}
 

@@ -67,7 +67,9 @@ func (s *Store) Replicas() []*seampb.ReplicaInfo {
 type Stats struct {
 	// These are counted once, by the range's leader.
 	Splits, Merges, MergeAborts, StuckFollowers, Elections, Writes uint64
-	ConsistencyChecks, Disagreements                               uint64
+	ConsistencyChecks                                              uint64
+	// Disagreements counts the consistency checks and the merges that showed replicas to differ.
+	Disagreements uint64
 	// Failovers counts the leaders that its followers gave up on, and Diverged its
 	// replicas that were found to hold wrong data.
 	Failovers, Diverged uint64

@@ -145,7 +145,7 @@ var errNoOffer = errors.New("no --join node is in a cluster that this node may j
 
 // Choose picks the cluster that most of the seeds are in. One of their addresses may have
 // passed to a node of another.
-func (self Self) Choose(offers []Offer) (best Offer, err error) {
+func (s Self) Choose(offers []Offer) (best Offer, err error) {
 	type history struct {
 		cluster string
 		id      uint64
@@ -153,7 +153,7 @@ func (self Self) Choose(offers []Offer) (best Offer, err error) {
 	votes, tied := map[history]map[uint64]bool{}, false
 	most := 0
 	for _, o := range offers {
-		if !o.Identity.complete() || o.Identity.Cluster != cmp.Or(self.Cluster, o.Identity.Cluster) {
+		if !o.Identity.complete() || o.Identity.Cluster != cmp.Or(s.Cluster, o.Identity.Cluster) {
 			continue
 		}
 		h := history{o.Identity.Cluster, o.Identity.History}

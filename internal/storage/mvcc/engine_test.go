@@ -140,7 +140,8 @@ func TestRecordsExpireByTheirOwnHorizon(t *testing.T) {
 	check(t, b.Commit())
 
 	equal(t, collect(t, e, everything, Tombstones{}, GCOptions{GCThreshold: 4}).GarbageSince, 5)
-	equal(t, collect(t, e, everything, Tombstones{}, GCOptions{GCThreshold: 9, RequestThreshold: 5}).RequestsSince, 6)
+	left := collect(t, e, everything, Tombstones{}, GCOptions{GCThreshold: 9, RequestThreshold: 5})
+	equal(t, left, Tally{RequestsSince: 6, NamedBytes: left.StoredBytes, StoredBytes: left.StoredBytes})
 	equal(t, lookUp(attempt, 0)+" "+lookUp(named, 0), "none named")
 
 	// The name is used again between a sweep's step and its collection.

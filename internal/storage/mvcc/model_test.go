@@ -152,7 +152,9 @@ func (w *world) deleteSpan(s keys.Span) {
 	live, ok, err := w.b.LiveKeys(s, w.tombstones, len(awkwardKeys))
 	check(w, err)
 	want, _ := w.model.scan(s, w.last)
-	equal(w, ok && len(live) == len(want), !w.tombstones.covers(s.Start))
+	if equal(w, ok, !w.tombstones.covers(s.Start)); ok {
+		equal(w, len(live), len(want))
+	}
 
 	w.tombstones = w.tombstones.Add(s, w.last)
 	for key := range w.model {

@@ -26,6 +26,7 @@ const (
 	followerReads     = "seam_follower_reads_total"
 	stagedBytes       = "seam_snapshot_staged_bytes"
 	unavailableRanges = "seam_cluster_ranges_unavailable"
+	haltedReplicas    = "seam_replicas_halted"
 	// harmedPackets is counted by the proxies, not by the nodes.
 	harmedPackets = "packets_harmed"
 )
@@ -39,6 +40,8 @@ type meter struct {
 	mu     sync.Mutex
 	last   map[string]float64
 	growth map[string]int64
+	// halted is set once any sample has shown a halted replica.
+	halted bool
 }
 
 func (m *meter) sample(ctx context.Context) error {
@@ -60,7 +63,7 @@ func (m *meter) sample(ctx context.Context) error {
 		}
 		m.growth[name] += int64(now[name])
 	}
-	m.last = now
+	m.last, m.halted = now, m.halted || now[haltedReplicas] > 0
 	return nil
 }
 

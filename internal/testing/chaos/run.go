@@ -158,6 +158,11 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 		if err := r.cluster.Crashes(); err != nil {
 			after.Exits = []string{err.Error()}
 		}
+		for _, m := range r.meters {
+			if m.halted {
+				after.Exits = append(after.Exits, m.url+" had a replica halt at an entry that it could not apply")
+			}
+		}
 	}
 	n := after.Counters
 	r.note("%d operations; %d splits, %d merges, %d snapshots, %d subsumptions, %d follower reads; %d ranges and %d staged bytes remain",

@@ -32,7 +32,7 @@ type Aftermath struct {
 	Ranges []Range `json:"ranges"`
 	// CheckFailure is the complaint of seam check or seam status, if they had one.
 	CheckFailure string `json:"check_failure,omitempty"`
-	// Exits describes each node process that ended without being told to.
+	// Exits describes each node process that ended without being told to, or had a replica halt.
 	Exits       []string         `json:"exits,omitempty"`
 	StagedBytes int64            `json:"staged_bytes"`
 	Counters    map[string]int64 `json:"counters,omitempty"`

@@ -88,6 +88,9 @@ func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) 
 		if c.config.WrongClock && c.chance(0.02) {
 			w.Born += int64(c.wrongBy())
 		}
+		if c.config.Nodes == 1 && !c.watch.replicated(w.Key) {
+			c.watch.lone[w.Nonce] = true
+		}
 		call.write = c.history.BeginWrite(w)
 	} else if request.Read != nil {
 		call.read = c.history.BeginRead(request.Read)
@@ -248,7 +251,7 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)
 	case call.write != nil:
-		return errors.Join(call.c.checkStored(call.Request.Write.Nonce), call.write.Answered(response, node))
+		return errors.Join(call.c.watch.checkStored(call.Request.Write.Nonce), call.write.Answered(response, node))
 	}
 	return nil
 }

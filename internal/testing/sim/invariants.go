@@ -19,12 +19,14 @@ const watchInterval = 20 * time.Millisecond
 type watch struct {
 	// durable lists, for each write, the nodes that have fsynced it in their log.
 	durable map[uint64][]*Node
+	// lone marks the writes that began while their key may still have had one voter.
+	lone map[uint64]bool
 	// descriptors holds each version of each range that anyone has shown.
 	descriptors map[[2]uint64]*seampb.Descriptor
 }
 
 func newWatch() watch {
-	return watch{make(map[uint64][]*Node), make(map[[2]uint64]*seampb.Descriptor)}
+	return watch{make(map[uint64][]*Node), make(map[uint64]bool), make(map[[2]uint64]*seampb.Descriptor)}
 }
 
 // Every nonce begins with nonceMark, so that a write can be seen to reach a disk
@@ -50,9 +52,19 @@ func (w *watch) stored(n *Node, data []byte) {
 	}
 }
 
+// replicated reports whether a key has had two voters. It never goes back to one.
+func (w *watch) replicated(key []byte) bool {
+	for _, d := range w.descriptors {
+		if len(d.Voters()) > 1 && d.Span().Contains(key) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkStored is the first promise, at the moment of an acknowledgement.
-func (c *Cluster) checkStored(nonce uint64) error {
-	if n := len(c.watch.durable[nonce]); n == 0 || n == 1 && !(c.young && c.config.Nodes == 1) {
+func (w *watch) checkStored(nonce uint64) error {
+	if n := len(w.durable[nonce]); n == 0 || n == 1 && !w.lone[nonce] {
 		return fmt.Errorf("only %d stores have made the write durable", n)
 	}
 	return nil
@@ -88,7 +100,7 @@ func holdsData(info *seampb.ReplicaInfo) bool {
 func (c *Cluster) checkStore(n *Node) error {
 	var owners []*seampb.Descriptor
 	for _, info := range n.Store().Replicas() {
-		if info.Halted != "" && c.config.Damage {
+		if info.Halted != "" && !c.corrupted {
 			return fmt.Errorf("%s has halted at %s", Describe(info.Route.Range), info.Halted)
 		}
 		if holdsData(info) {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRandomStorms(t *testing.T) {
-	total := runSeeds(t, slices.Collect(Seeds(1, 24)), false)
+	total := runSeeds(t, slices.Collect(Seeds(1, 32)), false)
 	t.Log(total)
 	if err := total.Thorough(); err != nil && !t.Failed() {
 		t.Error(err)
