@@ -544,3 +544,7 @@ With no replicas it knew of no other store, took itself for a lone founder, and 
 ## `drain` said that a node could be stopped, though a majority needed it (`TestDrainOfAStoreWhoseAddressHasPassedOn`)
 
 Given the ID of a wiped store, it asked the ranges about that store, and then drained and released the new one at its address.
+## A power cut was taken for damage (`TestCrashAfterCrashIsNeverTakenForDamage`)
+
+Pebble begins a new manifest at each start, and now and then as it runs. It synced the file, made the marker that names it, and only then synced the folder.
+A power cut could keep the marker and lose the manifest, and the sound store was set aside. The folder is now synced before a marker is made.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,9 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 		return fs.createTable(name, category)
 	case isLog(name):
 		return fs.FS.Create(name, category)
+	case isMarker(fs.PathBase(name)):
+		// Pebble syncs a new manifest, but not its name. The marker must not outlast that.
+		fs.e.try(func() error { return syncFolder(fs.FS, fs.PathDir(name)) })
 	}
 	fs.e.try(func() error {
 		f, err = fs.FS.Create(name, category)
@@ -78,6 +82,16 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 		return standIn()
 	}
 	return vitalFile{f, fs}, nil
+}
+
+func isMarker(name string) bool { return strings.HasPrefix(name, "marker.") }
+
+func syncFolder(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -126,12 +126,7 @@ func (f *walFile) create() (err error) {
 	if f.real, err = fs.open(f.name, f.category); err != nil {
 		return err
 	}
-	dir, err := fs.FS.OpenDir(fs.PathDir(f.name))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return syncFolder(fs.FS, fs.PathDir(f.name))
 }
 
 func (f *walFile) Write(p []byte) (int, error) {
