@@ -548,3 +548,8 @@ Given the ID of a wiped store, it asked the ranges about that store, and then dr
 
 Pebble begins a new manifest at each start, and now and then as it runs. It synced the file, made the marker that names it, and only then synced the folder.
 A power cut could keep the marker and lose the manifest, and the sound store was set aside. The folder is now synced before a marker is made.
+
+## A recovery had the damaged stores deleted (`TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites`)
+
+Two stores were set aside for damage, and `seam range recover` rebuilt their ranges from a third that was behind. The ranges were then fully replicated, so both
+folders were deleted, with the only copies of acknowledged writes. A store now notes the recoveries that it has seen, and stays if there has been another.

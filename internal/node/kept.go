@@ -37,6 +37,7 @@ func (in *instance) tendKept() {
 	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
 	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != storeenv.Ample
 	short := full || usage.AvailBytes < usage.TotalBytes/4
+	_ = n.folder().NoteRecoveries(n.directory.Span(keys.Span{}, 0)) // it is tried again
 	all, err := n.folder().Kept()
 	if err != nil {
 		return // the store will meet the same

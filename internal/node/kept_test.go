@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -89,4 +90,41 @@ func TestStoreThatCannotBeReadIsRebuilt(t *testing.T) {
 	c.WaitHealthy()
 	c.Kill(1)
 	check()
+}
+
+func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
+	t.Parallel()
+	disk := &sizedDisk{FS: vfs.Default}
+	disk.free.Store(20 << 30)
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	write(t, c)
+	exists := func(i int, name string) bool { _, err := os.Stat(filepath.Join(c.Dir(i), name)); return err == nil }
+	c.Kill(2)
+	_, err := connect(t, c.Endpoints()[:2], nil).Put(t.Context(), []byte("late"), []byte("only on two"))
+	must(t, err)
+	lost := []uint64{c.Node(0).StoreID(), c.Node(1).StoreID()}
+	for i := range lost {
+		c.Kill(i)
+		scribble(t, filepath.Join(c.Dir(i), "store"))
+	}
+	for i := range 3 {
+		c.Restart(i)
+	}
+	operator := admin.New(c.Endpoints()[2:], nil)
+	defer operator.Close()
+	eventually(t, "the recovery", func() bool { return operator.Recover(t.Context(), lost, nil) == nil })
+	c.WaitHealthy()
+
+	// A store that ran after the recovery is an ordinary one again.
+	eventually(t, "the recovery to be noted", func() bool { return exists(0, "store/RECOVERIES") || !exists(0, "store.aside") })
+	if !exists(0, "store.aside") {
+		t.Fatal("the last copy of a write was deleted")
+	}
+	c.Stop(0)
+	scribble(t, filepath.Join(c.Dir(0), "store", "state")) // the note is spared, or this one would stay too
+	c.Restart(0)
+	eventually(t, "the later folder to be deleted", func() bool { return !exists(0, "store.aside.2") })
+	if !exists(0, "store.aside") || !exists(1, "store.aside") {
+		t.Fatal("the last copy of a write was deleted")
+	}
 }

@@ -79,13 +79,16 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 		return err
 	}
 	ranges, _ := confirmed.Ranges(k.Span) // Replicated has found no gap
+	var recoveries uint64
 	for _, r := range ranges {
 		d := r.Route.Range
+		recoveries = max(recoveries, inquiry.Recoveries(d))
 		if r.Disputed || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
-	if !strings.HasSuffix(k.Path, store.DivergedSuffix) && f.held(k.Path, ranges[0].Route.Range.Cluster) {
+	if !strings.HasSuffix(k.Path, store.DivergedSuffix) &&
+		(f.held(k.Path, ranges[0].Route.Range.Cluster) || f.recoveriesSeen(k.Path) < recoveries) {
 		return errHeld
 	}
 	return f.FS.RemoveAll(k.Path)

@@ -217,3 +217,7 @@ func (r *Recovery) successor(loss Loss, random *rand.Rand) *seampb.Descriptor {
 	d.Members, d.NextReplica = []*seampb.Member{{Store: loss.Store, Replica: replica}}, replica+1
 	return d
 }
+
+// Recoveries returns a number that is higher in a rebuilt range, and in all that descend
+// from it, than in any range from before. It is 0 in a cluster that has never had one.
+func Recoveries(desc *seampb.Descriptor) uint64 { return desc.GetGeneration() / leap }
