@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -135,4 +136,24 @@ func TestCopiesOfAFolderThatNeverJoinedAreDifferentStores(t *testing.T) {
 	_, err := c.Admin(2).Init(t.Context(), &seampb.InitRequest{})
 	must(t, err)
 	c.WaitHealthy()
+}
+
+func TestCommandsTellAWipedStoreFromItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	old := &seampb.NodeStatus{Store: c.Node(2).StoreID(), Addr: c.Node(2).Addr()}
+	c.Wipe(2)
+	c.Restart(2)
+	c.WaitStatus("the old store to be left out", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Departed, func(n *seampb.NodeStatus) bool { return n.Store == old.Store })
+	})
+	c.WaitHealthy()
+	operator := admin.New(c.Endpoints()[:1], nil)
+	defer operator.Close()
+	if err := operator.MayStop(t.Context(), old); err == nil {
+		t.Error("the old store's address may be stopped")
+	}
+	if _, _, err := operator.PlanRecovery(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "may hold newer data") {
+		t.Errorf("a recovery that does not name the old store: %v", err)
+	}
 }
