@@ -9,6 +9,8 @@ import (
 const (
 	// Margin is how far ahead of the cluster's clock a range's time may be raised.
 	Margin = int64(500 * time.Millisecond)
+	// ClockPeers is how many peers it takes to outvote the machine's own clock.
+	ClockPeers = 2
 	// tolerance is how far the machine's own clock may be from its peers' and still
 	// be used. It hides the network's delay, which the peers' readings include.
 	tolerance = int64(200 * time.Millisecond)
@@ -238,6 +240,19 @@ func firstMedian(votes []vote) (offset int64, settled bool) {
 	slices.Sort(walls)
 	offset = walls[(len(walls)-1)/2]
 	return offset, len(slices.DeleteFunc(walls, func(wall int64) bool { return apart(wall, offset) > jump })) > 1
+}
+
+// ShortOfVotes reports whether fewer than ClockPeers peers answer, and will be watched for a while yet.
+func (t *Table) ShortOfVotes() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	votes := 0
+	for _, p := range t.peers {
+		if p.health != Silent && p.watchUntil > t.lastTick+idleAfter/2 {
+			votes++
+		}
+	}
+	return votes < ClockPeers
 }
 
 // voteOnClock runs under mu.

@@ -107,6 +107,9 @@ func (c *control) tick() {
 		s.syncEngine()
 	}
 	if c.ticks%maintainTicks == 0 {
+		if s.env.Peers.ShortOfVotes() { // as with no replica; its callers still take the time from it
+			c.watchLive(peers.ClockPeers, s.env.Peers.Missed())
+		}
 		c.unlessRunning(&c.maintaining, func() {
 			if err := s.env.Log.Maintain(); err != nil {
 				s.fail(err)
@@ -128,23 +131,24 @@ func (c *control) watchUnusable() {
 			env.Peers.Health(id)
 		}
 	}
+	// One store that could relay to them. The third store of their ranges may be gone,
+	// and its successor shares none with this one yet.
 	if len(missed) > 0 {
-		c.watchRelay(missed)
+		c.watchLive(1, missed)
 	}
 }
 
-// watchRelay keeps in touch with one live store that could relay to those that are missed.
-// The third store of their ranges may be gone, and its successor shares none with this one yet.
-func (c *control) watchRelay(missed []uint64) {
+// watchLive keeps in touch with the next few live stores that are not missed.
+func (c *control) watchLive(wanted int, missed []uint64) {
 	env := &c.store.env
 	cluster := env.Cluster()
 	ids := cluster.IDs()
 	own, _ := slices.BinarySearch(ids, env.Store)
-	for i := range ids {
+	for i := 0; i < len(ids) && wanted > 0; i++ {
 		id := ids[(own+i)%len(ids)]
 		if store, _ := cluster.Store(id); id != env.Store && store.Status == placement.Live && !slices.Contains(missed, id) {
 			env.Peers.Health(id)
-			return
+			wanted--
 		}
 	}
 }

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/sim"
 )
 
 // unjudgedWrite tries the nodes in turn, behind the back of the oracle, for which one
@@ -116,5 +118,24 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 	}
 	if again := namedAdd(s, "z~", "rent"); again.Timestamp != kept.Timestamp || taken < limit/200 {
 		t.Errorf("after %d more names, the first got %v", taken, again)
+	}
+}
+
+// A node's callers take the time from it, whether or not it has a replica.
+func TestNodeWithoutReplicasHasTheClustersTime(t *testing.T) {
+	for _, skew := range []time.Duration{700 * time.Millisecond, time.Hour, -time.Hour} {
+		config := Config()
+		config.Nodes = 4
+		s := open(config)
+		do(t, s, "run 5s")
+		n := s.Nodes[slices.IndexFunc(s.Nodes, func(n *sim.Node) bool { return len(n.Store().Replicas()) == 0 })]
+		do(t, s, "crash "+n.Name+" kill", fmt.Sprint("skew ", n.Name, " ", skew), "start "+n.Name, "run 3s")
+		for i := range 1000 {
+			s.RunFor(100 * time.Millisecond)
+			if off := time.Duration(n.Store().Now() - s.Clock()); off.Abs() > 200*time.Millisecond {
+				t.Fatalf("with a skew of %v, the clock is off by %v after %d steps", skew, off, i)
+			}
+		}
+		finish(t, s)
 	}
 }
