@@ -553,3 +553,12 @@ A power cut could keep the marker and lose the manifest, and the sound store was
 
 Two stores were set aside for damage, and `seam range recover` rebuilt their ranges from a third that was behind. The ranges were then fully replicated, so both
 folders were deleted, with the only copies of acknowledged writes. A store now notes the recoveries that it has seen, and stays if there has been another.
+## A node with no replica kept its own time (`TestNodeWithoutReplicasHasTheClustersTime`)
+
+It exchanged no heartbeats, so nothing outvoted its clock. With that 700 ms fast, every write through its etcd API was refused as born ahead of the clock, and
+`seam get --at -1ms` asked it for the future. Every store now keeps in touch with two others.
+
+## A survey could miss a retired node's successor (`survey`, `TestMarkBringsTheStoresThatWereKnown`)
+
+Two stale voters that had heard of the third's retirement, and not of the store that replaced it, found nobody to ask and revived the range. The script showed it with 8 seeds of 60.
+Real gossip carries both facts in one message, but `seam node remove` also tells three nodes directly, and told them only the first. It now names all the stores that it knows.

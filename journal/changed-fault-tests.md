@@ -410,3 +410,8 @@ These were read too.
 | `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
 | `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestTeamsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
+## When a survey was found to depend on the order of news
+
+| test | change |
+| --- | --- |
+| the simulator's gossip | A node that hears that a store is gone also hears of the stores that existed when it was declared so. Each fact used to arrive by its own chance, and the scripts `survey` and `bug_stale_pair` passed by luck: the first forked its range with 8 seeds of 60. Real news is one message with all that its receiver lacks. The one real path that could part the two facts [was closed](bugs.md). No script, seed or limit changed. |

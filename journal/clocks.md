@@ -35,6 +35,7 @@ share no range exchange no heartbeats. It runs at seven eighths of real time, so
 - A store that has just started has no time so far. It takes that of a peer whose vote two machines have agreed on, or else the earlier of the two clocks.
   Too early costs freshness while it lasts; too late costs for good. It votes as soon as it hears a peer, before that peer can help it commit anything.
 - A store that has lost its peers keeps the time that it had, and does not fall back on its own clock.
+- A store that shares ranges with fewer than two others exchanges heartbeats with two all the same, since its callers take the time from it.
 - A founder has no peers yet, so `seam init` compares clocks itself.
 - History ages by the monotonic clock across a leap, and none goes until a store has been up for `history.keep`, or ten minutes.
 
@@ -58,3 +59,5 @@ One seed in four has [a wrong clock](../docs/testing.md#a-wrong-clock). These ar
 - While only two nodes that have just started can talk and one is slow, the cluster's clock is behind by up to the time for which they were down or idle.
 - A node that restarts forgets whom it doubted.
 - A clock that runs fast without ever jumping is followed while only two can talk.
+- The floor runs on each store's monotonic clock, and the highest is believed. In a test of three stores, one monotonic clock that leapt 720 hours put all three 630 hours ahead,
+  and one that ran a quarter too fast gained them 56 s in ten minutes. A tenth too fast did nothing. Closing this needs a vote on the floor, and a check of the two clocks against each other at every proposal.

@@ -47,3 +47,24 @@ wrong `--cluster`. After its next reboot the founder waits for that store. `seam
 These held: the earlier reproducers for foreign folders, reused addresses, clones, founding and removals; four clusters grown from one node under writes, with 144
 kills each during start-up and joining, reboots, and all addresses shuffled; stores swapped between folders or deleted from them; `PEERS` deleted on all nodes; a changed `--advertise`.
 Relayed batches were only read, and nothing ran with certificates.
+## Scans, clocks and applying once
+
+A reviewer who had not written the code read all of it, and ran real processes with etcd's Go client, `etcdctl` and Seam's own.
+
+**Found, and fixed.** Both are in [bugs.md](bugs.md).
+
+- A node with no replica had no vote on the time, and refused all etcd writes if its clock was over half a second fast.
+- A survey could pass without asking a retired node's successor. Only the simulator showed it; the real path was found by reading.
+
+**What held.** Six writers each went round twelve keys, with etcd's `Txn`, request IDs and dated IDs. Four readers used `Range`, pages, `RangeStream`, read-only `Txn`s and the Go
+client's scans. Each answer had to be a state that all writers passed through together during the call, to agree in order with every other, and to equal a later read at its revision.
+Versions had to show each write once, and span deletes had to count their keys. Ranges of 8 KiB split and merged throughout, while nodes were killed, paused and, where there were three or more, restored from old copies.
+
+| Cluster | Scans | Writes | Splits and merges asked for | Wrong answers |
+|---|---|---|---|---|
+| Four nodes, 100 s | 475 | 76,837 | 574 | none |
+| Three nodes, 70 s, one clock reset every few seconds by up to ten years | 243 | 29,982 | 340 | none, and no revision was ahead of the true time |
+| Two nodes, 60 s, the same | 296 | 27,675 | 269 | none, and none was over 0.7 s ahead |
+
+**What remains.** [A monotonic clock is trusted](clocks.md#what-remains). Where a fence lasts more than about 15 ms, as on these three busy cores, its range rests for a second, so
+each of the four readers finished about one scan a second. Halting was read, and not attacked on real processes.

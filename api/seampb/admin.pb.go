@@ -1248,7 +1248,10 @@ type RemoveRequest struct {
 	// Call off a removal that was not forced.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// End the removal of a leaving store, which no range names any more.
-	Retire        bool `protobuf:"varint,30,opt,name=retire,proto3" json:"retire,omitempty"`
+	Retire bool `protobuf:"varint,30,opt,name=retire,proto3" json:"retire,omitempty"`
+	// The stores that the caller knows of, to which the ranges may have moved. The node
+	// takes note of them first, so that its surveys ask them in place of this one.
+	Known         []uint64 `protobuf:"varint,80,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1312,13 @@ func (x *RemoveRequest) GetRetire() bool {
 		return x.Retire
 	}
 	return false
+}
+
+func (x *RemoveRequest) GetKnown() []uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 type RemoveResponse struct {
@@ -1639,12 +1649,13 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"q\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"\x87\x01\n" +
 	"\rRemoveRequest\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
-	"\x06retire\x18\x1e \x01(\bR\x06retireJ\x04\b\x01\x10\x02\"\x10\n" +
+	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
+	"\x05known\x18P \x03(\x04R\x05knownJ\x04\b\x01\x10\x02\"\x10\n" +
 	"\x0eRemoveResponse\"\xc8\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

@@ -171,7 +171,14 @@ func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() 
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.
-func (m *Membership) Mark(store uint64, kind Mark_Kind) error {
+//
+// A survey asks only the stores in the roster, so no node may hear that a store has left
+// without hearing of those that took its place. News carries both in one message. A mark
+// that comes another way must bring the stores that were known to whoever decided on it.
+func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
+	for _, other := range known {
+		m.hear([]*Record{{Store: other}})
+	}
 	m.mu.Lock()
 	old := m.standing.record(store).Mark
 	m.mu.Unlock()

@@ -312,3 +312,15 @@ func TestFolderFromAnotherCluster(t *testing.T) {
 		t.Error("the stray got in")
 	}
 }
+
+func TestMarkBringsTheStoresThatWereKnown(t *testing.T) {
+	t.Parallel()
+	const successor = 1 << 40
+	hosts := form(newHosts(t, 2))
+	if err := hosts[0].Mark(hosts[1].store, Mark_RETIRED, successor); err != nil {
+		t.Fatal(err)
+	}
+	if m, known := hosts[0].View().Member(successor); !known || m.Status == placement.Gone {
+		t.Errorf("a survey would not ask the successor: %+v", m)
+	}
+}

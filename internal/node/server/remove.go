@@ -34,7 +34,7 @@ func (s *Server) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb
 	if refusal != "" {
 		return nil, status.Error(codes.FailedPrecondition, refusal)
 	}
-	if err := members.Mark(m.Store, mark); err != nil {
+	if err := members.Mark(m.Store, mark, req.Known...); err != nil {
 		return nil, status.Errorf(codes.Internal, "recording the removal: %v", err)
 	}
 	return &seampb.RemoveResponse{}, nil

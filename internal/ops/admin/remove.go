@@ -180,12 +180,15 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 // spreadRetirement has other nodes record it too. The retired one may be shut down before
 // it has told any, and if the news were lost, surveys would wait for it.
 func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (failure error) {
-	told := 0
+	req, told := &seampb.RemoveRequest{Store: store, Retire: true}, 0
+	for _, n := range status.Nodes {
+		req.Known = append(req.Known, n.Store)
+	}
 	for _, n := range status.Nodes {
 		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == store {
 			continue
 		}
-		if err := c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: store, Retire: true}); err != nil {
+		if err := c.markAt(ctx, n.Addr, req); err != nil {
 			failure = err
 		} else if told++; told == retirementCopies {
 			return nil

@@ -30,6 +30,8 @@ type identity struct {
 	node  *Node
 	gone  bool
 	facts *placement.Store // as last published
+	// outlivedBy is how many of Cluster.stores there were when it was declared gone.
+	outlivedBy int
 	// copied is set once two processes may have run it.
 	copied bool
 }
@@ -37,7 +39,7 @@ type identity struct {
 // register notes which store a node has opened.
 func (c *Cluster) register(n *Node, id uint64) {
 	if n.identity != nil && n.identity.id != id && !c.config.Mistakes {
-		n.identity.gone = true
+		c.declareGone(n.identity)
 	}
 	if c.byID[id] == nil {
 		c.adopt(&identity{id: id, node: n})
@@ -47,6 +49,8 @@ func (c *Cluster) register(n *Node, id uint64) {
 	}
 	n.publish()
 }
+
+func (c *Cluster) declareGone(s *identity) { s.gone, s.outlivedBy = true, len(c.stores) }
 
 // adopt makes a store its node's newest.
 func (c *Cluster) adopt(s *identity) {
@@ -154,6 +158,7 @@ func (p *process) hearGossip(joining bool) {
 		switch quiet := c.now - r.heard; {
 		case lucky && s.gone:
 			r.status = placement.Gone
+			v.hearOf(c.stores[:s.outlivedBy], c.now)
 		case r.status == placement.Gone:
 		case lucky && answers && !r.unusable:
 			*r = rumor{facts: s.facts, heard: c.now}
@@ -167,6 +172,16 @@ func (p *process) hearGossip(joining bool) {
 	if c.now >= v.renewAt {
 		if v.renew(c.now); p.member != nil {
 			v.cluster = p.judge(v.cluster)
+		}
+	}
+}
+
+// hearOf takes in the stores that come with the news that one is gone. Real news is one
+// message with every record that its receiver lacks, so it cannot leave them out.
+func (v *view) hearOf(stores []*identity, now time.Duration) {
+	for i, s := range stores {
+		if v.rumors[i].facts == nil {
+			v.rumors[i] = rumor{facts: s.facts, heard: now}
 		}
 	}
 }

@@ -274,7 +274,7 @@ func (c *Cluster) tidyUp() {
 	for _, s := range c.stores {
 		if !s.gone && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.identity == s && !n.retired }) {
 			c.Logf("a store of %s is declared gone", s.node.Name)
-			s.gone = true
+			c.declareGone(s)
 		}
 	}
 }

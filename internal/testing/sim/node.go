@@ -182,7 +182,8 @@ func (n *Node) Wipe() {
 func (n *Node) Retire() {
 	n.Crash(Kill)
 	n.c.Logf("%s: declared gone", n.Name)
-	n.retired, n.identity.gone = true, true
+	n.retired = true
+	n.c.declareGone(n.identity)
 }
 
 // Staged returns what is in the staging folder, as counted on the disk.

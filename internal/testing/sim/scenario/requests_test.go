@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/sim"
+	"github.com/seamkv/seam/internal/testing/sim"
 )
 
 // unjudgedWrite tries the nodes in turn, behind the back of the oracle, for which one
