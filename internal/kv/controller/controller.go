@@ -3,8 +3,9 @@
 // its own, for one term.
 //
 // A Controller reads facts and proposes changes, one at a time. What a change does is package
-// rangestate's business, and package placement is the policy on where replicas belong. Only
-// the deciding of a merge (merge.go) bears on safety. Anything else costs at worst a wasted entry.
+// rangestate's business, and package placement is the policy on where replicas belong. Only the
+// decision on a merge (merge.go) and the verdict of a consistency check (consistency.go) bear
+// on safety. Any other mistake costs at worst a wasted entry.
 //
 // It belongs to its replica's worker.
 package controller
@@ -30,7 +31,7 @@ type Group interface {
 	Applied() rangestate.Position
 	HasLoggedChanges() bool
 	Review()
-	AbdicateIfStuck()
+	StepDownIfStuck()
 	HasQuorum() bool
 	ReachableVoters() []uint64
 	CaughtUp(replica uint64) bool
@@ -51,16 +52,19 @@ type Range interface {
 
 	// FrozenRight returns the Commit of a merge, if this store's right range is durably frozen for it.
 	FrozenRight(*wire.Attempt) *wire.Commit
-	// HasCommitted reports whether this store's replica of another range has applied an entry of its own.
+	// HasCommitted reports whether this store's replica of another range has
+	// applied an entry of its own.
 	HasCommitted(rangeID uint64) bool
 
 	// SplitsAsked returns the keys at which callers are waiting for splits.
 	SplitsAsked() [][]byte
-	// FindSplit looks in the background for the key that halves the live data, if halveLive says so
-	// then, or else all that is stored. It reports nil if there is none, and 0 if it could not look.
+	// FindSplit looks in the background for the key that halves the range: its live data if
+	// halveLive is true when the search starts, and otherwise all that it stores. It reports a
+	// nil split if there is no such key, and generation 0 if it could not look.
 	FindSplit(halveLive func() bool, report func(found *wire.Split, generation uint64))
 
-	// FlushWrites proposes all that wait, fenced or not. RetryCalls gives parked calls another try.
+	// FlushWrites proposes all the writes that wait, fenced or not. RetryCalls gives
+	// parked calls another try.
 	FlushWrites()
 	RetryCalls()
 	CollectIfObsolete()
@@ -69,7 +73,8 @@ type Range interface {
 // Host is the leader's store.
 type Host interface {
 	Send(store uint64, m *wire.Message)
-	// Held is how many replicas it has, and SnapshotBacklog how many of its snapshots have not ended yet.
+	// Held is how many replicas it has, and SnapshotBacklog how many of its
+	// snapshots have not ended yet.
 	Held() int
 	SnapshotBacklog() int
 	// NextRangeID returns an unused ID, or false while more are being fetched.
@@ -89,7 +94,8 @@ type Pacing struct {
 	checkedUntil atomic.Int64
 }
 
-// NewPacing takes what each replica adds to the time between an idle range's reconciliations.
+// NewPacing returns a store's Pacing. Each of its replicas adds reconcileShare to the time
+// between two reconciliations of an idle range.
 func NewPacing(reconcileShare time.Duration) *Pacing {
 	return &Pacing{reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)}
 }
@@ -105,7 +111,7 @@ type Config struct {
 	Meter  *Meter
 }
 
-// Controller is one term's leader at work on its range.
+// Controller holds what a leader's decisions depend on, for one term.
 type Controller struct {
 	env     *storeenv.Env
 	pacing  *Pacing
@@ -120,13 +126,13 @@ type Controller struct {
 	// changeIndex is the latest change proposed. One is in flight at a time.
 	changeIndex uint64
 
-	moves    moves
-	transfer transfer
-	search   splitSearch
-	splits   map[uint64]openSplit
-	talks    talks
-	merging  merging
-	check    *consistencyCheck
+	moves       moves
+	transfer    transfer
+	search      splitSearch
+	splits      map[uint64]openSplit
+	negotiation negotiation
+	merging     merging
+	check       *consistencyCheck
 	// keptBy is the diverged replica, once it has kept a copy of its data.
 	keptBy uint64
 }

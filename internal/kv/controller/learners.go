@@ -16,7 +16,7 @@ const (
 )
 
 // learnerPace bounds the learners of the ranges that a store leads. Each costs a
-// snapshot, keeps its range awake, and holds up its splits and merges; and when a
+// snapshot, keeps its range from quiescing, and holds up its splits and merges; and when a
 // store dies, thousands of ranges may want one in the same second.
 type learnerPace struct {
 	mu       sync.Mutex

@@ -12,9 +12,9 @@ import (
 const (
 	// mergeTimeout is when the leader gives up waiting for a majority to freeze.
 	mergeTimeout = 2 * time.Second
-	// thirdWait is how long a majority waits for a live straggler, which would
+	// stragglerWait is how long a majority waits for a live straggler, which would
 	// otherwise risk needing a snapshot. The right range is paused meanwhile.
-	thirdWait = 10 * time.Millisecond
+	stragglerWait = 10 * time.Millisecond
 	// mergeResend is how often unanswered requests to the right range are repeated.
 	mergeResend = 40 * time.Millisecond
 )
@@ -55,8 +55,8 @@ func (ctl *Controller) driveMerge() {
 		if d.majorityAt == 0 {
 			d.majorityAt = now
 		}
-		if len(missing) > 0 && now < d.majorityAt+thirdWait {
-			ctl.ReconcileIn(d.majorityAt + thirdWait - now)
+		if len(missing) > 0 && now < d.majorityAt+stragglerWait {
+			ctl.ReconcileIn(d.majorityAt + stragglerWait - now)
 			return
 		}
 		ctl.propose(&wire.Change{Commit: commit})

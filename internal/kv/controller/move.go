@@ -42,12 +42,16 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())
 	}
 	if ctl.engagedTo() != 0 {
-		facts.Align = ctl.talks.align
+		facts.Align = ctl.negotiation.align
 	} else {
-		facts.Heading, facts.Splitting = desc.Heading, (ctl.moves.movedAt == 0 || now >= ctl.moves.movedAt+unsettledFor) && ctl.state().Steady() && ctl.dueToSplit()
+		rested := ctl.moves.movedAt == 0 || now >= ctl.moves.movedAt+unsettledFor
+		facts.Heading, facts.Splitting = desc.Heading, rested && ctl.state().Steady() && ctl.dueToSplit()
 	}
 	for _, m := range desc.Members {
-		member := placement.Member{Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving, Reachable: true, CaughtUp: true, Diverged: m.Replica == ctl.state().Diverged}
+		member := placement.Member{
+			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
+			Reachable: true, CaughtUp: true, Diverged: m.Replica == ctl.state().Diverged,
+		}
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)
 			member.Reachable, member.Exhausted = health > peers.Sick, health == peers.Exhausted
@@ -105,7 +109,7 @@ var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
 	placement.Remove:     wire.MemberChange_REMOVE_LEARNER,
 }
 
-// SnapshotSettled is for one that has filled a follower, or keeps failing to.
+// SnapshotSettled is called when a follower has installed a snapshot, or when they keep failing.
 func (ctl *Controller) SnapshotSettled(installed bool) {
 	if !installed {
 		ctl.ReconcileIn(0)

@@ -11,24 +11,24 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// Before a merge begins, the left range's leader asks the right's. Each talks to
-// one neighbor at a time, so a run of empty ranges pairs off in parallel and
-// attempts seldom collide. If the two are on different stores, they stay engaged
-// while one moves. None of this bears on safety.
+// Before a merge begins, the left range's leader asks the right's. Each negotiates with one
+// neighbor at a time, so a run of empty ranges pairs off in parallel and attempts seldom
+// collide. If the two are on different stores, they stay engaged while one moves. None of
+// this bears on safety.
 const (
-	// engagement is how long a leader waits for its partner's next word.
-	engagement = 500 * time.Millisecond
+	// partnerTimeout is how long a leader waits for its partner's next message.
+	partnerTimeout = 500 * time.Millisecond
 	// askSoon follows a refusal that will pass, askLater any other.
 	askSoon  = 40 * time.Millisecond
 	askLater = 2 * time.Second
-	// wishLasts is how long an invitation or a caller's request is acted on.
-	wishLasts = 3 * time.Second
+	// invitationTimeout is how long an invitation or a caller's request is acted on.
+	invitationTimeout = 3 * time.Second
 	// observeFor is how long a new leader watches the load, most of which it did
 	// not see as a follower, before it calls the range cold.
 	observeFor = 1200 * time.Millisecond
 )
 
-type talks struct {
+type negotiation struct {
 	// The leader is engaged to partner until the given time.
 	partner uint64
 	until   time.Duration
@@ -41,17 +41,17 @@ type talks struct {
 }
 
 func (ctl *Controller) engagedTo() uint64 {
-	if t := &ctl.talks; ctl.clock.Now() < t.until {
+	if t := &ctl.negotiation; ctl.clock.Now() < t.until {
 		return t.partner
 	}
 	return 0
 }
 
 func (ctl *Controller) engage(partner uint64, align []uint64) {
-	t := &ctl.talks
-	t.partner, t.until, t.align = partner, ctl.clock.Now()+engagement, align
+	t := &ctl.negotiation
+	t.partner, t.until, t.align = partner, ctl.clock.Now()+partnerTimeout, align
 	if align != nil {
-		t.until += wishLasts
+		t.until += invitationTimeout
 	}
 }
 
@@ -69,7 +69,7 @@ func (ctl *Controller) eager() bool {
 
 // seekMerge asks the right neighbor, if the range has reason to.
 func (ctl *Controller) seekMerge() {
-	t, now := &ctl.talks, ctl.clock.Now()
+	t, now := &ctl.negotiation, ctl.clock.Now()
 	eager, byHand := ctl.eager(), now < t.byHandUntil
 	if eager && (len(ctl.desc().End) == 0 || t.refusal != "") {
 		ctl.inviteLeft()
@@ -87,19 +87,19 @@ func (ctl *Controller) seekMerge() {
 	case right == nil || !bytes.Equal(right.Range.Start, ctl.desc().End), partner != 0 && partner != right.Range.Id:
 		ctl.askIn(retrySoon)
 	case !byHand && ctl.pacing.merges.TokensAt(ctl.paceTime()) < 1:
-		ctl.askIn(engagement)
+		ctl.askIn(partnerTimeout)
 	default:
 		if partner == 0 {
 			ctl.engage(right.Range.Id, nil)
 		}
-		ctl.askIn(engagement / 4)
+		ctl.askIn(partnerTimeout / 4)
 		ctl.tellLeader(right, &wire.Control{MergeQuestion: ctl.terms(byHand)})
 	}
 }
 
 func (ctl *Controller) askIn(d time.Duration) {
 	d = ctl.clock.Jitter(d)
-	ctl.talks.askAt = ctl.clock.Now() + d
+	ctl.negotiation.askAt = ctl.clock.Now() + d
 	ctl.ReconcileIn(d)
 }
 
@@ -132,7 +132,7 @@ func unfitToMerge(s *settings.Settings, left, right *wire.MergeTerms, mover plac
 
 // inviteLeft gets a left neighbor that is not small itself to ask.
 func (ctl *Controller) inviteLeft() {
-	t := &ctl.talks
+	t := &ctl.negotiation
 	if left := ctl.env.Directory.Before(ctl.desc().Start); left != nil && ctl.clock.Now() >= t.inviteAt {
 		t.inviteAt = ctl.clock.Now() + askLater
 		ctl.tellLeader(left, &wire.Control{MergeInvitation: true})
@@ -140,7 +140,7 @@ func (ctl *Controller) inviteLeft() {
 }
 
 func (ctl *Controller) takeMergeInvitation() {
-	ctl.talks.invitedUntil = ctl.clock.Now() + wishLasts
+	ctl.negotiation.invitedUntil = ctl.clock.Now() + invitationTimeout
 	ctl.ReconcileNow()
 }
 
@@ -185,7 +185,7 @@ func chooseMover(c *placement.Cluster, left, right *wire.MergeTerms) placement.M
 }
 
 func (ctl *Controller) takeMergeAnswer(answer *wire.MergeTerms) {
-	t, right := &ctl.talks, answer.Route.GetRange()
+	t, right := &ctl.negotiation, answer.Route.GetRange()
 	if right == nil || ctl.engagedTo() != right.Id {
 		return
 	}
@@ -217,7 +217,7 @@ func (ctl *Controller) takeMergeAnswer(answer *wire.MergeTerms) {
 
 // MergeStatus says, for an operator, why the range is not absorbing its right neighbor.
 func (ctl *Controller) MergeStatus() string {
-	t := &ctl.talks
+	t := &ctl.negotiation
 	switch {
 	case ctl.state().Frozen != nil:
 		return fmt.Sprintf("being absorbed by range %d", ctl.state().Frozen.Attempt.Left)
@@ -241,7 +241,7 @@ func (ctl *Controller) MergeStatus() string {
 
 // RequestMerge has the leader try for a while to absorb its right neighbor, whatever their load.
 func (ctl *Controller) RequestMerge(lasts time.Duration) {
-	if t, now := &ctl.talks, ctl.clock.Now(); ctl.state().Merge == nil && !ctl.changing() && now >= t.byHandUntil {
+	if t, now := &ctl.negotiation, ctl.clock.Now(); ctl.state().Merge == nil && !ctl.changing() && now >= t.byHandUntil {
 		t.byHandUntil, t.askAt = now+lasts, 0
 		ctl.ReconcileIn(0)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// reconcileInterval is how often a leader looks its range over when nothing prompts it.
+	// reconcileInterval is how often a leader reconciles its range when nothing prompts it.
 	reconcileInterval = time.Second
 	// longestQuiet is the same for an idle range among thousands.
 	longestQuiet = 8 * time.Second
@@ -19,19 +19,20 @@ const (
 	retryAtOnce = 5 * time.Millisecond
 )
 
-// ReconcileIn has the range looked over no later than that.
+// ReconcileIn has the range reconciled within d: the leader compares it with what it should be,
+// and takes the next step toward that.
 func (ctl *Controller) ReconcileIn(d time.Duration) {
 	ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+d)
 	ctl.clock.WakeAt(ctl.reconcileAt)
 }
 
-// ReconcileNow has it looked over before it returns.
+// ReconcileNow reconciles the range before it returns.
 func (ctl *Controller) ReconcileNow() {
 	ctl.reconcileAt = 0
 	ctl.Tick()
 }
 
-// Tick looks the range over, if that is due.
+// Tick reconciles the range, if that is due.
 func (ctl *Controller) Tick() {
 	if !ctl.clock.Due(ctl.reconcileAt) {
 		return
@@ -53,7 +54,7 @@ func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
 	return min(max(time.Duration(host.Held())*p.reconcileShare, reconcileInterval), longestQuiet)
 }
 
-// Unquiesce has an idle range looked over soon.
+// Unquiesce has an idle range reconciled soon.
 func (ctl *Controller) Unquiesce() {
 	if ctl.reconcileAt > ctl.clock.Now()+reconcileInterval {
 		ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(reconcileInterval))))
@@ -66,10 +67,10 @@ func (ctl *Controller) reconcile() (idle bool) {
 	ctl.replica.CollectIfObsolete()
 	ctl.checkTransfer()
 	if !ctl.group.Serving() {
-		ctl.group.AbdicateIfStuck()
+		ctl.group.StepDownIfStuck()
 		return false
 	}
-	if !ctl.group.HasQuorum() || ctl.outlived() {
+	if !ctl.group.HasQuorum() || ctl.failIfRolledBack() {
 		return false
 	}
 	ctl.closeSplits()
@@ -109,9 +110,9 @@ func (ctl *Controller) beginChange() (idle bool) {
 	return false
 }
 
-// outlived stops the store if its range has changed without its only voter, which
+// failIfRolledBack stops the store if its range has changed without its only voter, which
 // proves that the disk is an old copy.
-func (ctl *Controller) outlived() bool {
+func (ctl *Controller) failIfRolledBack() bool {
 	desc := ctl.desc()
 	applied := ctl.state().Frozen == nil && !ctl.group.HasLoggedChanges() // or a learner may have been quicker
 	if !applied || len(desc.Voters()) > 1 || ctl.env.Superseded(desc.Start, desc.Generation) == nil {

@@ -28,7 +28,7 @@ type splitSearch struct {
 	found     *wire.Split
 	// indivisible is set if the last search found no key.
 	indivisible bool
-	// generation is the one for which found was found.
+	// generation is the range's when the last search began.
 	generation uint64
 }
 

@@ -9,7 +9,7 @@ const (
 	maxTransferShift = 7
 )
 
-// transfer is the handing of the leadership to a follower.
+// transfer is the state of a leadership transfer.
 type transfer struct {
 	// to is the replica that is being made leader, until the deadline.
 	to       uint64
@@ -24,10 +24,10 @@ type failures struct {
 	retryAt time.Duration
 }
 
-// Transferring reports whether the leadership is being handed over. Writes wait meanwhile.
+// Transferring reports whether a leadership transfer is under way. Writes wait meanwhile.
 func (ctl *Controller) Transferring() bool { return ctl.transfer.to != 0 }
 
-// TransferTo begins to hand the leadership to a store's replica, and reports whether it could.
+// TransferTo begins a leadership transfer to a store's replica, and reports whether it could.
 func (ctl *Controller) TransferTo(store uint64) bool {
 	replica := ctl.desc().OnStore(store).Replica
 	if ctl.changing() || !ctl.group.CaughtUp(replica) || ctl.state().Merge != nil {
@@ -46,7 +46,7 @@ func (ctl *Controller) checkTransfer() {
 	case now < t.deadline:
 		ctl.ReconcileIn(t.deadline - now)
 	default:
-		ctl.logger().Info("the hand-over timed out", "replica", t.to)
+		ctl.logger().Info("the leadership transfer timed out", "replica", t.to)
 		if t.failures == nil {
 			t.failures = map[uint64]failures{}
 		}

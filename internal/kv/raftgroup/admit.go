@@ -13,7 +13,7 @@ type stuckCommit struct {
 // that each hold both halves.
 //
 // Replicas are removed only exclusively, and by then the entry is among the
-// LoggedChanges, where replica.PinnedBy looks. So the check and the pin are one step (R9).
+// LoggedChanges, where Replica.PinnedBy looks. So the check and the pin are one step (R9).
 func (g *Group) admit(m *wire.Message) *stuckCommit {
 	for i, e := range m.Entries {
 		at := wire.Position{Index: m.Index + 1 + uint64(i), Term: e.Term}
@@ -64,7 +64,8 @@ func (g *Group) noteStuck(f *follower, index uint64) {
 	f.stuck, f.stuckSince = index, g.clock.Now()
 }
 
-// RightFroze has a stuck follower tell its leader that it may be stuck no more.
+// RightFroze is called when this store's right range has frozen. A follower that was stuck on
+// the Commit lets its leader know.
 func (g *Group) RightFroze() {
 	if g.run != nil && g.stuck != nil {
 		g.pokedAt = 0

@@ -73,7 +73,7 @@ func (g *Group) appendToLog(entries []*raftpb.Entry) {
 	g.saveMeta()
 }
 
-// respondAfterLog delivers acknowledgements and votes once what they vouch for is durable.
+// respondAfterLog delivers acknowledgements and votes once what they promise is durable.
 func (g *Group) respondAfterLog(responses []*raftpb.Message) {
 	run, local := g.run, responses[:0]
 	for _, m := range responses {
@@ -95,7 +95,7 @@ func (g *Group) respondAfterLog(responses []*raftpb.Message) {
 	})
 }
 
-// stepOwn takes what the replica tells itself. Its own word counts like any other (R19).
+// stepOwn takes the replica's own vote or acknowledgement, which counts like any other (R19).
 func (g *Group) stepOwn(m *raftpb.Message) {
 	switch kind, l := m.GetType(), g.leader; {
 	case kind == raftpb.MsgPreVoteResp, kind == raftpb.MsgVoteResp:

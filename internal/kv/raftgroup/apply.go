@@ -18,7 +18,7 @@ func (g *Group) Applied() rangestate.Position { return g.applied }
 // CanApply reports whether any committed entries wait.
 func (g *Group) CanApply() bool { return g.run != nil && len(g.queue) > g.taken }
 
-// Next returns the next entry to apply, if there is one and it may be.
+// Next returns the next entry to apply, unless there is none or the replica has halted.
 func (g *Group) Next() (Entry, bool) {
 	if !g.CanApply() || g.haltedBy != "" {
 		return Entry{}, false
@@ -61,7 +61,8 @@ var (
 // ReleaseApplied lets the log drop the applied entries from memory.
 func (g *Group) ReleaseApplied() { g.log.Release(g.applied.Index) }
 
-// Settle does what was waiting for entries to be applied. changed says whether any was a change.
+// Settle does what was waiting for entries to be applied. changed says whether any
+// of them was a change.
 func (g *Group) Settle(changed bool) {
 	g.takeOver()
 	if changed {
@@ -69,10 +70,10 @@ func (g *Group) Settle(changed bool) {
 	}
 }
 
-// MembersChanged follows the SetState of a change that took effect on the old descriptor.
+// MembersChanged tells Raft of a change to the members of the old descriptor. Call SetState first.
 func (g *Group) MembersChanged(old *seampb.Descriptor, change *wire.MemberChange) {
 	g.node.ApplyConfChange(confChange(old, change))
-	g.strangers = nil
+	g.unlisted = nil
 	g.saveMeta() // or a restart would count votes by the old members
 	if !g.Leads() || !g.votes() {
 		return

@@ -15,7 +15,8 @@ import (
 // a merged range stops. Without them the entry may never reach a majority again. So a replica
 // that holds an entry commits it on any proof that it is committed.
 
-// LearnCommitted takes such a proof: a snapshot's header, a neighbor's log, a descriptor or a voter's word.
+// LearnCommitted commits an entry, if the log holds it. The proof may be a snapshot's header, a
+// neighbor's log, a descriptor or a voter's message.
 func (g *Group) LearnCommitted(at *wire.Position) {
 	if g.run == nil {
 		return
@@ -42,16 +43,16 @@ func (g *Group) learnFromDirectory() {
 	case !g.Leads():
 		g.LearnCommitted(at)
 	case at.Index > g.meta.Commit && g.holds(at) && g.clock.Now() >= g.leader.since+commitOverdue:
-		g.abdicate(at.Index) // Raft lets nobody tell a leader what is committed
+		g.stepDown(at.Index) // Raft lets nobody tell a leader what is committed
 	}
 }
 
-// AbdicateIfStuck is for a leader that has committed nothing in its term. It may lack just
+// StepDownIfStuck is for a leader that has committed nothing in its term. It may lack just
 // the news of a change, or of the record that would give it a quorum, and cannot be told.
-func (g *Group) AbdicateIfStuck() {
+func (g *Group) StepDownIfStuck() {
 	g.learnFromDirectory()
 	if g.Leads() && !g.leader.quorum && g.clock.Now() >= g.leader.since+commitOverdue {
-		g.abdicate(0)
+		g.stepDown(0)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // The Raft library counts plain majorities. It is made to keep R19 by being shown
-// only those words that cannot lead it past what package quorum allows.
+// only those words (votes and acknowledgements) that cannot lead it past what package quorum allows.
 
 // ballot is the votes, or the pre-votes, that a campaign has been granted.
 type ballot struct {
@@ -126,7 +126,7 @@ func (l *leader) acknowledgers(yield func(*acknowledger) bool) {
 	}
 }
 
-// recount follows anything that may have made the words in hand enough.
+// recount is called after anything that may have made a quorum of the words in hand.
 func (g *Group) recount() {
 	switch {
 	case g.leader == nil:

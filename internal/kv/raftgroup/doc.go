@@ -12,7 +12,9 @@
 //   - a heartbeat's answer, and ErrCompacted, to pace a follower's catching up (replay.go).
 //
 // And these are sent in its name: heartbeats (lead.go), an append that probes the start of
-// the log, and the acknowledgement of a snapshot (snapshot.go).
+// the log (snapshot.go), and the acknowledgement of a snapshot (install.go).
+// To check the rule for returning disks (R19), read package quorum, and then incarnation.go,
+// count.go and survey.go. phase.go has the states that a Group can be in.
 //
 // A Group belongs to its replica's worker, but for the methods that say otherwise.
 package raftgroup

@@ -16,11 +16,11 @@ import (
 // is quiescent. It checks on the leader itself only when it has a reason to: somebody
 // asked it the way, a commit is overdue, or it has heard nothing for a long time.
 const (
-	commitOverdue = 500 * time.Millisecond
-	auditInterval = 10 * time.Second
-	auditQuiets   = 4
-	probeRetry    = 250 * time.Millisecond
-	probeTimeout  = time.Second
+	commitOverdue     = 500 * time.Millisecond
+	idleProbeInterval = 10 * time.Second
+	idleProbeQuiets   = 4
+	probeRetry        = 250 * time.Millisecond
+	probeTimeout      = time.Second
 
 	// CampaignRetry is the least time between campaigns.
 	CampaignRetry = 200 * time.Millisecond
@@ -59,22 +59,21 @@ func (g *Group) tickElection() {
 func (g *Group) trustsLeader() bool {
 	store := g.storeOf(g.lead)
 	unanswered := g.probedAt != 0 && g.clock.Due(g.probedAt+probeTimeout+g.env.Peers.Slack(store))
-	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.shuns(store)
+	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.tooSickToLead(store)
 }
 
-// shuns reports whether a store is too sick to lead, and the others can do without it.
-func (g *Group) shuns(store uint64) bool {
+// tooSickToLead reports whether a store is too sick to lead, and the others can do without it.
+func (g *Group) tooSickToLead(store uint64) bool {
 	return g.env.Peers.AnySick() && g.env.Peers.Health(store) == peers.Sick && g.Healthy() && g.enoughAtLeast(peers.Exhausted)
 }
 
-// healthy reports whether this store's disk answers.
-// Healthy reports whether this store is fit to lead.
+// Healthy reports whether this store is fit to lead, which it is while its disk answers.
 func (g *Group) Healthy() bool { return g.env.Peers.Health(g.env.Store) > peers.Sick }
 
 func (g *Group) watchLeader() {
 	quiet := commitOverdue
 	if g.log.LastIndex() <= g.meta.Commit && g.Recorded() {
-		quiet = max(auditInterval, auditQuiets*g.owner.QuietFor())
+		quiet = max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())
 	}
 	if g.probedAt != 0 || g.clock.Due(g.heardAt+quiet) {
 		g.ReachableVoters() // keeps the heartbeats going that an election would need
@@ -86,7 +85,7 @@ func (g *Group) watchLeader() {
 	}
 }
 
-// ProbeLeader asks the leader for a sign of life.
+// ProbeLeader asks the leader for a heartbeat, and forgets it if none comes in time.
 func (g *Group) ProbeLeader() {
 	now := g.clock.Now()
 	if g.lead == 0 || g.leader != nil {
@@ -118,7 +117,8 @@ func (g *Group) forgetLeader() {
 func (g *Group) stagger() time.Duration {
 	voters := g.ReachableVoters()
 	wait := time.Duration(g.clock.Rand().Int64N(int64(campaignStagger / 3)))
-	if self, _ := g.env.Cluster().Store(g.env.Store); self.Draining || self.Leaving || g.state.GetDiverged() == g.id || g.env.Space() != storeenv.Ample {
+	self, _ := g.env.Cluster().Store(g.env.Store)
+	if self.Draining || self.Leaving || g.state.GetDiverged() == g.id || g.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
 	}
 	if i := slices.Index(voters, g.env.Store); i >= 0 {

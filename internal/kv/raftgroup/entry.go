@@ -38,7 +38,8 @@ func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	return g.propose(wire.EncodeAfter(writesTag, writes))
 }
 
-// ProposeChange is ProposeWrites for a change. One of members must be allowed by the applied state.
+// ProposeChange is ProposeWrites for a change. A change of members must be one that the
+// applied state Allows.
 func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
 	data := wire.EncodeAfter(changeTag, c)
 	if c.Members == nil {

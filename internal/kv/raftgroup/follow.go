@@ -15,7 +15,7 @@ func (g *Group) stepFromLeader(m *wire.Message) {
 		g.stepWire(m) // the answer deposes the sender
 		return
 	}
-	if g.shuns(g.storeOf(m.From)) || g.swamped(m) || !g.makeRoom(m) {
+	if g.tooSickToLead(g.storeOf(m.From)) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
 	if m.RaftType() == raftpb.MsgHeartbeat && m.ToIncarnation != g.env.Incarnation {
@@ -54,18 +54,18 @@ func (g *Group) stepNotice(m *wire.Message) {
 	}
 }
 
-// noteLag is for a sign that the replica is far behind, which is news only of a voter.
+// noteLag records that the replica is far behind, unless it is a learner, of which that is expected.
 func (g *Group) noteLag() {
 	if m := g.desc().Replica(g.id); m != nil && !m.Learner {
 		g.env.Peers.NoteLag()
 	}
 }
 
-// swamped reports whether to drop an append because applying has fallen behind. A
+// applyBacklogged reports whether to drop an append because applying has fallen behind. A
 // follower acknowledges what it has logged and holds it in memory until it is applied,
 // so nothing else would slow its leader. Only a replica with committed entries left to
 // apply drops any, so the wait ends whatever other ranges hold.
-func (g *Group) swamped(m *wire.Message) bool {
+func (g *Group) applyBacklogged(m *wire.Message) bool {
 	return len(m.Entries) > 0 && g.meta.Commit > g.applied.Index && g.env.Log.Unreleased() > g.env.Settings.NodeMemory/16
 }
 
@@ -78,7 +78,8 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	}
 	first := slices.IndexFunc(m.Entries, func(e *wire.Entry) bool {
 		var writes wire.Writes
-		return len(e.Data) > 0 && e.Data[0] == writesTag && writes.UnmarshalVTUnsafe(e.Data[1:]) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData)
+		return len(e.Data) > 0 && e.Data[0] == writesTag && writes.UnmarshalVTUnsafe(e.Data[1:]) == nil &&
+			slices.ContainsFunc(writes.Writes, storeenv.AddsData)
 	})
 	if first >= 0 {
 		m.Entries = m.Entries[:first]

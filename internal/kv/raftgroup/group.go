@@ -53,10 +53,10 @@ type Owner interface {
 	Publish()
 	Route() *seampb.Route
 
-	// Started follows the beginning of a run, and Halted the end of the last.
+	// Started is called when a run begins, and Halted when the replica has halted.
 	Started()
 	Halted()
-	// Elected comes as a term of leading begins. RoleChanged follows any change of term
+	// Elected is called when the replica begins to lead. RoleChanged follows any change of term
 	// or leader, once its messages are sent.
 	Elected()
 	RoleChanged()
@@ -76,8 +76,9 @@ type Owner interface {
 	FreezeCommitted(*wire.Freeze)
 
 	// MaySendSnapshot reports whether the leader's data may replace a follower's, and
-	// SplitsFirst whether it had better wait. OfferSnapshot leads to SnapshotEnded.
-	// SnapshotSettled follows one that has filled a follower, or that keeps failing to.
+	// SplitsFirst whether the snapshot had better wait for a split. After OfferSnapshot the
+	// owner must call SnapshotEnded. SnapshotSettled is called when a snapshot has been
+	// installed, or when they keep failing.
 	MaySendSnapshot(replica uint64) bool
 	SplitsFirst() bool
 	OfferSnapshot(store uint64)
@@ -120,17 +121,17 @@ type Group struct {
 	members *quorum.Config
 }
 
-// noPromise is the term of a replica that vouches for no leader.
+// noPromise is the term of a replica that confirms no leader's reads.
 const noPromise = math.MaxUint64
 
-// Init readies a zero Group. Create or Load comes next.
+// Init readies a zero Group. Call Create, Load or LoadUninitialized next.
 func (g *Group) Init(env *storeenv.Env, host Host, owner Owner, clock *storeenv.Alarm, rangeID uint64) {
 	g.env, g.host, g.owner, g.clock, g.rangeID, g.log = env, host, owner, clock, rangeID, env.Log.Range(rangeID)
 	g.promised.Store(noPromise)
 	g.recountMembers()
 }
 
-// SetState follows every change to the range's replicated state.
+// SetState must be called after every change to the range's replicated state.
 func (g *Group) SetState(state rangestate.State) {
 	g.state = state
 	g.recountMembers()
@@ -151,9 +152,9 @@ func (g *Group) Term() uint64 { return g.meta.Term }
 // Committed is the commit index. It may be called from anywhere.
 func (g *Group) Committed() uint64 { return g.committed.Load() }
 
-// Vouches reports whether the replica has so far voted in no term after the
-// given one. It may be called from anywhere.
-func (g *Group) Vouches(term uint64) bool { return g.promised.Load() <= term }
+// ConfirmsTerm answers a leader's ReadIndex (R2): it reports whether the replica has so far
+// voted in no term after the given one. It may be called from anywhere.
+func (g *Group) ConfirmsTerm(term uint64) bool { return g.promised.Load() <= term }
 
 // Leads reports whether the replica is the leader, as far as it knows.
 func (g *Group) Leads() bool { return g.run != nil && g.leader != nil }

@@ -30,7 +30,7 @@ func (g *Group) countQuorum() {
 // HasQuorum reports whether a leader hears from enough of the voters' stores to commit.
 func (g *Group) HasQuorum() bool { return g.leader.quorum }
 
-// Full reports whether too few of those have room for more data.
+// Full reports whether a leader has too few voters with room for more data.
 func (g *Group) Full() bool { return g.leader.full }
 
 // lacksRoom reports whether a majority of the voters is full, by gossip, or whether every
@@ -92,7 +92,7 @@ func (g *Group) StalledFor(replica uint64) time.Duration {
 	if !f.offered {
 		return g.clock.Now() - f.advancedAt
 	}
-	if f.failures < hopelessAfter {
+	if f.failures < maxSnapshotFailures {
 		f.advancedAt = g.clock.Now()
 	}
 	return 0

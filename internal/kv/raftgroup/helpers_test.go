@@ -38,7 +38,8 @@ func (*idle) Schedule()                               {}
 func (*idle) Publish()                                {}
 func (*idle) Started()                                {}
 
-// runningGroup returns a range's only voter, before it has campaigned. Its store is 1, in incarnation 1.
+// runningGroup returns a range's only voter, before it has campaigned. Its store is
+// 1, in incarnation 1.
 func runningGroup(t *testing.T) (*Group, *idle) {
 	host, defaults, logger := &idle{}, settings.Default(), slog.New(slog.DiscardHandler)
 	log, err := raftlog.Open(vfs.NewMem(), "log", raftlog.Options{SegmentBytes: 16 << 10, Logger: logger})

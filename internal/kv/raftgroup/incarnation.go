@@ -6,7 +6,7 @@ import (
 )
 
 // A range records the incarnation of each member's store, so that package quorum can
-// tell a word that may rest on a forgetful disk from one that cannot (R19). This file
+// tell a word that may come from an old copy of a disk from one that cannot (R19). This file
 // keeps those records; count.go holds back from Raft the words that do not count yet,
 // and survey.go is for a range whose other voters are gone.
 
@@ -83,7 +83,7 @@ func (g *Group) proposeRecord() {
 	}
 }
 
-// RecordApplied follows the SetState of a record.
+// RecordApplied is called when a record of incarnations has been applied, after SetState.
 func (g *Group) RecordApplied() {
 	g.saveMeta() // or a restart would not know that it is committed
 	if g.awaited.Store(nil); g.Leads() {

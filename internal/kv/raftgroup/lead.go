@@ -25,7 +25,8 @@ type leader struct {
 	since time.Duration
 	// firstIndex is the term's first entry. lastIndex includes those proposed since the last Advance.
 	firstIndex, lastIndex uint64
-	// quorum is whether enough of the voters' stores answer, and full whether too few of those have room.
+	// quorum is whether enough of the voters' stores answer, and full whether too
+	// few of those have room.
 	quorum, full bool
 	// withholding is set while Raft has not been shown some acknowledgement, and
 	// reviewing until the next Advance has looked for incarnations to record.
@@ -33,8 +34,8 @@ type leader struct {
 	self                   acknowledger
 	followers              []*follower
 	// checkAt is the next look at the followers; 0 while the range is quiescent.
-	checkAt   time.Duration
-	doubtedAt time.Duration
+	checkAt             time.Duration
+	leadershipCheckedAt time.Duration
 	// Followers are told at once of commits up to hurry.
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.
@@ -46,7 +47,7 @@ type follower struct {
 	store uint64
 	// advancedAt is when it was last seen to get anywhere.
 	advancedAt time.Duration
-	// told and toldKept are the commit index and the log's floor, as last sent.
+	// told and toldKept are the commit index and the group's kept index, as last sent.
 	told, toldKept uint64
 	// flowing is set while its appends are being accepted.
 	flowing bool
@@ -117,20 +118,20 @@ func (g *Group) followerChanged(c peers.Change) {
 	}
 }
 
-// Doubt has a leader that was not vouched for find out whether it was deposed.
-func (g *Group) Doubt() {
+// CheckLeadership has a leader whose ReadIndex failed find out whether it was deposed.
+func (g *Group) CheckLeadership() {
 	if !g.Leads() {
 		return
 	}
-	if l := g.leader; g.clock.Now() >= l.doubtedAt+followerCheck {
-		l.doubtedAt = g.clock.Now()
+	if l := g.leader; g.clock.Now() >= l.leadershipCheckedAt+followerCheck {
+		l.leadershipCheckedAt = g.clock.Now()
 		for _, f := range l.followers {
 			g.heartbeat(f.replica)
 		}
 	}
 }
 
-// watchFollowers wakes the range until its followers are up to date.
+// watchFollowers unquiesces the range until its followers are up to date.
 func (g *Group) watchFollowers() {
 	if l := g.leader; l.checkAt == 0 {
 		l.checkAt = g.clock.Now() + followerCheck
@@ -149,7 +150,7 @@ func (g *Group) tickFollowers() {
 		// One that has restarted may have lost what it matched, and may not know of the range.
 		behind := f.match < l.lastIndex || !f.flowing
 		if behind && g.leavesBehind(f) {
-			continue // its return will wake the range
+			continue // its return will unquiesce the range
 		}
 		if f.match == f.checkedMatch && (f.match < f.checkedLast || f.match == l.lastIndex && !f.flowing) {
 			if f.unanswered++; f.unanswered <= 3 || f.unanswered%maxBeatSkip == 0 {
@@ -198,7 +199,8 @@ func (g *Group) commitNotice(f *follower) *wire.Message {
 	return m
 }
 
-// HurryNotices has followers told without delay, until they know that all which is proposed is committed.
+// HurryNotices sends commit notices without delay, until the followers know that everything
+// proposed so far is committed.
 func (g *Group) HurryNotices() {
 	l := g.leader
 	l.hurry = l.lastIndex
@@ -265,7 +267,7 @@ func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 	case m.Reject && f.match < m.Index && m.Index <= f.counted:
 		// Raft forgets what a follower has matched only between terms.
 		g.logger().Warn("a follower's disk is an old copy: it lacks entries that it acknowledged", "store", f.store)
-		g.abdicate(0)
+		g.stepDown(0)
 		return
 	case m.Reject:
 		g.stepWire(m)

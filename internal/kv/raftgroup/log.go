@@ -70,7 +70,7 @@ func (g *Group) raiseTerm(term uint64) {
 
 func (g *Group) saveMeta() { g.host.LogBatch().SetMeta(g.log, g.meta) }
 
-// DropLog is for a destroyed group whose replica's tombstone is durable (R18).
+// DropLog deletes a destroyed group's log. The replica's tombstone must be durable (R18).
 func (g *Group) DropLog() { g.host.LogBatch().Drop(g.log) }
 
 func (g *Group) readUnapplied() ([]*raftpb.Entry, error) {
@@ -107,7 +107,7 @@ func (g *Group) LoggedChanges() iter.Seq[*wire.Change] {
 	}
 }
 
-// HasLoggedChanges reports whether there are any.
+// HasLoggedChanges reports whether LoggedChanges would yield any.
 func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
 
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It

@@ -51,10 +51,10 @@ func (g *Group) recognize(store, replica uint64) bool {
 		g.tell(store, &wire.Control{News: g.owner.Route()})
 		return false
 	}
-	if g.strangers == nil {
-		g.strangers = map[uint64]uint64{}
+	if g.unlisted == nil {
+		g.unlisted = map[uint64]uint64{}
 	}
-	g.strangers[replica] = store
+	g.unlisted[replica] = store
 	return replica != 0 && replica != g.id
 }
 
@@ -63,7 +63,7 @@ func (g *Group) storeOf(replica uint64) uint64 {
 	if store := g.memberStore(replica); store != 0 {
 		return store
 	}
-	return g.strangers[replica]
+	return g.unlisted[replica]
 }
 
 func (g *Group) stepPeer(from Sender, m *wire.Message) {

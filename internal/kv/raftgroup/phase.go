@@ -59,13 +59,13 @@ type run struct {
 	// leader is set while this replica leads.
 	leader *leader
 	// queue is the committed entries that the library has yet to hear are applied.
-	// The first taken of them are.
+	// The first taken of them have been.
 	queue []*raftpb.Entry
 	taken int
 	// kept is the index up to which the leader says that nobody needs the log.
 	kept uint64
-	// strangers are the stores of senders that the descriptor does not list.
-	strangers map[uint64]uint64
+	// unlisted are the stores of senders that the descriptor does not list.
+	unlisted map[uint64]uint64
 
 	election
 	// candidate is the incarnation whose request for a vote is being answered.
@@ -124,9 +124,9 @@ func (g *Group) stop() {
 	}
 }
 
-// abdicate has a leader start over as a follower that knows the log to be committed
+// stepDown has a leader start over as a follower that knows the log to be committed
 // up to an index, and campaign for a new term.
-func (g *Group) abdicate(committed uint64) {
+func (g *Group) stepDown(committed uint64) {
 	g.stop()
 	g.meta.Commit = max(g.meta.Commit, committed)
 	g.committed.Store(g.meta.Commit)
@@ -135,7 +135,7 @@ func (g *Group) abdicate(committed uint64) {
 	g.host.AfterLog(func() { g.start(0) })
 }
 
-// Halt is for an entry that cannot be applied.
+// Halt stops the replica at an entry that it cannot apply.
 func (g *Group) Halt(index uint64, why error) {
 	switch g.phase {
 	case halting, halted:
@@ -158,7 +158,7 @@ func (g *Group) Halt(index uint64, why error) {
 // Halted says why the replica will apply nothing more, or "".
 func (g *Group) Halted() string { return g.haltedBy }
 
-// stayHalted takes the place of running.
+// stayHalted is what a halted group does in place of starting a run.
 func (g *Group) stayHalted() {
 	g.saveMeta() // so that a restart gets as far
 	g.log.Release(g.log.LastIndex())
@@ -166,7 +166,7 @@ func (g *Group) stayHalted() {
 	g.clock.WakeIn(haltedCheck)
 }
 
-// Destroy ends the group for good. It vouches for no leader from now on.
+// Destroy ends the group for good. It confirms no leader's reads from now on.
 func (g *Group) Destroy() {
 	g.stop()
 	g.become(destroyed)

@@ -34,7 +34,7 @@ func (s storage) replay(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-// ResumeReplay follows AwaitReplay.
+// ResumeReplay sends more to the followers that are behind. The host calls it after AwaitReplay.
 func (g *Group) ResumeReplay() {
 	if !g.Leads() {
 		return

@@ -10,8 +10,8 @@ import (
 // A split is one entry in the left half's log. Applying it gives each store's
 // right half its first state, and moves no data.
 //
-// Until the right half has committed an entry, it exists only by grace of that
-// entry, so the split stays open in the left half's state (R12):
+// Until the right half has committed an entry, only that entry says that it exists, so the
+// split stays open in the left half's state (R12):
 //
 //	open     the left half keeps its members, cannot be frozen, and its snapshots
 //	         name the entry, so that no store which holds it skips it

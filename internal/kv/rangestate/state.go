@@ -40,7 +40,7 @@ func Founded(desc *seampb.Descriptor, incarnation uint64) State {
 	return s
 }
 
-// Initialized is false of the zero State.
+// Initialized reports whether the State is not zero.
 func (s State) Initialized() bool { return s.RangeState != nil }
 
 // Reshaping reports whether a split or a merge is open.

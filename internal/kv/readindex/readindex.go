@@ -1,4 +1,4 @@
-// Package readindex confirms current reads.
+// Package readindex confirms, for each current read, that its replica still leads.
 //
 // A current read is answered only after a majority has said, since the read was
 // done, that it has voted for no later leader (R2). That is Raft's ReadIndex,
@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	// confirmTimeout is when the reads of an unanswered round are refused, but for any slack.
-	confirmTimeout = 500 * time.Millisecond
+	// roundTimeout is when the reads of an unanswered round are refused, but for any slack.
+	roundTimeout = 500 * time.Millisecond
 	// GatherFor is the longest that one round holds back the next, while reads come.
 	GatherFor = time.Millisecond
 	// OverdueAfter is how long a voter may leave a round unanswered, and still be prompt.
@@ -44,12 +44,12 @@ const (
 type Host interface {
 	Mono() time.Duration
 	Send(*wire.Batch)
-	// Wake asks for Chase. Doubt has a replica find out whether it still leads.
+	// Wake asks for Chase. CheckLeadership has a replica find out whether it still leads.
 	Wake()
-	Doubt(*replica.Replica)
+	CheckLeadership(*replica.Replica)
 }
 
-// Confirmer is safe for concurrent use.
+// Confirmer runs the ReadIndex rounds of all a store's leaders. It is safe for concurrent use.
 type Confirmer struct {
 	env  *storeenv.Env
 	host Host
@@ -74,12 +74,12 @@ func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
 	}
 }
 
-// Read is one that needs some more voters to vouch for it.
+// Read is a current read that is done, and that a majority has yet to confirm.
 type Read struct {
 	replica.Reading
-	vouched, unanswered quorum.Set
-	settled             bool
-	held                int64 // its share of the confirmer's
+	confirmedBy, unanswered quorum.Set
+	settled                 bool
+	held                    int64 // its share of the confirmer's
 }
 
 // voter is another store, and the reads that it is yet to be asked about.
@@ -142,7 +142,7 @@ func (c *Confirmer) Confirm(reads []Read) {
 				continue
 			}
 			if m.Store == c.env.Store { // it passed the gate, so its own word counts in full
-				read.vouched = quorum.At(position)
+				read.confirmedBy = quorum.At(position)
 				continue
 			}
 			read.unanswered |= quorum.At(position)
@@ -258,7 +258,7 @@ func (c *Confirmer) askAll(now time.Duration, out *outcome) {
 	for _, store := range slices.Sorted(maps.Keys(c.voters)) {
 		v := c.voters[store]
 		v.needed = true
-		if c.ask(v, now, out); now >= v.askedAt+confirmTimeout {
+		if c.ask(v, now, out); now >= v.askedAt+roundTimeout {
 			delete(c.voters, store)
 		}
 	}
@@ -274,7 +274,7 @@ func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
 	position := members.OnStore(word.Store)
 	full := members.Members[position].Incarnation == word.Incarnation
 	if read.unanswered &^= quorum.At(position); full {
-		read.vouched |= quorum.At(position)
+		read.confirmedBy |= quorum.At(position)
 	}
 	out.settle(read)
 	return full
@@ -282,9 +282,9 @@ func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
 
 func (out *outcome) settle(read *Read) {
 	switch members := read.View.Members; {
-	case members.Majority(read.vouched):
+	case members.Majority(read.confirmedBy):
 		read.settled, out.confirmed = true, append(out.confirmed, read)
-	case !members.Majority(read.vouched | read.unanswered):
+	case !members.Majority(read.confirmedBy | read.unanswered):
 		read.settled, out.refused = true, append(out.refused, read)
 	}
 }
@@ -312,7 +312,7 @@ func (c *Confirmer) carryOut(out *outcome) {
 		c.env.Counters.Refused.Add(1)
 		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
 		read.Reading = replica.Reading{}
-		c.host.Doubt(r)
+		c.host.CheckLeadership(r)
 	}
 }
 
@@ -321,7 +321,7 @@ func (c *Confirmer) Expire(now time.Duration) {
 	var out outcome
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
-		if rd := c.rounds[id]; now >= rd.at+confirmTimeout+c.env.Peers.Slack(rd.store) {
+		if rd := c.rounds[id]; now >= rd.at+roundTimeout+c.env.Peers.Slack(rd.store) {
 			delete(c.rounds, id)
 			out.giveUp(rd.store, rd.reads)
 		}

@@ -57,7 +57,7 @@ func (q *requests) seekAdvance(to int64) {
 }
 
 // advanceTo makes sure that an entry will raise the closed timestamp that far, and that
-// the followers hear promptly when it has. Nobody's word raises it past the clock's limit.
+// the followers hear promptly when it has. No request raises it past the clock's limit.
 func (q *requests) advanceTo(to int64) {
 	r := q.replica
 	l, now := r.leading, r.env.Peers.Now()

@@ -73,7 +73,7 @@ func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 	return writes, nil
 }
 
-// take moves on to an entry, and returns the calls that it was proposed for here.
+// take makes an entry the applied one, and returns the calls that this replica proposed it for.
 func (r *Replica) take(e raftgroup.Entry) []Call {
 	r.raft.Take(e)
 	r.changed = r.changed || e.Change != nil
@@ -132,12 +132,12 @@ func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes,
 	return nil
 }
 
-// applyAdvance applies an entry that only raises the closed timestamp, and answers the seal that it
-// was proposed for, if any.
+// applyAdvance applies an entry that only raises the closed timestamp, and answers the seal
+// that it was proposed for, if any.
 func (r *Replica) applyAdvance(to int64, seals []Call) {
-	parts := r.lullParts()
+	parts := r.lastWrites()
 	r.data.Closed = max(r.data.Closed, to)
-	r.resumeLull(parts)
+	r.keepLastWrites(parts)
 	for _, c := range seals {
 		if !r.desc().Span().Contains(c.Request.Key()) { // a split came first
 			r.requests.retries = append(r.requests.retries, c)

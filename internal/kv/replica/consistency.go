@@ -9,8 +9,8 @@ import (
 )
 
 // checker is a replica's part in consistency checks (R22): it takes digests of its data, knows
-// whose word that data rests on, and keeps a copy of it before it is replaced as diverged.
-// rangestate/verdict.go has the rules.
+// which stores that data was copied from, and keeps a copy of it before it is replaced as
+// diverged. rangestate/verdict.go has the rules.
 type checker struct {
 	replica   *Replica
 	lineage   lineage
@@ -21,7 +21,7 @@ type checker struct {
 // takeAgreement need not be durable: a replica that forgets it only counts for less.
 func (c *checker) takeAgreement(agreed *wire.Digest) {
 	r := c.replica
-	if r.state.HasData() && c.lineage.confirm(agreed) {
+	if r.state.HasData() && c.lineage.reset(agreed) {
 		b := r.env.Engine.NewBatch()
 		c.lineage.save(b, r.rangeID)
 		_ = b.Commit() // an error has failed the store

@@ -40,7 +40,7 @@ type View struct {
 	Leader, Term uint64
 	// Members is the configuration by which the replica counts words.
 	Members *quorum.Config
-	// Unrecorded is as raftgroup has it.
+	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).
 	Unrecorded bool
 	// Halted says why the replica has stopped, if it has.
 	Halted string
@@ -51,7 +51,7 @@ type View struct {
 	gcThreshold int64
 	tombstones  mvcc.Tombstones
 	// trusted is false until the replica has all that it may have forgotten,
-	// and once it is diverged.
+	// and once it has diverged.
 	trusted bool
 	// serving is set on a leader that has applied an entry of its own term.
 	serving bool
@@ -95,8 +95,8 @@ func (r *Replica) restrict() {
 	r.restrictIn(epoch)
 }
 
-// restrictHistory is restrict for a higher GC threshold alone. It leaves background
-// jobs be: they may well take longer than the GC threshold takes to rise again.
+// restrictHistory is restrict for a higher GC threshold alone. It does not end
+// background jobs, which may well take longer than the threshold takes to rise again.
 func (r *Replica) restrictHistory() { r.restrictIn(r.View().epoch) }
 
 func (r *Replica) restrictIn(epoch uint64) {

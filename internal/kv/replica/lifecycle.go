@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// State is where a replica is in its lifecycle. There are no side flags.
+// State is where a replica is in its lifecycle. Whether Raft is running in it is a second axis,
+// with a table of its own in raftgroup/phase.go.
 type State int
 
 const (

@@ -6,10 +6,10 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// lineageRecord is stored beside a replica's other records, but is its own.
+// lineageRecord is stored beside a replica's other records, but is not replicated.
 const lineageRecord = 'c'
 
-// lineage says whose word a replica's data rests on. A snapshot passes on whatever is
+// lineage says which stores a replica's data was copied from. A snapshot passes on whatever is
 // wrong with its sender, so a copy is no second opinion until all three replicas have
 // been seen to agree (R22).
 type lineage struct {
@@ -27,8 +27,8 @@ func descendsFrom(sources ...[]uint64) lineage {
 // from lists every store whose fault could be in the data that a store holds.
 func (l *lineage) from(store uint64) []uint64 { return append(slices.Clone(l.sources), store) }
 
-// confirm forgets the sources if the others agreed with this very data, and reports whether it did.
-func (l *lineage) confirm(agreed *wire.Digest) bool {
+// reset forgets the sources if the others agreed with this very data, and reports whether it did.
+func (l *lineage) reset(agreed *wire.Digest) bool {
 	a := l.answered
 	if len(l.sources) == 0 || a == nil || a.Generation != agreed.Generation || a.At != agreed.At || a.Sum != agreed.Sum {
 		return false

@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
-// LoadAll returns the replicas that a store has on disk; start the group of each. The
+// LoadAll returns the replicas that a store has on disk. Start the group of each next. The
 // engine must have been synced.
 //
 // The engine is the authority: a log is reset or dropped only after the state
@@ -19,7 +19,7 @@ func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
 	err := env.Engine.ScanMeta([]byte{rangeStateRecord}, func(_, value []byte) error {
 		state := &wire.RangeState{}
 		if state.UnmarshalVT(value) != nil || state.Range == nil {
-			return fmt.Errorf("%w: undecodable state", ErrUndecodable)
+			return fmt.Errorf("%w: a range's state", ErrUndecodable)
 		}
 		states = append(states, state)
 		return nil

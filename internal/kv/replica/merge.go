@@ -79,13 +79,13 @@ func (r *Replica) holdsRight(c *wire.Commit) bool {
 // applyCommit widens the replica and retires the right one, in one write. No data moves.
 func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Commit, owners Owners) error {
 	right := r.host.Local(c.Right.Id)
-	before := r.lullParts()
+	before := r.lastWrites()
 	r.setRangeState(merged)
 	r.join(right)
-	r.resumeLull(before, right.lullParts())
+	r.keepLastWrites(before, right.lastWrites())
 	if right.data.Closed != c.Closed {
 		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.
-		// A healthy replica must outlive that, to vote on which.
+		// A healthy replica must survive that, to vote on which.
 		r.logger().Error("the merged range had another closed timestamp on its leader", "here", right.data.Closed, "there", c.Closed)
 		r.env.Counters.Disagreements.Add(1)
 		r.data.Closed = max(r.data.Closed, c.Closed)

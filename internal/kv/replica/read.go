@@ -115,12 +115,12 @@ func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
 	if !v.serving {
 		r.env.Counters.FollowerReads.Add(1)
 	}
-	last := v.Closed
+	closed := v.Closed
 	if read.Mode == seampb.Read_RECENT {
-		at, last = now-recentAge, v.fresh
+		at, closed = now-recentAge, v.fresh
 	}
-	nearLast := last-at < headroom && now-last > headroom
-	if nearLast && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
+	nearClosed := closed-at < headroom && now-closed > headroom
+	if nearClosed && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
 			r.gate.advancing.Store(false)
 			r.requests.seekAdvance(v.Closed + 1)

@@ -21,19 +21,19 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		return all, nil
 	}
 	b := env.Engine.NewBatch()
-	heirs := map[*Replica][]*seampb.Rebuild{}
+	successors := map[*Replica][]*seampb.Rebuild{}
 	for i, rebuild := range req.Rebuilds {
-		heirs[survivors[i]] = append(heirs[survivors[i]], rebuild)
+		successors[survivors[i]] = append(successors[survivors[i]], rebuild)
 	}
 	for _, old := range all {
-		if heirs[old] != nil {
-			if err := old.bequeath(b, heirs[old]); err != nil {
+		if successors[old] != nil {
+			if err := old.retireSurvivor(b, successors[old]); err != nil {
 				return nil, err
 			}
 		}
 	}
 	for i, rebuild := range req.Rebuilds {
-		succeed(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], req)
+		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], req)
 	}
 	if err := b.Commit(); err != nil {
 		return nil, err
@@ -44,8 +44,8 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 	return LoadAll(env, hostOf)
 }
 
-// bequeath destroys a survivor, and clears whatever of its data no new range takes over.
-func (r *Replica) bequeath(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
+// retireSurvivor destroys a survivor, and clears whatever of its data no new range takes over.
+func (r *Replica) retireSurvivor(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
 	if err := r.replayTail(b); err != nil {
 		return err
 	}
@@ -129,9 +129,9 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 	return nil
 }
 
-// succeed writes the records of a new range. Its history begins now: reads at an earlier
+// createSuccessor writes the records of a new range. Its history begins now: reads at an earlier
 // time may have seen writes that are lost, and must not be answered differently.
-func succeed(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
+func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
 	state, data := rangestate.Founded(desc, env.Incarnation), eval.State{}
 	if old != nil {
 		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks

@@ -103,4 +103,4 @@ func (e *Env) ReplicaTombstone(rangeID uint64) (*wire.ReplicaTombstone, error) {
 }
 
 // ErrUndecodable means that one of a replica's records cannot be decoded.
-var ErrUndecodable = errors.New("senseless record")
+var ErrUndecodable = errors.New("undecodable record")

@@ -25,14 +25,14 @@ type Replica struct {
 	// The rest belongs to the worker.
 	clock storeenv.Alarm
 	raft  raftgroup.Group
-	// leading is left over from the last term, unless the replica leads.
+	// leading is valid only while the replica leads.
 	leading *leadership
 
 	state State
 	// rangeState and data are the replicated state, as of the entry last applied.
-	rangeState rangestate.State
-	data       eval.State
-	lull       lull
+	rangeState  rangestate.State
+	data        eval.State
+	lastWritten lastWriteCache
 	// changed is set from applying a change until it is published.
 	changed bool
 	// spanDeletes is how much of data.Tombstones the engine has.
@@ -52,12 +52,13 @@ type Replica struct {
 type leadership struct {
 	*controller.Controller
 	fences fences
-	// The newest entry of writes is at newestIndex, and would close newestProposed.
+	// The newest entry of writes is at newestIndex, and would raise the closed
+	// timestamp to newestProposed.
 	newestIndex    uint64
 	newestProposed int64
 }
 
-// New returns the uninitialized replica that a message introduces. Call Start next.
+// New returns the uninitialized replica that a message introduces. Start its group next.
 func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Replica {
 	r := newReplica(env, host, rangeID)
 	r.raft.Create(id, intro)
@@ -112,8 +113,8 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 	}
 }
 
-// Wake makes a quiescent replica find out where it stands: it is in a snapshot's
-// way, or there is news of its range. Call it on the worker.
+// Wake has a quiescent replica find out at once whether its range still has a use for it,
+// because it is in a snapshot's way or there is news of the range. Call it on the worker.
 func (r *Replica) Wake() {
 	r.collectIfObsolete()
 	switch {
@@ -124,7 +125,7 @@ func (r *Replica) Wake() {
 	}
 }
 
-// Unquiesce has a leader look its range over soon. Call it on the worker.
+// Unquiesce has a leader reconcile its range soon. Call it on the worker.
 func (r *Replica) Unquiesce() {
 	if r.raft.Leads() {
 		r.leading.Unquiesce()

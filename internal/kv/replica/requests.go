@@ -32,7 +32,7 @@ type requests struct {
 	// parked calls wait for something to change, or for their timeout.
 	parked []Call
 
-	// A follower last asked its leader to close advanceAsked at advanceAskedAt.
+	// At advanceAskedAt, a follower asked its leader to raise the closed timestamp to advanceAsked.
 	advanceAsked   int64
 	advanceAskedAt time.Duration
 }
@@ -138,7 +138,7 @@ func (q *requests) unpark() {
 	}
 }
 
-// startOver follows a change of term or leader.
+// startOver handles every waiting call again, after a change of term or leader.
 func (q *requests) startOver() {
 	q.parked, q.writes, q.advanceAsked = append(q.parked, q.writes...), nil, 0
 	q.unpark()

@@ -45,7 +45,7 @@ func (q *requests) handleWrite(c Call) {
 	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case r.leading.Transferring():
-		q.park(c, "leadership is being handed over")
+		q.park(c, "leadership is being transferred")
 	default:
 		q.writes = append(q.writes, c)
 		r.host.Schedule(r)
@@ -114,7 +114,7 @@ func (q *requests) proposedAt(at rangestate.Position) *wire.Writes {
 }
 
 // takeProposal returns the local proposal that became the entry, if there is
-// one. A proposal that another entry displaced can never apply, and is tried again.
+// one. A proposal that another entry replaced can never apply, and is tried again.
 func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 	for len(q.proposed) > 0 {
 		p := q.proposed[0]
@@ -142,7 +142,7 @@ func (q *requests) putOff(calls []Call) {
 	}
 }
 
-// answer follows the commit of what was applied.
+// answer responds to the calls that were applied. The batch must have been committed.
 func (q *requests) answer() {
 	for _, a := range q.answers {
 		for i, c := range a.calls {

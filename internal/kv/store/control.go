@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Chores are done once in this many heartbeats.
+	// Slower upkeep is done once in this many heartbeats.
 	checkpointTicks = 5
 	maintainTicks   = 10
 	// A store is sick, and loses its leaders, once something has taken this long.

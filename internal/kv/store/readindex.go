@@ -10,10 +10,12 @@ import (
 // forReads is the store as readindex.Host.
 type forReads struct{ *Store }
 
-func (s forReads) Mono() time.Duration      { return s.runtime.Mono() }
-func (s forReads) Send(b *wire.Batch)       { s.send(b) }
-func (s forReads) Wake()                    { s.control.wake() }
-func (s forReads) Doubt(r *replica.Replica) { s.workerOf(r.RangeID()).Post(r.Raft().Doubt) }
+func (s forReads) Mono() time.Duration { return s.runtime.Mono() }
+func (s forReads) Send(b *wire.Batch)  { s.send(b) }
+func (s forReads) Wake()               { s.control.wake() }
+func (s forReads) CheckLeadership(r *replica.Replica) {
+	s.workerOf(r.RangeID()).Post(r.Raft().CheckLeadership)
+}
 
 // vouch answers a peer's claims to lead. It is the other end of package readindex.
 func (s *Store) vouch(from uint64, c *wire.Confirm) {
@@ -21,7 +23,7 @@ func (s *Store) vouch(from uint64, c *wire.Confirm) {
 	s.index.mu.RLock()
 	for i := range len(c.Claims) / 3 {
 		rangeID, id, term := c.Claims[3*i], c.Claims[3*i+1], c.Claims[3*i+2]
-		if r := s.index.replicas[rangeID]; r == nil || r.ID() != id || !r.Raft().Vouches(term) {
+		if r := s.index.replicas[rangeID]; r == nil || r.ID() != id || !r.Raft().ConfirmsTerm(term) {
 			answer.Denied = append(answer.Denied, uint32(i))
 		}
 	}

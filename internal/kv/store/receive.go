@@ -100,11 +100,11 @@ func (s *Store) announce(c peers.Change) {
 
 // visitAll has each replica's worker call visit.
 func (s *Store) visitAll(visit func(*replica.Replica)) {
-	visits := s.newChores()
+	visits := s.newBulkPosts()
 	for _, r := range s.index.all() {
 		visits.add(s.workerOf(r.RangeID()), func() { visit(r) })
 	}
-	s.postChores(visits)
+	s.postBulk(visits)
 }
 
 // deliver drops messages from a boot that has ended while they waited, so that

@@ -90,7 +90,7 @@ func (s *Store) runSync() {
 		s.fail(err)
 		return
 	}
-	unhurried := s.newChores()
+	unhurried := s.newBulkPosts()
 	for _, waiter := range waiting {
 		if waiter.urgent {
 			waiter.worker.Post(waiter.fn)
@@ -98,7 +98,7 @@ func (s *Store) runSync() {
 			unhurried.add(waiter.worker, waiter.fn)
 		}
 	}
-	s.postChores(unhurried)
+	s.postBulk(unhurried)
 
 	y.mu.Lock()
 	again := y.wanted

@@ -17,9 +17,9 @@ import (
 const (
 	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made.
 	gatherAtMost = time.Millisecond
-	// A round takes only so many timers and chores, so that requests are not kept
+	// A round takes only so many timers and bulk posts, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
-	maxTimers, maxChores = 48, 96
+	maxTimers, maxBulk = 48, 96
 	// Likewise it reads only so many old entries for followers that are behind.
 	maxReplayed = 96
 )
@@ -44,14 +44,14 @@ type worker struct {
 	busySince atomic.Int64
 
 	// The rest belongs to the round, or to whoever holds the world exclusively.
-	spare     inbox
-	now       time.Duration
-	random    *rand.Rand
-	timers    timerHeap
-	sleepsTil time.Duration
+	spare   inbox
+	now     time.Duration
+	random  *rand.Rand
+	timers  timerHeap
+	wakesAt time.Duration
 	// wroteAt is the last round that wrote to the log, and gatherUntil may be set by it.
 	wroteAt, gatherUntil time.Duration
-	chores               []func()
+	bulk                 []func()
 	scheduled            []*replica.Replica
 	active               []*replica.Replica
 	replays              []*raftgroup.Group
@@ -73,8 +73,8 @@ type worker struct {
 
 type inbox struct {
 	posts []func()
-	// chores are posts that come by the thousand, and are done a few in each round.
-	chores   []func()
+	// bulk posts come by the thousand, and a few are run in each round.
+	bulk     []func()
 	messages []delivery
 	calls    []assignedCall
 	// bytes is the size of the log entries in messages.
@@ -83,16 +83,16 @@ type inbox struct {
 	since time.Duration
 }
 
-// chores are sorted by worker, so that each inbox is locked once for them all.
-type chores [][]func()
+// bulkPosts are sorted by worker, so that each inbox is locked once for them all.
+type bulkPosts [][]func()
 
-func (s *Store) newChores() chores { return make(chores, len(s.workers)) }
+func (s *Store) newBulkPosts() bulkPosts { return make(bulkPosts, len(s.workers)) }
 
-func (c chores) add(w *worker, chore func()) { c[w.loop] = append(c[w.loop], chore) }
+func (c bulkPosts) add(w *worker, post func()) { c[w.loop] = append(c[w.loop], post) }
 
-func (s *Store) postChores(c chores) {
+func (s *Store) postBulk(c bulkPosts) {
 	for _, w := range s.workers {
-		w.deposit(func(in *inbox) { in.chores = append(in.chores, c[w.loop]...) })
+		w.deposit(func(in *inbox) { in.bulk = append(in.bulk, c[w.loop]...) })
 	}
 }
 
@@ -102,7 +102,7 @@ type assignedCall struct {
 }
 
 func (in *inbox) empty() bool {
-	return len(in.posts)+len(in.chores)+len(in.messages)+len(in.calls) == 0
+	return len(in.posts)+len(in.bulk)+len(in.messages)+len(in.calls) == 0
 }
 
 func newWorker(s *Store, loop int, seed uint64) *worker {
@@ -184,8 +184,8 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		w.store.control.pressure.note(w.store.runtime.Mono() - since)
 	}
 	steps, w.exclusive = w.exclusive, nil
-	w.sleepsTil = w.nextRound()
-	return steps, w.sleepsTil, nil
+	w.wakesAt = w.nextRound()
+	return steps, w.wakesAt, nil
 }
 
 // apply applies what is committed, and answers those who waited for it.
@@ -220,11 +220,11 @@ func (w *worker) takeInputs() time.Duration {
 	for _, post := range in.posts {
 		post()
 	}
-	w.chores = append(w.chores, in.chores...)
-	for range min(len(w.chores), maxChores) {
-		chore := w.chores[0]
-		w.chores[0], w.chores = nil, w.chores[1:]
-		chore()
+	w.bulk = append(w.bulk, in.bulk...)
+	for range min(len(w.bulk), maxBulk) {
+		post := w.bulk[0]
+		w.bulk[0], w.bulk = nil, w.bulk[1:]
+		post()
 	}
 	w.deliver(in.messages)
 	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
@@ -291,7 +291,7 @@ func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !
 
 func (w *worker) nextRound() time.Duration {
 	next := w.now + time.Hour
-	if len(w.chores)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
+	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
 		return w.now
 	}
 	if w.gatherUntil != 0 {
@@ -318,7 +318,7 @@ func (s *Store) runExclusively(steps []func() error) error {
 		}
 	}
 	for _, w := range s.workers {
-		if w.nextRound() < w.sleepsTil {
+		if w.nextRound() < w.wakesAt {
 			s.runtime.Wake(w.loop)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // ErrCorrupt means that a store's records or logs contradict each other.
 var ErrCorrupt = errors.New("replica state is corrupt")
 
-// Env is safe for concurrent use.
+// Env is a store as its replicas see it. It is safe for concurrent use.
 type Env struct {
 	Store, Incarnation, Boot uint64
 	// Accompanied means that the node was told of other nodes, so its cluster

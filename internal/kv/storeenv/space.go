@@ -9,7 +9,7 @@ type Space int32
 const (
 	// Ample is room enough.
 	Ample Space = iota
-	// Full stores pass their leaders to those that are not, and get no new replicas.
+	// Full stores transfer their leaderships to those that are not, and get no new replicas.
 	// A range takes no more data if its leader's store is full, or a majority's.
 	Full
 	// Exhausted stores are full, and also fall behind rather than store more data. Their

@@ -34,7 +34,7 @@ func TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails(t *testing.T) {
 		}
 	}
 	c.RunFor(10 * time.Second)
-	moves, failed := strings.Count(story.String(), "ENTER_JOINT"), strings.Count(story.String(), "the hand-over timed out")
+	moves, failed := strings.Count(story.String(), "ENTER_JOINT"), strings.Count(story.String(), "the leadership transfer timed out")
 	if c.Err() != nil || moves < 10 || failed > 0 {
 		t.Errorf("%d hand-overs failed in %d moves: %v", failed, moves, c.Err())
 	}

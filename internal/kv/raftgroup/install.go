@@ -1,0 +1,80 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// WantsSnapshot says why the replica should not install a snapshot, or nil. It
+// makes every check that Raft would, so Raft never gets to ignore one (R14).
+func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
+	g.Advance()
+	at := &wire.Position{Index: h.Progress.Index, Term: h.Progress.Term}
+	switch {
+	case h.To != g.id:
+		return errors.New("it is for another replica")
+	case g.haltedBy != "":
+		return errors.New("the replica has halted")
+	case g.run == nil:
+		return fmt.Errorf("the replica is %s, and not running", g.phase)
+	case h.Term < g.meta.Term || h.Term == g.meta.Term && g.Leads():
+		return errors.New("its sender no longer leads")
+	case !g.env.TakesData(h.Pressing):
+		return errors.New("the disk is full")
+	case g.holds(at):
+		g.LearnCommitted(at)
+		return errors.New("the log already reaches that far")
+	}
+	g.noteLag()
+	for _, split := range h.RangeState.Splits {
+		if split.At.GetIndex() > g.applied.Index && g.holds(split.At) {
+			// This store may be one of the few that can give the right half its state (R12).
+			g.LearnCommitted(split.At)
+			return errors.New("a split in the log must be applied first")
+		}
+	}
+	return nil
+}
+
+// BeginInstall stops the group, whose replica is being given a whole new state as of a
+// position, by a leader of that term or by a split. It keeps a later term, and its vote (R11).
+func (g *Group) BeginInstall(at rangestate.Position, term uint64) {
+	g.stop()
+	g.become(installing)
+	g.raiseTerm(term)
+	g.applied = at
+}
+
+// FinishInstall is called once the new state is durable. Only now may the old log go, and with it the
+// pins that it held (R18). Call Resume once the log is durable too.
+func (g *Group) FinishInstall() {
+	g.durable, g.changes = g.applied.Index, nil
+	g.recountMembers()
+	g.alignLog()
+}
+
+// Resume runs the group again. A campaign follows after the delay, if no leader has spoken.
+func (g *Group) Resume(campaignDelay time.Duration) {
+	g.become(stopped)
+	g.start(campaignDelay)
+}
+
+// FindLeader asks the other members for a heartbeat, unless the replica has a leader.
+func (g *Group) FindLeader() {
+	if g.run != nil && g.lead == 0 {
+		g.pokeMembers()
+	}
+}
+
+// AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
+func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
+	if g.run != nil && g.meta.Term == h.Term {
+		g.send(&wire.Message{Type: uint32(raftpb.MsgAppResp), To: h.From, Term: h.Term, Index: h.Progress.Index})
+	}
+}
