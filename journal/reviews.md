@@ -68,3 +68,36 @@ Versions had to show each write once, and span deletes had to count their keys. 
 
 **What remains.** [A monotonic clock is trusted](clocks.md#what-remains). Where a fence lasts more than about 15 ms, as on these three busy cores, its range rests for a second, so
 each of the four readers finished about one scan a second. Halting was read, and not attacked on real processes.
+
+## Damaged disks, what is kept, and the engine's changes for archival
+
+A reviewer who had not written the code asked whether an honest event can pass for damage, whether damage can pass unnoticed, and whether
+anything that is kept can go too soon.
+
+**Found, and fixed.** [bugs.md](bugs.md) has the first two.
+
+- After `seam range recover`, stores that had been set aside for damage were deleted, with the only copies of acknowledged writes.
+- A power cut could keep Pebble's marker and lose the manifest that it names, and the sound store was set aside. It came up in 1 of 60 runs of twelve
+  power cuts each, on a disk that keeps any part of a folder's unsynced entries. After the fix, 400 runs passed.
+- The steps for ending a dispute failed on three nodes. The removal was refused, a wiped node did not end the dispute, and wiping the second lost the
+  majority. With `--force` they work: from three different values, all replicas ended with the right one.
+
+**What held.** The first four ran on three real processes under the ledger's load, with archival. None gave a wrong answer, and `seam check` passed after each.
+Only the fourth checked follower reads: the others kept 2 s of history, and refused them as too old.
+
+| Attack | Result |
+|---|---|
+| 140 kills, most within 150 ms of a start | No store was set aside. |
+| A running node is limited to between 8 and 37 open files, ten times | None exited or was set aside. |
+| A node is restored from a `cp -a` taken while it ran or was paused, eight times | None was set aside. |
+| One node has a file flipped, zeroed, cut, lost or put back to an older version, in whole or one block, 37 times | It was set aside 18 times and refilled. It never exited, and the replicas never differed. |
+| Each call by which the engine opens, creates or lists fails for lack of descriptors, once or from then on | None was taken for damage. |
+
+Span tombstones, sweeps, vacating a range and the scans' gaps were read against splits, merges, snapshots and restarts, and nothing was found. They had no attack of their own.
+
+**What remains**, from reading alone.
+
+- A dispute ends when any member's store is gone or leaving, even if that store only set itself aside or is being removed for another reason. Until the next
+  check the leader, which may be wrong, can overwrite a follower that is behind. No copy is kept of that replica, or of the one that leaves.
+- A disputed range is not repaired when one of its nodes dies.
+- Full disks and unreadable blocks were not tried on real processes.
