@@ -59,9 +59,14 @@ func (g *Group) FinishInstall() {
 	g.alignLog()
 }
 
-// Resume runs the group again. A campaign follows after the delay, if no leader has spoken.
+// Resume runs the group again, unless it had halted.
+// A campaign follows after the delay, if no leader has spoken.
 func (g *Group) Resume(campaignDelay time.Duration) {
-	g.become(stopped)
+	if g.haltedBy == "" {
+		g.become(stopped)
+	} else {
+		g.become(halted)
+	}
 	g.start(campaignDelay)
 }
 

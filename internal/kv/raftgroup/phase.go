@@ -34,9 +34,9 @@ const (
 var transitions = map[phase][]phase{
 	stopped:    {running, installing, halted, destroyed},
 	running:    {stopped, halting},
-	installing: {stopped},
+	installing: {stopped, halted},
 	halting:    {halted},
-	halted:     {destroyed},
+	halted:     {installing, destroyed}, // a split gives its right half the keys all the same
 }
 
 func (p phase) String() string {

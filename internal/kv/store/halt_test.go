@@ -129,3 +129,36 @@ func TestHaltedLeaderIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+// The right half hears from its leader before this store has applied the split that fills it.
+func TestSplitFillsAReplicaThatHasHalted(t *testing.T) {
+	c := newStepped(t)
+	c.run(2 * time.Second)
+	s, strange := c.stores[2], strangeEntries()["format"]
+	applied := c.info(s, 1).Applied
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			switch {
+			case b.To != s.ID():
+			case m.Range == 1:
+				m.Commit = min(m.Commit, applied)
+			case len(m.Entries) > 0:
+				m.Entries[0].Type, m.Entries[0].Data = strange.Type, strange.Data
+			}
+		}
+	}
+	c.ask(split("m"))
+	if !c.runUntil(time.Second, func() bool { return s.Stats().Halted == 1 }) || c.info(s, 1).Applied != applied {
+		t.Fatalf("the right half did not halt before the split: %v", s.Replicas())
+	}
+	c.tap = func(*wire.Batch) {}
+	c.ask(put("a", "1"))
+	c.run(time.Second)
+	if s.Stats().Halted != 1 || s.failure != nil || !c.serves(s, "a") || c.serves(s, "z") {
+		t.Fatalf("the store does not serve just the left half: %v, and its failure is %v", s.Replicas(), s.failure)
+	}
+	s = c.restart(2)
+	if c.run(3 * time.Second); !c.serves(s, "z") {
+		t.Fatalf("the right half did not keep what the split gave it: %v", s.Replicas())
+	}
+}
