@@ -64,9 +64,10 @@ func (r *Replica) saveProgress(w metaWriter) {
 	w.SetMeta(key, value)
 }
 
-func (r *Replica) progress() *wire.Progress {
+// progress returns a value, so that applying an entry need not allocate one.
+func (r *Replica) progress() wire.Progress {
 	d := &r.data
-	return &wire.Progress{
+	return wire.Progress{
 		Index: r.raft.Applied().Index, Term: r.raft.Applied().Term,
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,

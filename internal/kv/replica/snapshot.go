@@ -18,7 +18,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	if !ok {
 		return nil, nil
 	}
-	h.RangeState, h.Progress, h.Tombstones = r.rangeState.RangeState, r.progress(), r.data.Tombstones.Encode()
+	h.RangeState, h.Progress, h.Tombstones = r.rangeState.RangeState, new(r.progress()), r.data.Tombstones.Encode()
 	h.Sources = r.checker.lineage.from(r.env.Store)
 	return h, data
 }
