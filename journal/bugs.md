@@ -562,3 +562,8 @@ It exchanged no heartbeats, so nothing outvoted its clock. With that 700 ms fast
 
 Two stale voters that had heard of the third's retirement, and not of the store that replaced it, found nobody to ask and revived the range. The script showed it with 8 seeds of 60.
 Real gossip carries both facts in one message, but `seam node remove` also tells three nodes directly, and told them only the first. It now names all the stores that it knows.
+
+## A split crashed a store whose right half had halted (`TestSplitFillsAReplicaThatHasHalted`)
+
+The right half had heard from its leader, and met an entry that it could not apply, before its store applied the split. The table of Raft's phases had no way
+from halted to installing. It was found by reading that table against its callers; no seed reaches it, since the simulator makes no such entries.
