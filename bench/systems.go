@@ -56,7 +56,7 @@ func makeCerts(ctx context.Context, program, dir string) (*tls.Config, error) {
 func (s seam) command(n *node, all []*node) []string {
 	args := []string{
 		s.program, "start", s.security, "--data", n.dir, "--listen", n.addr, "--http", n.otherAddr,
-		"--join", endpoints(all), "--machine", n.name, "--witness-dir", s.syncCounterDir,
+		"--join", endpoints(all), "--machine", n.name, "--sync-counter-dir", s.syncCounterDir,
 	}
 	for _, setting := range s.settings {
 		args = append(args, "--set", setting)

@@ -174,7 +174,7 @@ func (k *call) deadline() time.Duration {
 
 // expired returns why the call must not go on, or nil.
 func (k *call) expired(now time.Duration) error {
-	if k.c.life.Err() != nil {
+	if k.c.lifetime.Err() != nil {
 		return ErrClosed
 	}
 	if now-k.began > k.c.config.Timeout {

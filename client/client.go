@@ -98,9 +98,9 @@ type Client struct {
 	connect func(ctx context.Context, addr string) (net.Conn, error)
 	epoch   time.Time
 
-	// life ends with Close.
-	life context.Context
-	stop context.CancelFunc
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelFunc
 
 	cluster atomic.Pointer[string]
 
@@ -135,7 +135,7 @@ func New(config Config) (*Client, error) {
 		config.MaxPending = defaultMaxPending
 	}
 	c := &Client{config: config, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
-	c.life, c.stop = context.WithCancel(context.Background())
+	c.lifetime, c.stop = context.WithCancel(context.Background())
 	if config.Cluster != "" {
 		c.cluster.Store(&config.Cluster)
 	}

@@ -55,7 +55,7 @@ type conn struct {
 
 func newConn(n *node) *conn {
 	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1), pending: make(map[uint64]*call)}
-	cn.ctx, cn.cancel = context.WithCancelCause(n.c.life)
+	cn.ctx, cn.cancel = context.WithCancelCause(n.c.lifetime)
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.watch.start(cn.check)

@@ -135,7 +135,7 @@ func (c *Client) searchSoon(key []byte) {
 			s.barren = 0
 		}
 		// A node that had no news may be cut off, so each search begins at another.
-		news, err := c.fetchRoutes(c.life, keys.Span{Start: start}, limit, s.barren)
+		news, err := c.fetchRoutes(c.lifetime, keys.Span{Start: start}, limit, s.barren)
 		switch {
 		case err != nil:
 			s.failure.Store(&seampb.Error{Message: err.Error()})

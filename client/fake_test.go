@@ -86,25 +86,25 @@ func (n *fakeNode) serve(addr string, answerBatch func([]byte) frame.Message) {
 	if err != nil {
 		n.f.t.Fatal(err)
 	}
-	life, cancel := context.WithCancel(context.Background())
+	lifetime, cancel := context.WithCancel(context.Background())
 	stop := func() { cancel(); listener.Close() }
 	n.f.locked(func() { n.addr, n.stop = listener.Addr().String(), stop })
 	n.f.t.Cleanup(stop)
 	go func() {
 		for nc, err := listener.Accept(); err == nil; nc, err = listener.Accept() {
-			context.AfterFunc(life, func() { nc.Close() })
-			go n.converse(life, nc, answerBatch)
+			context.AfterFunc(lifetime, func() { nc.Close() })
+			go n.converse(lifetime, nc, answerBatch)
 		}
 	}()
 }
 
-func (n *fakeNode) converse(life context.Context, nc net.Conn, answerBatch func([]byte) frame.Message) {
+func (n *fakeNode) converse(lifetime context.Context, nc net.Conn, answerBatch func([]byte) frame.Message) {
 	n.streams.Add(1)
 	in := bufio.NewReaderSize(nc, readBuffer)
 	in.Discard(len(frame.ClientMagic) + 1)
 	for out := []byte(nil); ; nc.Write(out) {
 		body, err := frame.Read(in, 2*maxRequestBytes)
-		if n.awaitThaw(); err != nil || life.Err() != nil {
+		if n.awaitThaw(); err != nil || lifetime.Err() != nil {
 			return
 		}
 		var reply frame.Message

@@ -95,13 +95,13 @@ func (l *link) write(kind frame.Kind, m frame.Message) {
 }
 
 // askRoutes has receive put the answer in a channel with room for it.
-func (l *link) askRoutes(life context.Context, req *seampb.RoutesRequest, answer chan *seampb.RoutesResponse) {
+func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, answer chan *seampb.RoutesResponse) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
 	select {
 	case l.asked <- answer:
 		l.write(frame.Routes, req)
-	case <-life.Done():
+	case <-lifetime.Done():
 	}
 }
 

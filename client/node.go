@@ -14,9 +14,9 @@ const (
 	// The least time between two connections to a node that is down.
 	redialAfter = 100 * time.Millisecond
 	// How long a node may owe an answer, even to a ping, before it is given up.
-	minPatience, maxPatience = 500 * time.Millisecond, 8 * time.Second
-	// How long a node keeps patience that it has earned.
-	patienceMemory = 30 * time.Second
+	minSilence, maxSilence = 500 * time.Millisecond, 8 * time.Second
+	// How long a node keeps a longer timeout that it has earned.
+	earnedLasts = 30 * time.Second
 )
 
 // A node is an address, and the connection to it if there is one.
@@ -35,7 +35,7 @@ type node struct {
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
-	earned     time.Duration // patience beyond minPatience...
+	earned     time.Duration // timeout beyond minSilence...
 	earnedAt   time.Duration // ...and when
 }
 
@@ -109,20 +109,20 @@ func (n *node) markSilent() {
 }
 
 // markUp notes that a new connection was answered after roundTrip, and returns
-// the patience that the node has earned.
+// the timeout that the node has earned.
 //
 // A node that is back at once after being given up was slow, not gone: a large
-// message on a thin link, say. It earns twice the patience, or that message
+// message on a thin link, say. It earns twice the timeout, or that message
 // would never get through.
 func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.c.mono()
-	if now-n.earnedAt > patienceMemory {
+	if now-n.earnedAt > earnedLasts {
 		n.earned = 0
 	}
-	if n.silencedAt != 0 && now-n.silencedAt < minPatience+4*roundTrip {
-		n.earned, n.earnedAt = min(2*n.earned+minPatience, maxPatience-minPatience), now
+	if n.silencedAt != 0 && now-n.silencedAt < minSilence+4*roundTrip {
+		n.earned, n.earnedAt = min(2*n.earned+minSilence, maxSilence-minSilence), now
 	}
 	n.silencedAt = 0
 	n.down.Store(false)

@@ -22,7 +22,7 @@ type Range struct {
 	Replicas   []Replica
 	// State is the leader's lifecycle state.
 	State string
-	// Closed is the timestamp of the last change, and GCThreshold the oldest readable.
+	// Closed is the latest timestamp at which the replica can be read, and GCThreshold the earliest.
 	Closed, GCThreshold int64
 	LiveBytes           int64
 	// StoredBytes also counts history, span deletes and request records.

@@ -118,7 +118,7 @@ func (rs *relays) begin(q question) *round {
 // walk goes as far as it can. The caller meets any error itself, at resume.
 func (r *round) walk(c *Client, q question) {
 	defer close(r.done)
-	ctx, cancel := context.WithTimeout(c.life, relayWait)
+	ctx, cancel := context.WithTimeout(c.lifetime, relayWait)
 	defer cancel()
 	w := walk{c: c, width: maxWidth}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {

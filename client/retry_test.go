@@ -292,7 +292,7 @@ func TestSlowNodeIsNotSilent(t *testing.T) {
 	f := newFake(t, 1)
 	c := f.warm(Config{})
 	f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return noAnswer })
-	if _, err := c.Get(briefly(t, 3*minPatience), key); !errors.Is(err, ErrUnavailable) {
+	if _, err := c.Get(briefly(t, 3*minSilence), key); !errors.Is(err, ErrUnavailable) {
 		t.Fatal(err)
 	}
 	if streams, seen := f.nodes[0].streams.Load(), f.sightings(); streams != 1 || len(seen) != 1 {
@@ -300,16 +300,16 @@ func TestSlowNodeIsNotSilent(t *testing.T) {
 	}
 }
 
-// A response that takes longer than the patience, with pings stuck behind it,
+// A response that takes longer than the timeout, with pings stuck behind it,
 // must get through in the end.
-func TestPatienceGrowsOnAThinLink(t *testing.T) {
+func TestTimeoutGrowsOnAThinLink(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, 1)
 	c := f.warm(Config{})
 	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
 		f.mu.Unlock()
 		defer f.mu.Lock()
-		time.Sleep(minPatience * 3 / 2)
+		time.Sleep(minSilence * 3 / 2)
 		return nil
 	})
 	if _, err := c.Get(testContext(t), key); err != nil {

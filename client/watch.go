@@ -18,10 +18,10 @@ const (
 	// A node answers every request within a few seconds, if only with an error.
 	attemptTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
-	// Calls are looked over for canceled contexts after sweepEach for each of them, up
-	// to maxSweepGap. At every check, that took a twentieth of an overloaded node.
-	sweepEach   = time.Millisecond
-	maxSweepGap = 500 * time.Millisecond
+	// Calls are looked over for canceled contexts after reapEach for each of them, up
+	// to maxReapGap. At every check, that took a twentieth of an overloaded node.
+	reapEach   = time.Millisecond
+	maxReapGap = 500 * time.Millisecond
 )
 
 var (
@@ -41,13 +41,13 @@ type watch struct {
 	owed    bool // something was sent since the node was last heard
 	quiet   time.Duration
 	checked time.Duration // when the last check ran
-	// swept is when the calls were last looked over. None runs out of time before due.
-	swept, due time.Duration
+	// reaped is when the calls were last looked over. None runs out of time before due.
+	reaped, due time.Duration
 	// slack is for a node that has lately been slow to answer pings, and yet did.
 	// To ask others as well would only add to an overload.
 	slack     time.Duration
 	roundTrip time.Duration // of the first ping
-	earned    time.Duration // patience beyond minPatience, which wears off
+	earned    time.Duration // timeout beyond minSilence, which wears off
 	ping      bool          // the writer is to send one
 	// delivering is set while the reader runs callbacks, and so cannot hear.
 	delivering atomic.Bool
@@ -130,7 +130,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	if !w.delivering.Load() {
 		w.quiet += checkEvery
 	}
-	if w.earned > 0 && w.quiet < pingAfter && now-time.Duration(cn.n.dialed.Load()) > patienceMemory {
+	if w.earned > 0 && w.quiet < pingAfter && now-time.Duration(cn.n.dialed.Load()) > earnedLasts {
 		w.earned = 0
 	}
 	w.slack -= w.slack / slackFade
@@ -140,7 +140,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		cn.n.shunned.Store(true)
 		cn.windows[otherKind].letGo() // most of these can be answered elsewhere
 	}
-	switch silent := overdue > minPatience+w.earned; {
+	switch silent := overdue > minSilence+w.earned; {
 	case silent && cn.open:
 		return nil, nil, errSilent
 	case silent:
@@ -152,20 +152,20 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		w.ping, w.owed = true, true
 		cn.wakeWriter()
 	}
-	if calls = cn.sweep(now, late); len(calls) > 0 {
+	if calls = cn.reap(now, late); len(calls) > 0 {
 		failure = cn.failure(errUnanswered)
 		failure.Code = seampb.Error_UNKNOWN_OUTCOME
 	}
 	return calls, failure, nil
 }
 
-// sweep runs under mu, and removes the calls that should wait here no longer.
-func (cn *conn) sweep(now time.Duration, late bool) (calls []*call) {
+// reap runs under mu, and removes the calls that should wait here no longer.
+func (cn *conn) reap(now time.Duration, late bool) (calls []*call) {
 	w := &cn.watch
-	if !late && now < w.due && now-w.swept < min(time.Duration(len(cn.pending))*sweepEach, maxSweepGap) {
+	if !late && now < w.due && now-w.reaped < min(time.Duration(len(cn.pending))*reapEach, maxReapGap) {
 		return nil
 	}
-	w.swept, w.due = now, now+attemptTimeout
+	w.reaped, w.due = now, now+attemptTimeout
 	for tag, k := range cn.pending {
 		if now-k.sent > attemptTimeout || k.expired(now) != nil || late && k.isMovable() {
 			delete(cn.pending, tag)

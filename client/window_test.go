@@ -57,19 +57,19 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 }
 
 func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
-	c := &Client{life: t.Context(), config: Config{Timeout: time.Second}}
+	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Second}}
 	cn := &conn{pending: map[uint64]*call{}}
 	canceled, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for tag := range uint64(1000) {
 		cn.pending[tag] = &call{callState: callState{c: c, ctx: canceled, began: time.Duration(tag) * time.Second}}
 	}
-	cn.sweep(900*time.Millisecond, false)
-	if gone := cn.sweep(time.Second+1, false); len(gone) != 1 {
+	cn.reap(900*time.Millisecond, false)
+	if gone := cn.reap(time.Second+1, false); len(gone) != 1 {
 		t.Errorf("%d calls ran out of time", len(gone))
 	}
 	cancel()
-	if soon, later := cn.sweep(time.Second+checkEvery, false), cn.sweep(time.Second+1+maxSweepGap, false); len(soon) != 0 || len(later) != 999 {
+	if soon, later := cn.reap(time.Second+checkEvery, false), cn.reap(time.Second+1+maxReapGap, false); len(soon) != 0 || len(later) != 999 {
 		t.Errorf("of the canceled calls, %d were found at once and %d later", len(soon), len(later))
 	}
 }

@@ -63,7 +63,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replicas of a range that {{ $labels.instance }} leads held different data."
-          action: Its log names the range. One that was outvoted is rebuilt by itself; suspect that machine's memory. Run seam check.
+          action: Its log names the range. One that has diverged is rebuilt by itself; suspect that machine's memory. Run seam check.
 
       - alert: SeamReplicasInDoubt
         expr: seam_replicas_disputed > 0 or seam_replicas_wrong > 0

@@ -37,7 +37,7 @@ It took three tries. The first asked again only when a voter was declared gone, 
 lower the floor until it had heard again of the newest generation that it had ever heard of, which only the lost store knew
 (seeds 1199, 10509, 11526, 12010).
 
-### An old disk recovered with nobody to vouch for it (seed 50154, `bug_all_witnesses_gone`)
+### An old disk recovered with nobody to vouch for it (seed 50154, `bug_all_other_voters_gone`)
 
 **Symptom.** A restored store failed on the first heartbeat, for having lost entries that it acknowledged. It could as well
 have voted with them forgotten.
@@ -192,13 +192,13 @@ A leader proposed no entry to raise `last` if it had already proposed a later ti
 split that takes its keys, gets in first. Reads up to that time then failed at every replica until something else raised `last`.
 Only an entry that is yet to be applied is now counted on.
 
-### A slow sweep never finished (`bug_sweep_slower_than_the_horizon`)
+### A slow sweep never finished (`bug_gc_slower_than_its_threshold`)
 
 Every restriction voided the sweep under way, a higher horizon included. With a short `history.keep` the horizon rises every five
 seconds until a sweep finishes. So a range whose sweep took longer kept its span deletes, was never counted, and could not split.
 What was garbage at a lower horizon still is, and the sweep now goes on.
 
-### No large snapshot arrived at a low `snapshot.rate` (`bug_snapshot_slower_than_patience`)
+### No large snapshot arrived at a low `snapshot.rate` (`bug_snapshot_slower_than_its_timeout`)
 
 The pause for one chunk was longer than the receiver waits. Chunks now shrink with the rate, and the pause is bounded.
 
@@ -269,7 +269,7 @@ A read is done first and confirmed afterwards, so 64,000 requests of a few bytes
 
 See [overload.md](overload.md).
 
-### A new replica ignored the request to take over (`TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails`)
+### A new replica ignored the request to take over (`TestYoungClusterSpreadsAsItSplitsAndNoTransferFails`)
 
 It had not applied its promotion yet, and its range paused for 400 ms. It now waits until it has. [scale.md](scale.md) has this and the next two.
 

@@ -334,7 +334,7 @@ stricter for one that is said not to, since no node may acknowledge any of six w
 | `returning_disks` lost "A votes for B, and forgets it" and "D's promotion is committed" | Right: both watched the old rule's questions, and a restored disk may now vote twice without being counted. `unrecorded_words`, `bug_third_voter_forgotten` and `survey` take their place. `R19 vote-once` and `R19 survey-newer` are caught. |
 | Its two forgotten splits stop B, where they dropped B's messages | Right: with all three up, the restart is recorded. Stricter, as a read and a write must now be refused. |
 | `forgetful_majority_…`, `bug_floor_of_a_lost_store` and `bug_merge_known_only_by_descriptor` print other lines | As strict: whatever was refused still is. The seven mutants that name them are caught. |
-| `bug_all_witnesses_gone` | Stricter, in that a read must be refused. It passes without the survey, since one voter of three is no majority; `bug_stale_pair` catches that, as it did before. |
+| `bug_all_other_voters_gone` | Stricter, in that a read must be refused. It passes without the survey, since one voter of three is no majority; `bug_stale_pair` catches that, as it did before. |
 | `bug_floor_rolled_back` no longer drops acknowledgements | Right (read): the wide quorum needs them, and the appends are dropped as before. |
 | `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | Right, since B is no longer asked. It now passes without the guard that it was written for: the entry that records C's restart keeps the leader awake. That guard is listed as spare. |
 | `schedule1` and `schedule6` keep gossip and requests for votes from B | As strict: the transcripts are the same, and their five mutants are caught. |
@@ -377,7 +377,7 @@ These were read too.
 | the storms, simulated and real | Only additions: the faults `removal` and `impatient operator`, the fault `impatient`, and the comparison of status with a client. Every seed now runs differently. |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` | It waited for one directory to count no replicas, and now waits for the node to be retired. |
 | `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | Their cases moved, with the code, to `health.TestJudge` and `inquiry.TestDecisions`. A node that is leaving and down now stays listed until it is retired. |
-| `TestTeamsAreFewAndGiveEachStoreItsShare` | Its machines have names of their own in each zone, since one name in two zones now means one machine. |
+| `TestCopysetsAreFewAndGiveEachStoreItsShare` | Its machines have names of their own in each zone, since one name in two zones now means one machine. |
 ## When a wiped store stopped counting as gone
 
 | change | why |
@@ -409,7 +409,7 @@ These were read too.
 | `TestAllTheStoresAnswerBeforeTheNextSurvey` | Gone with them. The new survey also avoids counting anew for each answer, but **that test has no successor**. |
 | `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
-| `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestTeamsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
+| `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestCopysetsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
 ## When a survey was found to depend on the order of news
 
 | test | change |

@@ -86,7 +86,7 @@ const (
 	// They have stopped at an entry that they cannot apply.
 	Trouble_HALTED Trouble_Kind = 2
 	// Their data is wrong.
-	Trouble_OUTVOTED Trouble_Kind = 3
+	Trouble_DIVERGED Trouble_Kind = 3
 	// The rest come from leaders. Their follower on the other store is behind.
 	Trouble_BEHIND Trouble_Kind = 4
 	// What they propose is not applied.
@@ -105,7 +105,7 @@ var (
 		0: "LEADERLESS",
 		1: "WAITING",
 		2: "HALTED",
-		3: "OUTVOTED",
+		3: "DIVERGED",
 		4: "BEHIND",
 		5: "STALLED",
 		6: "FROZEN",
@@ -116,7 +116,7 @@ var (
 		"LEADERLESS": 0,
 		"WAITING":    1,
 		"HALTED":     2,
-		"OUTVOTED":   3,
+		"DIVERGED":   3,
 		"BEHIND":     4,
 		"STALLED":    5,
 		"FROZEN":     6,
@@ -640,7 +640,7 @@ type NodeStatus struct {
 	Unusable bool `protobuf:"varint,30,opt,name=unusable,proto3" json:"unusable,omitempty"`
 	// How many of its replicas are of ranges that cannot serve.
 	Stranded uint32 `protobuf:"varint,31,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	// The first few stores that it has set aside and copies of outvoted replicas, and the size of all.
+	// The first few stores that it has set aside and copies of diverged replicas, and the size of all.
 	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1580,7 +1580,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aWAITING\x10\x01\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x02\x12\f\n" +
-	"\bOUTVOTED\x10\x03\x12\n" +
+	"\bDIVERGED\x10\x03\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x04\x12\v\n" +
 	"\aSTALLED\x10\x05\x12\n" +

@@ -19,7 +19,7 @@ import (
 // These tests run the real program, as a script would.
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-const patience = time.Minute
+const waitTimeout = time.Minute
 
 // A shell runs seam with some environment variables.
 type shell struct {
@@ -37,7 +37,7 @@ func startCluster(t *testing.T, cfg local.Config) (*local.Cluster, shell) {
 }
 
 func (s shell) command(args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(s.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(s.Context(), 3*waitTimeout)
 	s.Cleanup(cancel)
 	cmd := exec.CommandContext(ctx, localtest.Binary(s), args...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SEAM_") })
@@ -114,7 +114,7 @@ func decode[T any](s shell, fields string, args ...string) (v T) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !holds(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("it never happened that %s", what)
 		}

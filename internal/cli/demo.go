@@ -140,7 +140,7 @@ func (d *demo) narrate(p ledger.Progress) {
 func (d *demo) inspect(ctx context.Context, victim *local.Node) error {
 	operator := admin.New(d.cluster.Endpoints(), nil)
 	defer operator.Close()
-	found, err := audit.Run(ctx, operator, audit.Options{Patience: 30 * time.Second})
+	found, err := audit.Run(ctx, operator, audit.Options{StallTimeout: 30 * time.Second})
 	if err != nil {
 		return err
 	}

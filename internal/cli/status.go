@@ -64,7 +64,7 @@ type nodeJSON struct {
 	// Waiting replicas take no part until the nodes in WaitingFor answer.
 	Waiting    uint32   `json:"waiting,omitempty"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
-	// Kept names the first few stores that it has set aside, and copies of outvoted replicas.
+	// Kept names the first few stores that it has set aside, and copies of diverged replicas.
 	Kept      []string `json:"kept,omitempty"`
 	KeptBytes int64    `json:"kept_bytes,omitempty"`
 }
@@ -133,7 +133,7 @@ func (c statusJSON) write(w io.Writer) error {
 	waiting := false
 	for _, n := range c.Nodes {
 		if len(n.Kept) > 0 {
-			fmt.Fprintf(t, "%s keeps %s of data that was set aside or outvoted in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
+			fmt.Fprintf(t, "%s keeps %s of data that was set aside, or copied from diverged replicas, in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",
@@ -181,7 +181,7 @@ false in JSON), which is a failure with --strict.`,
 		return nil
 	})
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail unless every replica could be compared")
-	cmd.Flags().DurationVar(&options.Patience, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
+	cmd.Flags().DurationVar(&options.StallTimeout, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
 	return cmd
 }
 

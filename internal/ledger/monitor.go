@@ -143,7 +143,7 @@ func (m *monitor) show() {
 	p.Fraction = min(1, float64(done)/float64(m.work))
 	p.PerSecond = float64(count) / max(now-m.last, 1).Seconds()
 	p.Wrong, _ = r.wrongs.list()
-	p.Ranges, _ = r.census.result()
+	p.Ranges, _ = r.mergeCounter.result()
 	m.shown, m.last = done, now
 	r.Progress(p)
 }

@@ -45,7 +45,7 @@ type lane struct {
 
 // drive runs the traffic and the archival, and reports on them.
 func (r *run) drive(ctx context.Context, report *Report) {
-	r.census.take(ctx)
+	r.mergeCounter.take(ctx)
 	start := r.now()
 	lanes := r.newLanes(start + r.Duration)
 	r.archive.start = start
@@ -53,7 +53,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	stops := []func(){
 		every(sampleEvery, func() { r.timeline.sample(r.now()) }),
 		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),
-		every(time.Second, func() { r.census.take(ctx) }),
+		every(time.Second, func() { r.mergeCounter.take(ctx) }),
 	}
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
@@ -83,9 +83,9 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	for _, stop := range stops {
 		stop()
 	}
-	r.census.take(ctx)
+	r.mergeCounter.take(ctx)
 	report.Started = r.began.Add(start)
-	report.Ranges, report.Merges = r.census.result()
+	report.Ranges, report.Merges = r.mergeCounter.result()
 	report.ArchivedSpans, report.MergesAsked = r.archive.archived.Load(), r.archive.asked.Load()
 	report.measure(r.monitor.result(), r.archive.failed.Load())
 	report.Minutes = r.monitor.minutes

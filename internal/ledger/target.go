@@ -136,7 +136,7 @@ func newest(routes []*seampb.Route) (ids []uint64) {
 }
 
 func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {
-	patience := time.Second
+	timeout := time.Second
 	if l.conn == nil {
 		security := insecure.NewCredentials()
 		if l.target.TLS != nil {
@@ -147,9 +147,9 @@ func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {
 		if l.conn, err = grpc.NewClient(addr, grpc.WithTransportCredentials(security)); err != nil {
 			return nil, err
 		}
-		patience *= 2
+		timeout *= 2
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	resp, err := seampb.NewKVClient(l.conn).Routes(ctx, &seampb.RoutesRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	return resp.GetRoutes(), err

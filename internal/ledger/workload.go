@@ -121,11 +121,11 @@ type run struct {
 	layout layout
 	began  time.Time
 
-	oracle   *oracle.Oracle
-	timeline timeline
-	archive  *archive
-	census   *census
-	monitor  monitor
+	oracle       *oracle.Oracle
+	timeline     timeline
+	archive      *archive
+	mergeCounter *mergeCounter
+	monitor      monitor
 
 	entries, tail         atomic.Int64 // how many of each kind of journal entry were begun
 	houseAdded, houseOpen atomic.Int64 // the sums of acknowledged adds, and of those in doubt
@@ -146,7 +146,7 @@ func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, 
 		r.oracle.Share(houseKey)
 	}
 	if ranges != nil && cfg.Shard == 0 {
-		r.census = &census{ranges: ranges}
+		r.mergeCounter = &mergeCounter{ranges: ranges}
 	}
 	r.monitor.r, r.monitor.total = r, newTally()
 	defer r.monitor.stop()

@@ -31,12 +31,12 @@ const (
 
 // instance is one opening of a store, with all that depends on its ID.
 type instance struct {
-	n        *Node
-	id       uint64
-	store    *store.Running
-	witness  *synccounter.File
-	space    spaceVerdict
-	troubles troubles
+	n           *Node
+	id          uint64
+	store       *store.Running
+	syncCounter *synccounter.File
+	space       spaceVerdict
+	troubles    troubles
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -98,7 +98,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.links.Store(l)
 	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
-	in.every(keptEvery, in.tendKept)
+	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil
@@ -120,8 +120,8 @@ func (in *instance) shutDown() (err error) {
 	if in.store != nil {
 		err = in.store.Stop()
 	}
-	if in.witness != nil {
-		err = errors.Join(err, in.witness.Close())
+	if in.syncCounter != nil {
+		err = errors.Join(err, in.syncCounter.Close())
 	}
 	return err
 }

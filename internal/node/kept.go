@@ -5,7 +5,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
@@ -17,7 +17,7 @@ const (
 	maxKeptNamed = 4
 )
 
-// kept is what a node holds on to as a way back: see package salvage.
+// kept is what a node holds on to as a way back: see package quarantine.
 type kept struct {
 	paths []string
 	bytes int64
@@ -32,8 +32,8 @@ func (n *Node) kept() kept {
 	return kept{}
 }
 
-// tendKept deletes what is due, as far as the ranges confirm that they can do without it.
-func (in *instance) tendKept() {
+// reviewKept deletes what is due, as far as the ranges confirm that they can do without it.
+func (in *instance) reviewKept() {
 	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
 	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != storeenv.Ample
 	short := full || usage.AvailBytes < usage.TotalBytes/4
@@ -45,7 +45,7 @@ func (in *instance) tendKept() {
 	var now kept
 	var tiling *inquiry.Tiling
 	for i, k := range all {
-		if salvage.Due(all, i, time.Now(), short) {
+		if quarantine.Due(all, i, time.Now(), short) {
 			if tiling == nil {
 				tiling = in.confirmRanges()
 			}

@@ -70,7 +70,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
-	s.gauge("kept_bytes", "Stores that were set aside, and copies of outvoted replicas.", float64(c.n.kept().bytes))
+	s.gauge("kept_bytes", "Stores that were set aside, and copies of diverged replicas.", float64(c.n.kept().bytes))
 	s.flag("kept_blocking", "Whether the disk is nearly full, and what is kept may still be needed.", c.n.kept().blocking)
 	if usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
@@ -97,7 +97,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("replicas_subsumed_total", "Replicas retired because a snapshot covered them.", st.ReplicasSubsumed)
 	s.counter("replicas_collected_total", "Replicas deleted because their range had moved on.", st.ReplicasCollected)
 	s.counter("stuck_followers_total", "Followers that could not take a merge from the log.", st.StuckFollowers)
-	s.counter("elections_total", "Elections won here, leaders handed over included.", st.Elections)
+	s.counter("elections_total", "Elections won here, leadership transfers included.", st.Elections)
 	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
 	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.ConsistencyChecks)
 	s.counter("disagreements_total", "Consistency checks, and merges, that found a difference between replicas.", st.Disagreements)
@@ -108,7 +108,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
-	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and sweeps yielded to requests."),
+	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and garbage collection yielded to requests."),
 		prometheus.CounterValue, st.Rested.Seconds())
 	s.gauge("pressure_seconds", "How long work lately waited for a worker, at worst.", st.Pressure.Seconds())
 	s.gauge("snapshot_staged_bytes", "Snapshot data received and not yet installed.", float64(st.StagedBytes))

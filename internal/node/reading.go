@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// readingPatience is how long after a reading began anyone still waits for it.
-const readingPatience = 250 * time.Millisecond
+// readingTimeout is how long after a reading began anyone still waits for it.
+const readingTimeout = 250 * time.Millisecond
 
 // reading is a measurement that may block for as long as a disk hangs, which is
 // when the other metrics are needed most. It is taken by one goroutine at a time.
@@ -26,11 +26,11 @@ func (r *reading[T]) get() T {
 		r.began, r.done = time.Now(), make(chan struct{})
 		go r.renew()
 	}
-	done, patience := r.done, readingPatience-time.Since(r.began)
+	done, timeout := r.done, readingTimeout-time.Since(r.began)
 	r.mu.Unlock()
 	select {
 	case <-done:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

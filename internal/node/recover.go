@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
@@ -33,14 +33,14 @@ var (
 	errLeft    = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
 )
 
-func (n *Node) folder() salvage.Folder {
-	return salvage.Folder{FS: n.cfg.FS, Store: n.path(storeFolder)}
+func (n *Node) folder() quarantine.Folder {
+	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder)}
 }
 
 // condemn returns nil unless an error shows that the store must never run again.
-func (n *Node) condemn(err error) *salvage.Verdict {
+func (n *Node) condemn(err error) *quarantine.Verdict {
 	if membership.Fences(err) {
-		return salvage.Disowned(err)
+		return quarantine.Disowned(err)
 	}
 	return n.folder().Diagnose(err)
 }
@@ -75,7 +75,7 @@ func (n *Node) open() error {
 
 // setAside moves the store out of the way. It deletes nothing, as a damaged copy
 // may yet be the last of some key.
-func (n *Node) setAside(verdict *salvage.Verdict) error {
+func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	cause := verdict.Cause()
 	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
 	if err != nil {
@@ -176,7 +176,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		switch {
 		case err == nil:
 			n.reopened.Add(1)
-			n.client.ForgetRoutes() // those of an outlived store would pass for newer than the cluster's
+			n.client.ForgetRoutes() // those of an old copy of a store would pass for newer than the cluster's
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
 		case errors.Is(err, errNoPeers), errors.Is(err, errLeft):

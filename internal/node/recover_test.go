@@ -169,8 +169,8 @@ func TestDiskThatFillsOrFailsAndRecovers(t *testing.T) {
 	disk := newFaultyDisk()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
 	check, kv, id := write(t, c), connect(t, c.Endpoints(), nil), c.Node(0).StoreID()
-	put := func(patience time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+	put := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		_, err := kv.Put(ctx, []byte("new"), []byte("data"))
 		return err

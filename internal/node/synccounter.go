@@ -21,7 +21,7 @@ const syncCounterNote = "seam witness 1\n"
 
 // openSyncCounter returns nil if the store must do without one.
 //
-// A counter that stays behind while the disk goes on would vouch for a copy from
+// A counter that stays behind while the disk goes on would pass a copy from
 // before this run (R19). So the store runs only once every counter of its own is
 // either in use or gone, wherever the last run kept it.
 func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
@@ -48,13 +48,13 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 		err = n.noteSyncCounterDir(dir)
 	}
 	if err == nil {
-		in.witness, err = synccounter.Open(dir, id)
+		in.syncCounter, err = synccounter.Open(dir, id)
 	}
 	if err != nil {
-		n.cfg.Logger.Warn("no witness: after each restart, replicas will wait for all their peers", "err", err)
+		n.cfg.Logger.Warn("no sync counter: after each restart, replicas will wait for all their peers", "err", err)
 		return nil, retireSyncCounter(dir, id)
 	}
-	return in.witness, nil
+	return in.syncCounter, nil
 }
 
 func retireSyncCounter(dir string, id uint64) error {

@@ -25,10 +25,10 @@ const (
 // A piece is a part of a span that one range has answered for.
 type piece struct {
 	keys.Span
-	// last is the range's timestamp when it answered.
-	last  int64
-	busy  bool
-	fence uint64
+	// closed is the range's timestamp when it answered.
+	closed int64
+	busy   bool
+	fence  uint64
 }
 
 // Fix returns a timestamp that describes the spans as they all were at one instant
@@ -68,7 +68,7 @@ func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, e
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
 	for _, p := range pieces {
-		timestamp = max(timestamp, p.last)
+		timestamp = max(timestamp, p.closed)
 	}
 	ok, err = seal(c, pieces, timestamp)
 	return timestamp, ok, err
@@ -82,7 +82,7 @@ func look(c Cluster, spans []keys.Span) (pieces []piece, rest time.Duration, err
 	w.Read = func(span keys.Span) *seampb.Read { return step(span, &seampb.Fix{Step: seampb.Fix_LOOK}) }
 	w.Take = func(span keys.Span, resp *seampb.Response) bool {
 		span = span.Intersect(keys.Span{End: resp.Resume})
-		pieces = append(pieces, piece{Span: span, last: resp.Timestamp, busy: resp.Written > lately})
+		pieces = append(pieces, piece{Span: span, closed: resp.Timestamp, busy: resp.Written > lately})
 		rest = max(rest, time.Duration(resp.Rest))
 		return true
 	}
@@ -116,7 +116,7 @@ func fence(c Cluster, pieces []piece, hold time.Duration) (fenced []piece, err e
 		p.fence = max(c.Random(), 1)
 		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold)})
 	}, func(p piece, resp *seampb.Response) {
-		p.last = resp.Timestamp
+		p.closed = resp.Timestamp
 		fenced = append(fenced, p)
 	})
 	return fenced, err
@@ -127,7 +127,7 @@ func seal(c Cluster, pieces []piece, timestamp int64) (ok bool, err error) {
 	ok = true
 	sent := 0
 	err = visit(c, pieces, func(p *piece) *seampb.Read {
-		read := step(p.Span, &seampb.Fix{Step: seampb.Fix_SEAL, Fence: p.fence, Since: p.last})
+		read := step(p.Span, &seampb.Fix{Step: seampb.Fix_SEAL, Fence: p.fence, Since: p.closed})
 		read.Timestamp, read.Confirmed = timestamp, true
 		sent++
 		read.Fix.Hold = int64(max(sent-promptSeals, 0)) * int64(sealGap)
@@ -157,7 +157,7 @@ func visit(c Cluster, pieces []piece, ask func(*piece) *seampb.Read, take func(p
 				return err
 			}
 			if more {
-				left = append(left, piece{Span: rest, last: p.last, fence: p.fence})
+				left = append(left, piece{Span: rest, closed: p.closed, fence: p.fence})
 				p.End = rest.Start
 			}
 			take(p, responses[i])

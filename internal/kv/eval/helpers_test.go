@@ -78,8 +78,8 @@ func (r *replica) get(key string) *seampb.Item {
 	return r.read(r.Closed, &seampb.Read{Key: []byte(key)}).Item
 }
 
-// sweep collects at most so many steps of a pass, and reports whether that was all.
-func (r *replica) sweep(steps, maxKeys int) (mvcc.Tally, bool) {
+// collect takes at most so many steps of a pass, and reports whether that was all.
+func (r *replica) collect(steps, maxKeys int) (mvcc.Tally, bool) {
 	check(r.t, r.batch.Commit())
 	v, err := r.engine.Pin(r.bounds, r.Tombstones)
 	check(r.t, err)

@@ -38,8 +38,8 @@ const (
 
 // BenchmarkLedger is one node's share of the ledger's traffic, on a real disk,
 // with every answer checked. The clock is simulated, and each b.N is one of its
-// seconds: history is swept only after 120x. It reports the CPU of the whole
-// process, so that compactions and sweeps count; a profile tells them apart by
+// seconds: history is collected only after 120x. It reports the CPU of the whole
+// process, so that compactions and collections count; a profile tells them apart by
 // the label "part".
 func BenchmarkLedger(b *testing.B) {
 	share := int64(*ledgerScale)
@@ -54,7 +54,7 @@ func BenchmarkLedger(b *testing.B) {
 	check(b, err)
 	defer e.Close()
 	defer background.Wait()
-	l := &ledger{B: b, engine: e, sweeps: make(chan func(), ledgerAccounts/rangeAccounts)}
+	l := &ledger{B: b, engine: e, collections: make(chan func(), ledgerAccounts/rangeAccounts)}
 	for i := range ledgerWorkers {
 		l.workers = append(l.workers, newLedgerWorker(l, i))
 	}
@@ -65,12 +65,12 @@ func BenchmarkLedger(b *testing.B) {
 	check(b, e.Reclaim(b.Context()))
 	loadCPU := cpuTime()
 
-	background.Go(labeled(b, "sweep", func() {
-		for sweep := range l.sweeps {
-			sweep()
+	background.Go(labeled(b, "gc", func() {
+		for collect := range l.collections {
+			collect()
 		}
 	}))
-	defer close(l.sweeps)
+	defer close(l.collections)
 	before := e.Metrics()
 	for b.Loop() {
 		background.Go(labeled(b, "sync", func() { l.check(e.Sync()) }))
@@ -115,9 +115,9 @@ func cpuTime() time.Duration {
 
 type ledger struct {
 	*testing.B
-	engine  *mvcc.Engine
-	workers []*ledgerWorker
-	sweeps  chan func()
+	engine      *mvcc.Engine
+	workers     []*ledgerWorker
+	collections chan func()
 }
 
 // check may be called from any goroutine.

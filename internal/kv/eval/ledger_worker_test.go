@@ -41,8 +41,8 @@ type ledgerWorker struct {
 type ledgerRange struct {
 	State
 	name []byte
-	// swept is what its last sweep left, until the worker has seen it.
-	swept atomic.Pointer[mvcc.Tally]
+	// collected is what its last collection left, until the worker has seen it.
+	collected atomic.Pointer[mvcc.Tally]
 }
 
 // ledgerKey is an index of versions, or the negated number of a journal entry.
@@ -127,7 +127,7 @@ func (w *ledgerWorker) second() {
 		}
 	}
 	for i := range len(w.ranges) - 1 {
-		w.tend(i)
+		w.considerGC(i)
 	}
 }
 
@@ -219,21 +219,21 @@ func (w *ledgerWorker) scan() {
 	}
 }
 
-// tend sweeps a range when a replica would.
-func (w *ledgerWorker) tend(i int) {
-	r, horizon := &w.ranges[i], w.now-ledgerHistory
-	if tally := r.swept.Swap(nil); tally != nil {
+// considerGC collects a range when a replica would.
+func (w *ledgerWorker) considerGC(i int) {
+	r, threshold := &w.ranges[i], w.now-ledgerHistory
+	if tally := r.collected.Swap(nil); tally != nil {
 		r.GarbageBytes += tally.GarbageBytes
 		r.GarbageSince = mvcc.Earliest(r.GarbageSince, tally.GarbageSince)
 	}
-	if !r.WorthCollecting(horizon, ledgerHistory) || horizon < r.GCThreshold+ledgerHistory/2 {
+	if !r.WorthCollecting(threshold, ledgerHistory) || threshold < r.GCThreshold+ledgerHistory/2 {
 		return
 	}
-	r.GCThreshold, r.GarbageBytes, r.GarbageSince = horizon, 0, 0
+	r.GCThreshold, r.GarbageBytes, r.GarbageSince = threshold, 0, 0
 	start, _ := w.locate(nil, ledgerKey(2*i*rangeAccounts))
 	end, _ := w.locate(nil, ledgerKey(2*(i+1)*rangeAccounts))
-	options := mvcc.GCOptions{Closed: w.now, GCThreshold: horizon, MaxKeys: 2048}
-	w.sweeps <- func() {
+	options := mvcc.GCOptions{Closed: w.now, GCThreshold: threshold, MaxKeys: 2048}
+	w.collections <- func() {
 		v, err := w.engine.Pin(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
 		if err != nil {
 			w.Error(err)
@@ -247,6 +247,6 @@ func (w *ledgerWorker) tend(i int) {
 			}
 		}
 		w.check(err)
-		r.swept.Store(new(v.Tally()))
+		r.collected.Store(new(v.Tally()))
 	}
 }

@@ -15,7 +15,7 @@ import (
 //   - A first attempt only marks its version with its nonce. If it changed
 //     nothing, it may as well not have happened.
 //   - A replay looks for that mark. The version is later than the write's birth,
-//     which is not before the horizon, so no sweep has touched it or what it
+//     which is not before the GC threshold, so no collection has touched it or what it
 //     replaced.
 //   - A replay that finds nothing is evaluated. Its first attempt may still be on
 //     the way, so it leaves a record even if it changed nothing, and raises
@@ -61,19 +61,19 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 
 func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	w, s := a.w, a.s
-	// A merge takes the later horizon, so even a slow clock must not make a record look old.
-	id, horizon, stamp := mvcc.RecordID{Kind: mvcc.NamedRecord}, s.RequestThreshold, max(s.Closed, proposed.Latest)
+	// A merge takes the later threshold, so even a slow clock must not make a record look old.
+	id, threshold, stamp := mvcc.RecordID{Kind: mvcc.NamedRecord}, s.RequestThreshold, max(s.Closed, proposed.Latest)
 	name := sha256.Sum256(w.RequestId)
 	copy(id.ID[:], name[:])
 	if w.Dated {
-		id.Kind, horizon, stamp = mvcc.DatedRecord, s.DatedThreshold, s.Closed
+		id.Kind, threshold, stamp = mvcc.DatedRecord, s.DatedThreshold, s.Closed
 		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
 	}
 	fingerprint := fingerprintOf(w)
-	switch found, err := a.answerFromRecord(id, horizon, fingerprint, out); {
+	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
 	case found || err != nil:
 		return err
-	case w.Born < horizon && (w.Born != 0 || w.Replay):
+	case w.Born < threshold && (w.Born != 0 || w.Replay):
 		return a.refuseAsTooOld(out)
 	case proposed.NamesFull && !w.Dated:
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
@@ -110,8 +110,8 @@ func fingerprintOf(w *seampb.Write) uint64 {
 	return h.sum
 }
 
-func (a *attempt) answerFromRecord(id mvcc.RecordID, horizon int64, fingerprint uint64, out *seampb.Response) (bool, error) {
-	record, found, err := a.b.Record(a.w.Key, id, horizon)
+func (a *attempt) answerFromRecord(id mvcc.RecordID, threshold int64, fingerprint uint64, out *seampb.Response) (bool, error) {
+	record, found, err := a.b.Record(a.w.Key, id, threshold)
 	if !found || err != nil {
 		return false, err
 	}

@@ -31,7 +31,7 @@ func orders(done, letters string, fn func(string)) {
 
 // A withdrawal's first attempt (f) and two replays (r) arrive in every order
 // with a deposit (d) that decides whether it succeeds, a span delete (x), and a
-// sweep at the latest horizon that allows (s).
+// collect at the latest GC threshold that allows (s).
 func TestWriteAppliesOnceInEveryOrder(t *testing.T) {
 	for _, balance := range []int64{0, 10} {
 		r := newReplica(t)
@@ -57,7 +57,7 @@ func TestWriteAppliesOnceInEveryOrder(t *testing.T) {
 					want = 0
 				case 's':
 					r.GCThreshold = w.Born
-					r.sweep(1, 0)
+					r.collect(1, 0)
 				default:
 					w.Replay = step == 'r'
 					got := r.apply(w)
@@ -83,12 +83,12 @@ func TestFirstAttemptLeavesNoRecord(t *testing.T) {
 	w := r.newWrite("k", put("v"))
 	first := r.apply(w)
 	same(t, r.apply(asReplay(w)), first)
-	if tally, _ := r.sweep(1, 0); tally.LiveBytes != 2 || tally.GarbageBytes != 0 || tally.GarbageSince != 0 || tally.RequestsSince != 0 || r.RecordsUntil != 0 {
+	if tally, _ := r.collect(1, 0); tally.LiveBytes != 2 || tally.GarbageBytes != 0 || tally.GarbageSince != 0 || tally.RequestsSince != 0 || r.RecordsUntil != 0 {
 		t.Errorf("left %+v, and records until %d", tally, r.RecordsUntil)
 	}
 }
 
-func TestWriteOlderThanTheHorizonIsRefused(t *testing.T) {
+func TestWriteOlderThanTheGCThresholdIsRefused(t *testing.T) {
 	r := newReplica(t)
 	w := r.newWrite("k", add(1))
 	r.apply(w)
@@ -106,11 +106,11 @@ func TestRequestIDs(t *testing.T) {
 	expect(t, named("other", add(5)), `timestamp: 2 total: 5`)
 	r.do("k", add(1))
 	r.GCThreshold = r.Closed
-	r.sweep(1, 0)
+	r.collect(1, 0)
 	expect(t, named("k", add(5)), `timestamp: 1 total: 5`)
 	expect(t, named("k", add(6)), `error {code: INVALID_ARGUMENT}`)
 
-	r.RequestThreshold = 1 // forgotten at once, though not yet swept
+	r.RequestThreshold = 1 // forgotten at once, though not yet collected
 	expect(t, named("k", add(6)), `timestamp: 6 total: 12 item {modified: 3 created: 1 version: 2}`)
 }
 
@@ -128,14 +128,14 @@ func TestNamedWriteThatOutlivesItsRecordIsRefused(t *testing.T) {
 	}
 }
 
-// A merge brings the horizon of a range whose clock was right.
+// A merge brings the threshold of a range whose clock was right.
 func TestRecordIsNotMadeOldByASlowClock(t *testing.T) {
 	r := newReplica(t)
 	r.proposal = Proposal{At: 10, Latest: 1000}
 	w := &seampb.Write{Key: []byte("k"), Mutation: add(70), RequestId: []byte("rent")}
 	first := r.apply(w)
 	r.Closed, r.RequestThreshold = 1000, 900
-	r.sweep(1, 0)
+	r.collect(1, 0)
 	same(t, r.apply(w), first)
 }
 
@@ -152,12 +152,12 @@ func TestFullKeyAnswersOldNamesAndTakesDatedOnes(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	counted := r.State
-	if tally, _ := r.sweep(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != counted.DatedBytes || tally.DatedBytes == 0 {
-		t.Errorf("a sweep counted %+v, and the writes %+v", tally, counted)
+	if tally, _ := r.collect(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != counted.DatedBytes || tally.DatedBytes == 0 {
+		t.Errorf("a collection counted %+v, and the writes %+v", tally, counted)
 	}
 	r.DatedThreshold = r.Closed
-	if tally, _ := r.sweep(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != 0 {
-		t.Errorf("after the dated one has expired, a sweep counted %+v", tally)
+	if tally, _ := r.collect(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != 0 {
+		t.Errorf("after the dated one has expired, a collection counted %+v", tally)
 	}
 	same(t, named("old", false), first)
 }
@@ -191,8 +191,8 @@ func randomWrite(rnd *rand.Rand, r *replica) *seampb.Write {
 	return w
 }
 
-// One replica sweeps often and one never. A third answers nobody until halfway.
-func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
+// One replica collects often and one never. A third answers nobody until halfway.
+func TestReplicasAgreeHoweverMuchTheyHaveCollected(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -217,12 +217,12 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 				if rnd.IntN(20) > 0 {
 					continue
 				}
-				horizon, requests := max(lazy.GCThreshold, lazy.Closed-rnd.Int64N(80)), max(lazy.RequestThreshold, lazy.Closed-rnd.Int64N(200))
-				at, read := horizon+rnd.Int64N(lazy.Closed-horizon+1), &seampb.Read{Shape: seampb.Read_SCAN}
+				threshold, requests := max(lazy.GCThreshold, lazy.Closed-rnd.Int64N(80)), max(lazy.RequestThreshold, lazy.Closed-rnd.Int64N(200))
+				at, read := threshold+rnd.Int64N(lazy.Closed-threshold+1), &seampb.Read{Shape: seampb.Read_SCAN}
 				for _, r := range []*replica{eager, lazy, follower} {
-					r.GCThreshold, r.RequestThreshold, r.DatedThreshold = horizon, requests, max(horizon, requests)
+					r.GCThreshold, r.RequestThreshold, r.DatedThreshold = threshold, requests, max(threshold, requests)
 				}
-				eager.sweep(rnd.IntN(40), 16)
+				eager.collect(rnd.IntN(40), 16)
 				same(t, eager.read(at, read), lazy.read(at, read))
 				same(t, follower.read(at, read), lazy.read(at, read))
 			}

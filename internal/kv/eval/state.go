@@ -2,8 +2,8 @@
 // the versions of its key, and what a read returns.
 //
 // Every replica evaluates every write, so an outcome may depend only on what is
-// replicated. In particular it never depends on how far this replica's sweeps
-// have got: what lies behind a horizon is ignored, whether it is there or not.
+// replicated. In particular it never depends on how far this replica's collections
+// have got: what lies behind a threshold is ignored, whether it is there or not.
 package eval
 
 import "github.com/seamkv/seam/internal/storage/mvcc"
@@ -13,7 +13,7 @@ type State struct {
 	// The timestamps are replicated and only rise. A split copies them, and a
 	// merge takes the larger of each.
 
-	// Closed is the timestamp of the last command (R1).
+	// Closed is the closed timestamp: that of the last command. No later one is at or before it (R1).
 	Closed int64
 	// GCThreshold is the earliest time that can be read, or that a write can be born at.
 	GCThreshold int64
@@ -24,7 +24,7 @@ type State struct {
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
 
-	// Tombstones go with this replica's data. Another replica may have swept
+	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
 	Tombstones mvcc.Tombstones
 
@@ -35,15 +35,15 @@ type State struct {
 	// The rest are local estimates of what mvcc.Tally counts.
 	LiveBytes, GarbageBytes, GarbageSince             int64
 	RequestsSince, DatedSince, NamedBytes, DatedBytes int64
-	// SizeStale is set when only a sweep can tell how much is live.
+	// SizeStale is set when only a collection can tell how much is live.
 	SizeStale bool
 	// StoredBytes is never too small, since receivers of snapshots count on it. It
-	// is exact after a sweep; Divided is set until then in both halves of a split.
+	// is exact after a collection; Divided is set until then in both halves of a split.
 	StoredBytes int64
 	Divided     bool
-	// DeletedBytes is less what new keys have brought since the last sweep.
+	// DeletedBytes is less what new keys have brought since the last collection.
 	DeletedBytes, DeletedSince int64
-	// VacantAt is no estimate: only a sweep sets it, and storing anything unsets it.
+	// VacantAt is no estimate: only a collection sets it, and storing anything unsets it.
 	VacantAt int64
 }
 
@@ -68,7 +68,7 @@ func (s *State) grow(size int64) {
 	}
 }
 
-// A sweep reads the whole range, so it waits until garbage is a worthwhile share
+// A collection reads the whole range, so it waits until garbage is a worthwhile share
 // of it, or is this many times as old as the history that is kept.
 const (
 	worthwhileShare = 4
@@ -77,27 +77,27 @@ const (
 	deletedShare = 32
 )
 
-// OldestGarbage returns the earliest horizon at which a sweep has work, or 0.
+// OldestGarbage returns the earliest GC threshold at which a collection has work, or 0.
 func (s *State) OldestGarbage() int64 { return mvcc.Earliest(s.GarbageSince, s.Tombstones.Oldest()) }
 
-// HasExpiredRequests reports whether a sweep would find records of forgotten request IDs.
+// HasExpiredRequests reports whether a collection would find records of forgotten request IDs.
 func (s *State) HasExpiredRequests() bool {
 	return s.RequestsSince != 0 && s.RequestsSince <= s.RequestThreshold || s.DatedSince != 0 && s.DatedSince <= s.DatedThreshold
 }
 
-// WorthCollecting reports whether it is time to raise the horizon to keep before now.
-func (s *State) WorthCollecting(horizon, keep int64) bool {
+// WorthCollecting reports whether it is time to raise the GC threshold to keep before now.
+func (s *State) WorthCollecting(threshold, keep int64) bool {
 	since := s.OldestGarbage()
-	worthwhile := s.GarbageBytes*worthwhileShare >= s.LiveBytes || since < horizon-(overdueFactor-1)*keep
-	return since != 0 && since <= horizon && worthwhile
+	worthwhile := s.GarbageBytes*worthwhileShare >= s.LiveBytes || since < threshold-(overdueFactor-1)*keep
+	return since != 0 && since <= threshold && worthwhile
 }
 
-// WorthReclaiming reports whether a horizon would free enough room of deleted keys to hurry for.
-func (s *State) WorthReclaiming(horizon int64) bool {
-	return s.DeletedSince != 0 && s.DeletedSince <= horizon && s.GarbageBytes*deletedShare >= s.LiveBytes
+// WorthReclaiming reports whether a GC threshold would free enough room of deleted keys to hurry for.
+func (s *State) WorthReclaiming(threshold int64) bool {
+	return s.DeletedSince != 0 && s.DeletedSince <= threshold && s.GarbageBytes*deletedShare >= s.LiveBytes
 }
 
-// addGarbage counts data that a horizon of ts will make garbage.
+// addGarbage counts data that a GC threshold of ts will make garbage.
 func (s *State) addGarbage(size, ts int64) {
 	s.GarbageBytes += size
 	s.GarbageSince = mvcc.Earliest(s.GarbageSince, ts)
@@ -109,7 +109,7 @@ func (s *State) retire(liveSize, ts int64) {
 	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
 }
 
-// Recount takes what a sweep counted in the data as it was before, and adds what was written since.
+// Recount takes what a collection counted in the data as it was before, and adds what was written since.
 func (s *State) Recount(t mvcc.Tally, before *State) {
 	if s.Closed > before.Closed {
 		if s.GarbageBytes > before.GarbageBytes {

@@ -99,7 +99,7 @@ func TestSpanDeleteStopsAtTheRangeEnd(t *testing.T) {
 	}
 }
 
-func TestEstimatesAgreeWithASweep(t *testing.T) {
+func TestEstimatesAgreeWithACollection(t *testing.T) {
 	r := newReplica(t)
 	for i := range 20 {
 		r.do(numbered(i%7), put(numbered(i)[i%3:]))
@@ -107,7 +107,7 @@ func TestEstimatesAgreeWithASweep(t *testing.T) {
 	r.do(numbered(0), mutation(t, `kind: DELETE`))
 	r.do(numbered(5), deleteUpTo(""))
 	r.apply(&seampb.Write{Key: []byte("n"), Mutation: add(1), RequestId: []byte("id")})
-	tally, _ := r.sweep(1, 0)
+	tally, _ := r.collect(1, 0)
 	if r.LiveBytes != tally.LiveBytes || r.StoredBytes != tally.StoredBytes || r.DeletedSince != tally.DeletedSince || math.Abs(float64(r.GarbageBytes)/float64(tally.GarbageBytes)-1) > 0.2 || r.GarbageSince != tally.GarbageSince || r.RequestsSince != tally.RequestsSince {
 		t.Errorf("estimated %+v, counted %+v", r.State, tally)
 	}

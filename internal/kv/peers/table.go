@@ -2,7 +2,7 @@
 // is current, whether it answers, and what time it thinks it is.
 //
 // One heartbeat between two stores stands in for those of all the ranges that
-// they share, which is what lets a range sleep.
+// they share, which is what lets a range quiesce.
 package peers
 
 import (

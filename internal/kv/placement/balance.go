@@ -13,13 +13,13 @@ import (
 // from a decision until the facts show its effect, stays near 1/e. The gains are
 // per call, and so per second.
 //
-// Few ranges strike out for a team by themselves. Most follow a neighbor, so that
-// the keyspace lies on the teams in runs, and a merge seldom has to move data.
+// Few ranges strike out for a copyset by themselves. Most follow a neighbor, so that
+// the keyspace lies on the copysets in runs, and a merge seldom has to move data.
 const (
 	strikeGain = 0.1
 	followGain = 0.07
 	shiftGain  = 0.15
-	// Single replicas go sooner to an empty store among full teammates, to a starved one, and
+	// Single replicas go sooner to an empty store in a copyset of full ones, to a starved one, and
 	// to close a last small gap, which would otherwise keep the cluster from rest for minutes.
 	emptyBoost, starvedBoost, finishBoost = 10, 16, 16
 	// yieldPace slows the cold ranges of a store that its hot ones are about to leave.
@@ -28,7 +28,7 @@ const (
 	promptUpTo = 250
 	// longestRun is the length of run aimed for, if stores hold several such.
 	longestRun = 12
-	// gatherChance is how likely a scattered range is to look for a team.
+	// gatherChance is how likely a scattered range is to look for a copyset.
 	gatherChance = 0.05
 
 	// A store starts no move for balance with this many under way. The room between
@@ -87,7 +87,7 @@ func (p *plan) unsteady(s *store) bool {
 
 // A prospect is a move of the range to three stores, some of which it may be on.
 type prospect struct {
-	to team
+	to copyset
 	// These are means: of the stores that it would leave, and of those it would join.
 	leftExcess, joinedExcess, leftLoad, joinedLoad float64
 	// These are the excess of the emptiest that it would leave, and of the fullest it would join.
@@ -101,7 +101,7 @@ func (m prospect) gap() float64 { return m.leftExcess - m.joinedExcess }
 func (m prospect) detour() bool { return max(-m.leastLeft, m.mostJoined) > m.tolerance/2 }
 
 // consider reports whether the range could move to the stores.
-func (p *plan) consider(to team) (m prospect, ok bool) {
+func (p *plan) consider(to copyset) (m prospect, ok bool) {
 	m.to, m.leastLeft, m.mostJoined = to, math.Inf(1), math.Inf(-1)
 	var moves, leading float64
 	for _, s := range to {
@@ -151,7 +151,7 @@ func (p *plan) burdens(m prospect) bool {
 
 // setOut begins a move. The store that is added first will lead, so it is not a
 // slow one, and for a busy range is the one with the least to do.
-func (p *plan) setOut(to team, reason string) Step {
+func (p *plan) setOut(to copyset, reason string) Step {
 	p.rnd.Shuffle(len(to), func(i, j int) { to[i], to[j] = to[j], to[i] })
 	if p.urgency() > 2 {
 		slices.SortStableFunc(to[:], func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
@@ -169,7 +169,7 @@ func (p *plan) follow() Step {
 		if len(neighbor) != Replication {
 			continue
 		}
-		m, ok := p.consider(team{p.c.byID[neighbor[0]], p.c.byID[neighbor[1]], p.c.byID[neighbor[2]]})
+		m, ok := p.consider(copyset{p.c.byID[neighbor[0]], p.c.byID[neighbor[1]], p.c.byID[neighbor[2]]})
 		if !ok || !p.evens(m) || p.c.ring.scatters(m.to) {
 			continue
 		}
@@ -183,15 +183,15 @@ func (p *plan) follow() Step {
 	return Step{}
 }
 
-// strikeOut may take the range to an emptier team, where it begins a run. Runs
+// strikeOut may take the range to an emptier copyset, where it begins a run. Runs
 // grow for as long as it takes the next range to strike out, so their length goes
 // with the inverse root of the chance.
 func (p *plan) strikeOut() Step {
-	m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+	m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
 	if !ok || p.burdens(m) {
 		return Step{}
 	}
-	if p.c.ring.scatters(team(p.voters)) && m.gap() >= 0 && p.chance(gatherChance/p.runLength()) {
+	if p.c.ring.scatters(copyset(p.voters)) && m.gap() >= 0 && p.chance(gatherChance/p.runLength()) {
 		return p.setOut(m.to, "to keep the stores' peers few")
 	}
 	run, held := p.runLength(), max(m.leftExcess+p.leader.share, 1)
@@ -211,7 +211,7 @@ func (p *plan) escape() Step {
 		return Step{}
 	}
 	for range 8 {
-		m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+		m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
 		if !ok || m.joinedExcess > 0 || slices.Contains(m.to[:], p.leader) {
 			continue
 		}
@@ -226,10 +226,10 @@ func (p *plan) escape() Step {
 }
 
 // shift may replace one replica by a store within reach. That adds peers, and so
-// is only for a gap that no move to the store's team would close without a detour: one
-// between teammates, such as a repair or a single new store leaves.
+// is only for a gap that no move to the store's copyset would close without a detour: one
+// between stores of one copyset, such as a repair or a single new store leaves.
 func (p *plan) shift() Step {
-	to, near := team(p.voters), p.c.ring.around(p.leader)
+	to, near := copyset(p.voters), p.c.ring.around(p.leader)
 	i, s := p.rnd.IntN(Replication), near[p.rnd.IntN(len(near))]
 	from := to[i]
 	lead := from.excess() - s.excess()
@@ -242,7 +242,7 @@ func (p *plan) shift() Step {
 		return Step{}
 	}
 	gain := shiftGain
-	switch whole, ok := p.consider(p.c.track.teamAt(s.point(p.rnd.Float64()))); {
+	switch whole, ok := p.consider(p.c.track.copysetAt(s.point(p.rnd.Float64()))); {
 	case feeds && (!p.evens(m) || p.c.surplus <= m.tolerance):
 		gain *= starvedBoost
 	case p.c.calm && m.gap() < 1.25*m.tolerance && !(ok && p.evens(whole)):
@@ -256,5 +256,5 @@ func (p *plan) shift() Step {
 	if !p.takes(m, Replication*gain/p.runLength()*gap/float64(max(from.Replicas, 1))) {
 		return Step{}
 	}
-	return p.setOut(to, "to balance replicas within a team")
+	return p.setOut(to, "to balance replicas within a copyset")
 }

@@ -73,7 +73,7 @@ func (p *plan) shedBytes() Step {
 	if i < 0 {
 		return Step{}
 	}
-	to, near := team(p.voters), p.c.ring.around(p.leader)
+	to, near := copyset(p.voters), p.c.ring.around(p.leader)
 	from, s := to[i], near[p.rnd.IntN(len(near))]
 	if to[i] = s; slices.Contains(p.voters, s) || from.room >= 0 && s.byteExcess()+size > 0 {
 		return Step{}

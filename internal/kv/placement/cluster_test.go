@@ -2,7 +2,7 @@ package placement
 
 import "testing"
 
-func TestRetiredStoreLetsRangesSleep(t *testing.T) {
+func TestRetiredStoreLetsRangesQuiesce(t *testing.T) {
 	for _, c := range []struct {
 		fourth Store
 		calm   bool

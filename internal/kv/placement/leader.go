@@ -67,7 +67,7 @@ func (p *plan) ready(s *store) bool {
 	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
 }
 
-// unfitToLead says why the leader should hand over at once, or "".
+// unfitToLead says why the leader should transfer its leadership at once, or "".
 func (p *plan) unfitToLead() string {
 	switch m, _ := p.member(p.leader); {
 	case m.Diverged:
@@ -86,8 +86,8 @@ func (p *plan) fit(s *store) bool {
 	return s.open() && p.ready(s) && !m.Lagging && s.Delay <= p.c.slowAbove*3/4
 }
 
-// handOver transfers leadership to any voter that is ready for it.
-func (p *plan) handOver(reason string) Step {
+// transferLeadership transfers leadership to any voter that is ready for it.
+func (p *plan) transferLeadership(reason string) Step {
 	var draw lottery
 	for _, s := range p.voters {
 		if !p.ready(s) {
@@ -150,15 +150,15 @@ func (p *plan) relieves(load float64) (gap float64, ok bool) {
 	return gap, gap > p.c.loadTolerance() && p.r.Load >= p.c.rangeLoad/2 && p.r.Load < 0.75*gap
 }
 
-// shedLoad takes a busy range to a quiet team, when all of its own stores are too
+// shedLoad takes a busy range to a quiet copyset, when all of its own stores are too
 // busy to take its leader. This is what breaks up a hot run.
 func (p *plan) shedLoad() Step {
-	if !p.teamOverloaded() {
+	if !p.copysetOverloaded() {
 		return Step{}
 	}
-	// Near the end quiet teams are few, and one look would seldom find any.
+	// Near the end quiet copysets are few, and one look would seldom find any.
 	for range 4 {
-		m, ok := p.consider(p.c.track.teamAt(p.rnd.Float64()))
+		m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
 		gap, relieved := p.relieves(m.joinedLoad)
 		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue
@@ -171,11 +171,11 @@ func (p *plan) shedLoad() Step {
 	return Step{}
 }
 
-// teamOverloaded reports whether only moving data would help. One busy store proves
+// copysetOverloaded reports whether only moving data would help. One busy store proves
 // little: its load may be a moment's, or one hot key's, or what it has taken over from a
-// teammate that is slow or draining. So the team must be busy as a whole, and so must
+// member that is slow or draining. So the copyset must be busy as a whole, and so must
 // each of its stores that can lead.
-func (p *plan) teamOverloaded() bool {
+func (p *plan) copysetOverloaded() bool {
 	var total float64
 	busy := p.c.meanLoad + p.c.loadTolerance()*3/4
 	for _, s := range p.voters {

@@ -9,8 +9,8 @@ import (
 
 // A learner that gets nowhere is given up on, and sooner if a repair waits for it.
 const (
-	learnerPatience = 20 * time.Second
-	repairPatience  = 4 * time.Second
+	learnerTimeout = 20 * time.Second
+	repairTimeout  = 4 * time.Second
 )
 
 func (m Member) joint() bool { return m.Joining || m.Leaving && !m.Learner }
@@ -22,7 +22,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 	if slices.ContainsFunc(p.r.Members, Member.joint) {
 		step := Step{Action: LeaveJoint, Reason: "both sets of voters have agreed"}
 		if m, _ := p.member(p.leader); m.Leaving {
-			if transfer := p.handOver("the leader's replica is moving"); transfer.Action != Stay {
+			if transfer := p.transferLeadership("the leader's replica is moving"); transfer.Action != Stay {
 				step = transfer
 			}
 		}
@@ -40,7 +40,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
 		case p.doomed(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
-		case m.StalledFor >= learnerPatience, m.StalledFor >= repairPatience && needsRepair:
+		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}
@@ -182,7 +182,7 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 	return slices.DeleteFunc(stores, func(s *store) bool { return !s.open() || failed(s.ID) })
 }
 
-// dropDiverged frees an outvoted replica's store for its successor, when there is no other.
+// dropDiverged frees a diverged replica's store for its successor, when there is no other.
 func (p *plan) dropDiverged() Step {
 	for _, m := range p.r.Members {
 		if m.Diverged && m.Store != p.r.Leader && count(p.voters, p.reachable) == Replication {

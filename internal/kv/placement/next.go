@@ -28,7 +28,7 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 		return Step{}
 	}
 	if why := p.unfitToLead(); why != "" {
-		if step := p.handOver(why); step.Action != Stay {
+		if step := p.transferLeadership(why); step.Action != Stay {
 			step.Repair = true
 			return step
 		}
@@ -148,7 +148,7 @@ func (p *plan) chooseGoal() {
 			p.goal = p.r.Align
 		}
 	case p.canReach(p.r.Heading) && !slices.ContainsFunc(p.voters, func(s *store) bool { return !p.reachable(s) && !p.doomed(s) }):
-		to := team{p.store(p.r.Heading[0]), p.store(p.r.Heading[1]), p.store(p.r.Heading[2])}
+		to := copyset{p.store(p.r.Heading[0]), p.store(p.r.Heading[1]), p.store(p.r.Heading[2])}
 		failed := slices.ContainsFunc(p.r.Failed, func(id uint64) bool { _, has := p.member(p.store(id)); return !has && slices.Contains(p.r.Heading, id) })
 		overrun := p.crowded() && slices.Contains(to[:], p.leader)
 		if !failed && !overrun && spreadOf(to[:], nil) >= p.c.attainable {

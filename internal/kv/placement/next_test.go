@@ -28,7 +28,7 @@ func parseStores(text string) (stores []Store) {
 
 // parseRange reads members such as "1 2? 4L". The first leads; L marks a
 // learner, ? one that is unreachable, < one that is behind, each . five seconds
-// without progress, and X one that is outvoted.
+// without progress, and X one that has diverged.
 func parseRange(text string) (r Range) {
 	for _, field := range strings.Fields(text) {
 		id, _ := strconv.ParseUint(strings.TrimRight(field, "L?<.X"), 10, 64)
@@ -83,10 +83,10 @@ func TestNext(t *testing.T) {
 		{"waits for a slow learner", "a1 b2 c3 c4", "1 2 3 4L.", nil, ""},
 		{"but not for ever", "a1 b2 c3 c4", "1 2 3 4L....", nil, "R4"},
 		{"nor long in a repair", "a1 b2 c3:dead c4", "1 2 3? 4L.", nil, "R4! A4! J4/3! L! R3!"},
-		{"outvoted is replaced", "a1 b2 c3 c4", "1 2 3X", nil, "A4! J4/3! L! R3!"},
-		{"outvoted is rebuilt in place", "a1 b2 c3", "1 2 3X", nil, "J/3! L! R3! A3! J3! L!"},
+		{"diverged is replaced", "a1 b2 c3 c4", "1 2 3X", nil, "A4! J4/3! L! R3!"},
+		{"diverged is rebuilt in place", "a1 b2 c3", "1 2 3X", nil, "J/3! L! R3! A3! J3! L!"},
 		{"but not at the cost of a majority", "a1 b2 c3", "1 2? 3X", nil, ""},
-		{"outvoted leader", "a1 b2 c3", "1X 2 3?", nil, "T2!"},
+		{"diverged leader", "a1 b2 c3", "1X 2 3?", nil, "T2!"},
 		{"all four are leaving", "a1:leaving a1:leaving b2:leaving c3:leaving a4:silent", "1 3 4 2L", nil, "R2!"},
 		{"full leader", "a1:full b2:full c3", "1 2 3", nil, "T3!"},
 		{"all full", "a1:full b2:full c3:full", "1 2 3", nil, ""},
@@ -292,7 +292,7 @@ func TestBusyRangesMoveThroughABacklog(t *testing.T) {
 	}
 }
 
-func TestTeamsAreFewAndGiveEachStoreItsShare(t *testing.T) {
+func TestCopysetsAreFewAndGiveEachStoreItsShare(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(3, 3))
 	for range 200 {
 		var facts []Store
@@ -301,20 +301,20 @@ func TestTeamsAreFewAndGiveEachStoreItsShare(t *testing.T) {
 			facts = append(facts, Store{ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(zones))})
 			facts[i].Machine = fmt.Sprint(facts[i].Zone, "-", rnd.IntN(machines))
 		}
-		c, teams, held := NewCluster(facts), map[team]bool{}, map[*store]float64{}
+		c, copysets, held := NewCluster(facts), map[copyset]bool{}, map[*store]float64{}
 		const points = 1009
 		for i := range points {
-			abreast := c.track.teamAt((float64(i) + 0.3) / points)
+			abreast := c.track.copysetAt((float64(i) + 0.3) / points)
 			if spreadOf(abreast[:], nil) < c.attainable || abreast[0] == abreast[1] || abreast[1] == abreast[2] {
-				t.Fatalf("a team is badly spread among %+v", facts)
+				t.Fatalf("a copyset is badly spread among %+v", facts)
 			}
 			for _, s := range abreast {
-				teams[abreast], held[s] = true, held[s]+1.0/points
+				copysets[abreast], held[s] = true, held[s]+1.0/points
 			}
 		}
 		for _, s := range c.track {
-			if math.Abs(held[s]-s.part) > 2.0/points || len(teams) > len(facts) {
-				t.Fatalf("store %d is in %v of %d teams, not %v, among %+v", s.ID, held[s], len(teams), s.part, facts)
+			if math.Abs(held[s]-s.part) > 2.0/points || len(copysets) > len(facts) {
+				t.Fatalf("store %d is in %v of %d copysets, not %v, among %+v", s.ID, held[s], len(copysets), s.part, facts)
 			}
 		}
 	}

@@ -219,11 +219,11 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
 	v.gathered, v.round, v.askedAt = make([]*Read, 0, len(reads)), c.lastRound, now
-	out.questions = append(out.questions, &wire.Batch{To: v.store, Confirm: &wire.Confirm{Round: v.round, Claims: claims}})
+	out.questions = append(out.questions, &wire.Batch{To: v.store, ReadIndexRequest: &wire.ReadIndexRequest{Round: v.round, Claims: claims}})
 }
 
 // TakeAnswer takes a peer's answer to a round.
-func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.Confirmed) {
+func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.ReadIndexResponse) {
 	now, denied := c.host.Mono(), answer.Denied
 	var out outcome
 	c.mu.Lock()

@@ -86,7 +86,7 @@ var restrictions = map[string]func(*Replica){
 		left := r.rangeState.Apply(&wire.Change{Generation: 1, Split: &wire.Split{Key: []byte("g"), Right: 2}}, r.raft.Applied())
 		_ = r.applySplit(r.env.Engine.NewBatch(), left, 0, noOwners{})
 	},
-	"horizon": func(r *Replica) {
+	"GC threshold": func(r *Replica) {
 		r.data.GCThreshold, r.changed = r.data.Closed, true
 		r.Publish()
 	},
@@ -143,9 +143,9 @@ func TestBackgroundWriteStopsAtARestriction(t *testing.T) {
 		r, _ := liveReplica(t)
 		epoch := r.View().epoch
 		restrict(r)
-		// What was garbage at a lower horizon still is.
-		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote != (name == "horizon") {
-			t.Errorf("%s: a sweep could still delete: %t", name, wrote)
+		// What was garbage at a lower GC threshold still is.
+		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote != (name == "GC threshold") {
+			t.Errorf("%s: a collection could still delete: %t", name, wrote)
 		}
 	}
 }

@@ -47,7 +47,7 @@ type Config struct {
 	Network   Network
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table
-	// SyncCounter may be nil, or return nil. Every restart then begins a new life.
+	// SyncCounter may be nil, or return nil. Every restart then begins a new incarnation.
 	SyncCounter func(store uint64) (SyncCounter, error)
 	Logger      *slog.Logger
 	// Affiliation is what the store's surroundings say that it belongs to.
@@ -90,7 +90,7 @@ const (
 )
 
 func (t Task) String() string {
-	return [...]string{"log", "sync", "read", "snapshot", "sweep", "drain"}[t]
+	return [...]string{"log", "sync", "read", "snapshot", "gc", "drain"}[t]
 }
 
 // Network carries batches to other stores, whose Receive is then called.
@@ -103,8 +103,8 @@ type Network interface {
 // many times the log has been synced. A disk that has got that far has forgotten
 // nothing, and its replicas need not wait for their peers to say so (R19).
 type SyncCounter interface {
-	Load() (life, sequence uint64)
-	Store(life, sequence uint64)
+	Load() (incarnation, sequence uint64)
+	Store(incarnation, sequence uint64)
 }
 
 // Responder receives the response to a request exactly once, on any goroutine,

@@ -25,8 +25,8 @@ func strangeEntries() map[string]*wire.Entry {
 		change(w)
 		return encode(1, &wire.Writes{Writes: []*seampb.Write{put("a", "first half").Write, w}})
 	}
-	horizons := &wire.Thresholds{}
-	horizons.ProtoReflect().SetUnknown(unknown)
+	thresholds := &wire.Thresholds{}
+	thresholds.ProtoReflect().SetUnknown(unknown)
 	members, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: encode(2, &wire.Change{Members: &wire.MemberChange{Kind: 99}})})
 	return map[string]*wire.Entry{
 		"format":                {Data: []byte{99, 1}},
@@ -35,7 +35,7 @@ func strangeEntries() map[string]*wire.Entry {
 		"undecodable change":    {Data: []byte{2, 0xff}},
 		"kind of change":        {Data: append([]byte{2}, unknown...)},
 		"empty change":          {Data: []byte{2}},
-		"field of a change":     {Data: encode(2, &wire.Change{Thresholds: horizons})},
+		"field of a change":     {Data: encode(2, &wire.Change{Thresholds: thresholds})},
 		"kind of member change": {Type: uint32(raftpb.EntryConfChangeV2), Data: members},
 		"field of an entry":     {Data: append([]byte{1}, unknown...)},
 		"kind of write":         {Data: write(func(w *seampb.Write) { w.Mutation.Kind = 99 })},

@@ -27,7 +27,7 @@ func (s *Store) readIdentity() (*wire.Identity, error) {
 }
 
 // establishIdentity names a new store, and decides whether an old one goes on in
-// the same life. It also syncs the engine, so all that is loaded is durable.
+// the same incarnation. It also syncs the engine, so all that is loaded is durable.
 func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), random *rand.Rand) (err error) {
 	isNew := identity.Store == 0
 	if isNew {
@@ -37,16 +37,16 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		identity.Format, identity.Store = format, 1+random.Uint64N(1<<53-1) // exact in JSON
 		identity.Incarnation = identity.Store
 	}
-	var life, sequence uint64
+	var incarnation, sequence uint64
 	if syncCounterOf != nil {
-		if s.witness, err = syncCounterOf(identity.Store); err != nil {
+		if s.syncCounter, err = syncCounterOf(identity.Store); err != nil {
 			return err
 		}
 	}
-	if s.witness != nil {
-		life, sequence = s.witness.Load()
+	if s.syncCounter != nil {
+		incarnation, sequence = s.syncCounter.Load()
 	}
-	if !isNew && (life != identity.Incarnation || sequence > s.env.Log.Sequence()) {
+	if !isNew && (incarnation != identity.Incarnation || sequence > s.env.Log.Sequence()) {
 		identity.Incarnation = random.Uint64() | 1<<63
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
@@ -70,7 +70,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 
 // testify must come after a sync of the log, and before any message that depends on it.
 func (s *Store) testify(sequence uint64) {
-	if s.witness != nil {
-		s.witness.Store(s.env.Incarnation, sequence)
+	if s.syncCounter != nil {
+		s.syncCounter.Store(s.env.Incarnation, sequence)
 	}
 }

@@ -89,7 +89,7 @@ type Stats struct {
 	Relayed int
 	// DataBytes is what the replicas store, less the history that will expire.
 	DataBytes int64
-	// Wrong replicas are outvoted and not yet replaced, and Disputed ones may be wrong.
+	// Wrong replicas are diverged and not yet replaced, and Disputed ones may be wrong.
 	Wrong, Disputed int
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64

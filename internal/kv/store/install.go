@@ -20,7 +20,7 @@ import (
 //     subsumes (R15), mark those Destroyed and the target Installing (R5), and give
 //     the target all of their keys (R7).
 //  2. In the background, in one crash-atomic step: clear those keys, and write the
-//     data, the target's records and the others' graves (R16). Reads that passed
+//     data, the target's records and the others' tombstones (R16). Reads that passed
 //     the gate before step 1 finish on what they pinned.
 //  3. On the workers: drop the subsumed logs, reset the target's, and go on (R18).
 

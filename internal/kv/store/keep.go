@@ -12,9 +12,9 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// The copies of outvoted replicas are files in this folder of the store, with this suffix.
+// The copies of diverged replicas are files in this folder of the store, with this suffix.
 const (
-	DivergedFolder = "outvoted"
+	DivergedFolder = "diverged"
 	DivergedSuffix = ".jsonl"
 )
 
@@ -27,7 +27,7 @@ type DivergedHeader struct {
 	At    int64  `json:"at,string"`
 }
 
-type outvotedItem struct {
+type divergedItem struct {
 	Key      []byte `json:"key"`
 	Value    []byte `json:"value"`
 	Modified int64  `json:"modified,string"`
@@ -52,7 +52,7 @@ func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, a
 	lines := json.NewEncoder(buffered)
 	_ = lines.Encode(DivergedHeader{desc.Id, desc.Start, desc.End, at})
 	err = data.Scan(at, func(item *seampb.Item) bool {
-		return lines.Encode(outvotedItem{item.Key, item.Value, item.Modified}) == nil
+		return lines.Encode(divergedItem{item.Key, item.Value, item.Modified}) == nil
 	})
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return "", errors.Join(err, k.fs.Remove(path+".new"))

@@ -17,9 +17,9 @@ func (s forReads) CheckLeadership(r *replica.Replica) {
 	s.workerOf(r.RangeID()).Post(r.Raft().CheckLeadership)
 }
 
-// vouch answers a peer's claims to lead. It is the other end of package readindex.
-func (s *Store) vouch(from uint64, c *wire.Confirm) {
-	answer := &wire.Confirmed{Round: c.Round}
+// answerReadIndex answers a peer's claims to lead. It is the other end of package readindex.
+func (s *Store) answerReadIndex(from uint64, c *wire.ReadIndexRequest) {
+	answer := &wire.ReadIndexResponse{Round: c.Round}
 	s.index.mu.RLock()
 	for i := range len(c.Claims) / 3 {
 		rangeID, id, term := c.Claims[3*i], c.Claims[3*i+1], c.Claims[3*i+2]
@@ -28,5 +28,5 @@ func (s *Store) vouch(from uint64, c *wire.Confirm) {
 		}
 	}
 	s.index.mu.RUnlock()
-	s.send(&wire.Batch{To: from, Confirmed: answer})
+	s.send(&wire.Batch{To: from, ReadIndexResponse: answer})
 }

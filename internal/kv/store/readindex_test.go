@@ -42,7 +42,7 @@ func TestReadThatFindsNoVoterPromptIsAskedAboutWhenOneAnswers(t *testing.T) {
 func TestReadIsNotConfirmedByARoundThatBeganBeforeIt(t *testing.T) {
 	c, s := leaderWithKey(t)
 	first := currentRead(s)
-	c.tap = func(b *wire.Batch) { b.Confirm = nil } // no later question arrives
+	c.tap = func(b *wire.Batch) { b.ReadIndexRequest = nil } // no later question arrives
 	second := currentRead(s)
 	c.runTasks()
 	if len(*first) != 1 || len(*second) != 0 {
@@ -61,8 +61,8 @@ func TestReadThatCountsOnAStalledVoterTurnsToTheOther(t *testing.T) {
 	c.runTasks()
 	var stalled uint64
 	c.tap = func(b *wire.Batch) {
-		if b.Confirm != nil && (stalled == 0 || stalled == b.To) {
-			stalled, b.Confirm = b.To, nil
+		if b.ReadIndexRequest != nil && (stalled == 0 || stalled == b.To) {
+			stalled, b.ReadIndexRequest = b.To, nil
 		}
 	}
 	second := currentRead(s)
@@ -78,7 +78,7 @@ func TestReadThatCountsOnAStalledVoterTurnsToTheOther(t *testing.T) {
 
 func TestClosingRefusesTheReadsThatAwaitConfirmation(t *testing.T) {
 	c, s := leaderWithKey(t)
-	c.tap = func(b *wire.Batch) { b.Confirm = nil }
+	c.tap = func(b *wire.Batch) { b.ReadIndexRequest = nil }
 	asked, gathered := currentRead(s), currentRead(s)
 	s.confirmer.Abandon()
 	for _, answers := range [][]*seampb.Response{*asked, *gathered} {

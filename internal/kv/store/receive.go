@@ -59,11 +59,11 @@ func (s *Store) dispatch(b *wire.Batch) {
 			w.accept(b)
 		}
 	}
-	if b.Confirm != nil {
-		s.vouch(b.From, b.Confirm)
+	if b.ReadIndexRequest != nil {
+		s.answerReadIndex(b.From, b.ReadIndexRequest)
 	}
-	if b.Confirmed != nil {
-		s.confirmer.TakeAnswer(raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.Confirmed)
+	if b.ReadIndexResponse != nil {
+		s.confirmer.TakeAnswer(raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.ReadIndexResponse)
 	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
@@ -146,25 +146,25 @@ func (w *worker) stepAbsent(from raftgroup.Sender, m *wire.Message) {
 	if m.Control != nil {
 		return
 	}
-	grave, err := s.env.ReplicaTombstone(m.Range)
+	tombstone, err := s.env.ReplicaTombstone(m.Range)
 	switch {
 	case err != nil:
 		s.fail(err)
 	case m.Introduction.GetLearner() && s.leaving():
 		// With no learner the store gains no vote, so once no range names it, none will rely on it.
-	case m.To > grave.Replica && m.Introduction != nil:
+	case m.To > tombstone.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
 		s.index.add(r)
 		r.Raft().Start()
 		r.Step(from, m)
-	case m.To <= grave.Replica && grave.Proof != nil:
-		w.Send(from.Store, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: grave.Proof}}))
+	case m.To <= tombstone.Replica && tombstone.Proof != nil:
+		w.Send(from.Store, s.env.Control(m.Range, &wire.Control{News: &seampb.Route{Range: tombstone.Proof}}))
 	}
 }
 
 func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	s := w.store
-	grave, err := s.env.ReplicaTombstone(rangeID)
+	tombstone, err := s.env.ReplicaTombstone(rangeID)
 	if err != nil {
 		s.fail(err)
 		return
@@ -176,7 +176,7 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 		}
 		held = r.View().RangeState.GetRange()
 	}
-	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, grave.Proof, held))
+	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, tombstone.Proof, held))
 }
 
 func (s *Store) leaving() bool {

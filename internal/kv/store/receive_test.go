@@ -44,7 +44,7 @@ func FuzzReceive(f *testing.F) {
 		for _, m := range b.Messages {
 			if k := (kind{m.Kind, m.Type, m.SizeVT() / 32}); !seen[k] {
 				seen[k] = true
-				add(number[b.From], number[b.To], &wire.Batch{Messages: []*wire.Message{m}, Confirm: b.Confirm})
+				add(number[b.From], number[b.To], &wire.Batch{Messages: []*wire.Message{m}, ReadIndexRequest: b.ReadIndexRequest})
 			}
 		}
 	}

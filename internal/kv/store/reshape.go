@@ -23,8 +23,8 @@ func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
 		}
 		return r, nil
 	}
-	grave, err := s.env.ReplicaTombstone(desc.Id)
-	if err != nil || member.Replica <= grave.Replica {
+	tombstone, err := s.env.ReplicaTombstone(desc.Id)
+	if err != nil || member.Replica <= tombstone.Replica {
 		return nil, err
 	}
 	r := replica.New(&s.env, s.workerOf(desc.Id), desc.Id, member.Replica, &wire.Introduction{Start: desc.Start, Generation: desc.Generation})
@@ -48,7 +48,7 @@ func (s owners) ClearAfterSync(r *replica.Replica) {
 	s.workerOf(r.RangeID()).AfterSync(func() { s.clear(r) })
 }
 
-// clear forgets a destroyed replica whose grave is durable. It runs on its worker.
+// clear forgets a destroyed replica whose tombstone is durable. It runs on its worker.
 func (s *Store) clear(r *replica.Replica) {
 	r.Clear()
 	s.index.remove(r)

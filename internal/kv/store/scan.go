@@ -15,7 +15,7 @@ const (
 	minScanSlots       = 8
 	scanSlotsPerWorker = 2
 	maxWaitingScans    = 4 << 10
-	scanPatience       = 3 * time.Second
+	scanTimeout        = 3 * time.Second
 )
 
 type scanQueue struct {
@@ -55,7 +55,7 @@ func (s *Store) runScan(reading replica.Reading) {
 			s.confirmer.Confirm(s.conclude(reading, nil))
 		}
 		for next, ok := s.scans.next(); ok; next, ok = s.scans.next() {
-			if s.runtime.Mono() < next.since+scanPatience && !s.stopped.Load() {
+			if s.runtime.Mono() < next.since+scanTimeout && !s.stopped.Load() {
 				s.runScan(next.Reading)
 				return
 			}

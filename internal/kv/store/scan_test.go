@@ -14,7 +14,7 @@ func TestFloodOfScansIsBounded(t *testing.T) {
 		served int
 	}{
 		"served":  {(*stepped).runTasks, minScanSlots + maxWaitingScans},
-		"overdue": {func(c *stepped) { c.now += scanPatience; c.runTasks() }, minScanSlots},
+		"overdue": {func(c *stepped) { c.now += scanTimeout; c.runTasks() }, minScanSlots},
 		"closed":  {(*stepped).close, minScanSlots},
 	} {
 		t.Run(name, func(t *testing.T) {

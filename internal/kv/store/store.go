@@ -30,11 +30,11 @@ const engineWorkBytes = 80 << 20
 
 // Store is safe for concurrent use.
 type Store struct {
-	env     replica.Env
-	runtime Runtime
-	network Network
-	witness SyncCounter
-	staging *staging.Area
+	env         replica.Env
+	runtime     Runtime
+	network     Network
+	syncCounter SyncCounter
+	staging     *staging.Area
 
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.

@@ -31,11 +31,13 @@ type threaded struct {
 	cut atomic.Uint64
 }
 
-type memorySyncCounter struct{ life, sequence atomic.Uint64 }
+type memorySyncCounter struct{ incarnation, sequence atomic.Uint64 }
 
-func (w *memorySyncCounter) Load() (life, sequence uint64) { return w.life.Load(), w.sequence.Load() }
-func (w *memorySyncCounter) Store(life, sequence uint64) {
-	w.life.Store(life)
+func (w *memorySyncCounter) Load() (incarnation, sequence uint64) {
+	return w.incarnation.Load(), w.sequence.Load()
+}
+func (w *memorySyncCounter) Store(incarnation, sequence uint64) {
+	w.incarnation.Store(incarnation)
 	w.sequence.Store(sequence)
 }
 
@@ -51,9 +53,9 @@ func newThreaded(t *testing.T) *threaded {
 		}
 	})
 	for i := range c.stores {
-		witness := new(memorySyncCounter)
+		syncCounter := new(memorySyncCounter)
 		c.configs[i], c.inboxes[i] = c.gossip.config(0, c), make(chan *wire.Batch, 4096)
-		c.configs[i].SyncCounter = func(uint64) (SyncCounter, error) { return witness, nil }
+		c.configs[i].SyncCounter = func(uint64) (SyncCounter, error) { return syncCounter, nil }
 	}
 	for i := range c.stores {
 		c.start(i)

@@ -94,7 +94,7 @@ func TestFolderInAnOlderFormatIsRefusedUntouched(t *testing.T) {
 	}
 }
 
-// A leader whose data is wrong may have another last timestamp in the range that it absorbs.
+// A leader whose data is wrong may have another closed timestamp in the range that it absorbs.
 func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 	c := newStepped(t)
 	if !c.ask(split("m")) {

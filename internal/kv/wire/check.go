@@ -32,11 +32,11 @@ func (m *Message) WellFormed() bool {
 
 // WellFormed reports whether the header describes a range that could exist.
 func (h *SnapshotHeader) WellFormed() bool {
-	layout, at := h.GetRangeState(), h.GetProgress()
-	return wellFormedRange(layout.GetRange()) && layout.Incarnations != nil && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
-		understood(layout) && understood(at) &&
-		(layout.Frozen == nil || layout.Frozen.wellFormed()) && (layout.Merge == nil || layout.Merge.Attempt != nil) &&
-		!slices.ContainsFunc(layout.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
+	state, at := h.GetRangeState(), h.GetProgress()
+	return wellFormedRange(state.GetRange()) && state.Incarnations != nil && at.GetIndex() > 0 && at.Term > 0 && max(h.Term, at.Index, at.Term) < maxNumber &&
+		understood(state) && understood(at) &&
+		(state.Frozen == nil || state.Frozen.wellFormed()) && (state.Merge == nil || state.Merge.Attempt != nil) &&
+		!slices.ContainsFunc(state.Splits, func(s *OpenSplit) bool { return s.Right == nil || s.At == nil })
 }
 
 // WellFormed reports whether the change has one part, all that applying it needs, and

@@ -18,7 +18,7 @@ func TestSnapshotOfAnImpossibleRangeIsMalformed(t *testing.T) {
 	}
 	for name, spoil := range map[string]func(*SnapshotHeader){
 		"no progress":         func(h *SnapshotHeader) { h.Progress = nil },
-		"no layout":           func(h *SnapshotHeader) { h.RangeState = nil },
+		"no state":            func(h *SnapshotHeader) { h.RangeState = nil },
 		"the last term":       func(h *SnapshotHeader) { h.Term = 1<<64 - 1 },
 		"no keys":             func(h *SnapshotHeader) { h.RangeState.Range.Start, h.RangeState.Range.End = []byte("b"), []byte("a") },
 		"no voter":            func(h *SnapshotHeader) { h.RangeState.Range.Members[0].Learner = true },

@@ -33,7 +33,7 @@ const (
 	Message_NOTICE Message_Kind = 1
 	// From a follower: send me a heartbeat.
 	Message_POKE Message_Kind = 2
-	// To the leader: raise last to timestamp, and tell me at once.
+	// To the leader: raise the closed timestamp to timestamp, and tell me at once.
 	Message_ADVANCE Message_Kind = 3
 	// See Control.
 	Message_CONTROL Message_Kind = 4
@@ -190,14 +190,14 @@ type Batch struct {
 	DirectLag int64  `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
 	HeardVia  uint64 `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
 	// The sender's disk has no room for more data.
-	Exhausted     bool       `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
-	Messages      []*Message `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
-	Confirm       *Confirm   `protobuf:"bytes,13,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Confirmed     *Confirmed `protobuf:"bytes,14,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Transfer      *Transfer  `protobuf:"bytes,15,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	IdGrant       *IDGrant   `protobuf:"bytes,16,opt,name=id_grant,json=idGrant,proto3" json:"id_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exhausted         bool               `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	Messages          []*Message         `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
+	ReadIndexRequest  *ReadIndexRequest  `protobuf:"bytes,13,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
+	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
+	Transfer          *Transfer          `protobuf:"bytes,15,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	IdGrant           *IDGrant           `protobuf:"bytes,16,opt,name=id_grant,json=idGrant,proto3" json:"id_grant,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -391,16 +391,16 @@ func (x *Batch) GetMessages() []*Message {
 	return nil
 }
 
-func (x *Batch) GetConfirm() *Confirm {
+func (x *Batch) GetReadIndexRequest() *ReadIndexRequest {
 	if x != nil {
-		return x.Confirm
+		return x.ReadIndexRequest
 	}
 	return nil
 }
 
-func (x *Batch) GetConfirmed() *Confirmed {
+func (x *Batch) GetReadIndexResponse() *ReadIndexResponse {
 	if x != nil {
-		return x.Confirmed
+		return x.ReadIndexResponse
 	}
 	return nil
 }
@@ -784,7 +784,7 @@ type Control struct {
 	DigestAnswer   *Digest `protobuf:"bytes,21,opt,name=digest_answer,json=digestAnswer,proto3" json:"digest_answer,omitempty"`
 	// From the leader: every replica gave this digest.
 	DigestAgreed *Digest `protobuf:"bytes,60,opt,name=digest_agreed,json=digestAgreed,proto3" json:"digest_agreed,omitempty"`
-	// From the leader to the outvoted replica with this ID, and its answer once the copy is durable.
+	// From the leader to the diverged replica with this ID, and its answer once the copy is durable.
 	KeepCopy      uint64 `protobuf:"varint,61,opt,name=keep_copy,json=keepCopy,proto3" json:"keep_copy,omitempty"`
 	CopyKept      uint64 `protobuf:"varint,62,opt,name=copy_kept,json=copyKept,proto3" json:"copy_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1184,8 +1184,8 @@ func (x *Survey) GetRoster() uint64 {
 	return 0
 }
 
-// Confirm asks whether the sender still leads some ranges (R2).
-type Confirm struct {
+// ReadIndexRequest asks whether the sender still leads some ranges (R2).
+type ReadIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// Triples: a range, the receiver's replica of it, and the sender's term.
@@ -1194,20 +1194,20 @@ type Confirm struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Confirm) Reset() {
-	*x = Confirm{}
+func (x *ReadIndexRequest) Reset() {
+	*x = ReadIndexRequest{}
 	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Confirm) String() string {
+func (x *ReadIndexRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Confirm) ProtoMessage() {}
+func (*ReadIndexRequest) ProtoMessage() {}
 
-func (x *Confirm) ProtoReflect() protoreflect.Message {
+func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1219,48 +1219,48 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
-func (*Confirm) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
+func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
 	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Confirm) GetRound() uint64 {
+func (x *ReadIndexRequest) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Confirm) GetClaims() []uint64 {
+func (x *ReadIndexRequest) GetClaims() []uint64 {
 	if x != nil {
 		return x.Claims
 	}
 	return nil
 }
 
-type Confirmed struct {
+type ReadIndexResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	// The positions of the claims that the receiver cannot vouch for.
+	// The positions of the claims that the receiver cannot confirm.
 	Denied        []uint32 `protobuf:"varint,2,rep,packed,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Confirmed) Reset() {
-	*x = Confirmed{}
+func (x *ReadIndexResponse) Reset() {
+	*x = ReadIndexResponse{}
 	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Confirmed) String() string {
+func (x *ReadIndexResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Confirmed) ProtoMessage() {}
+func (*ReadIndexResponse) ProtoMessage() {}
 
-func (x *Confirmed) ProtoReflect() protoreflect.Message {
+func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1272,19 +1272,19 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
-func (*Confirmed) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
+func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
 	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Confirmed) GetRound() uint64 {
+func (x *ReadIndexResponse) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Confirmed) GetDenied() []uint32 {
+func (x *ReadIndexResponse) GetDenied() []uint32 {
 	if x != nil {
 		return x.Denied
 	}
@@ -1563,7 +1563,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xd0\x06\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x87\a\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1590,9 +1590,9 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
 	"\theard_via\x18H \x01(\x04R\bheardVia\x12\x1c\n" +
 	"\texhausted\x18I \x01(\bR\texhausted\x121\n" +
-	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12/\n" +
-	"\aconfirm\x18\r \x01(\v2\x15.seam.wire.v1.ConfirmR\aconfirm\x125\n" +
-	"\tconfirmed\x18\x0e \x01(\v2\x17.seam.wire.v1.ConfirmedR\tconfirmed\x122\n" +
+	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12L\n" +
+	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
+	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
 	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xc5\x05\n" +
 	"\aMessage\x12.\n" +
@@ -1679,11 +1679,11 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +
 	"\x05range\x18\x03 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
-	"\x06roster\x18\x04 \x01(\x06R\x06roster\"7\n" +
-	"\aConfirm\x12\x14\n" +
+	"\x06roster\x18\x04 \x01(\x06R\x06roster\"@\n" +
+	"\x10ReadIndexRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06claims\x18\x02 \x03(\x04R\x06claims\"9\n" +
-	"\tConfirmed\x12\x14\n" +
+	"\x06claims\x18\x02 \x03(\x04R\x06claims\"A\n" +
+	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xcf\x02\n" +
 	"\bTransfer\x12/\n" +
@@ -1746,8 +1746,8 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(*Digest)(nil),            // 7: seam.wire.v1.Digest
 	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
 	(*Survey)(nil),            // 9: seam.wire.v1.Survey
-	(*Confirm)(nil),           // 10: seam.wire.v1.Confirm
-	(*Confirmed)(nil),         // 11: seam.wire.v1.Confirmed
+	(*ReadIndexRequest)(nil),  // 10: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 11: seam.wire.v1.ReadIndexResponse
 	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
 	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
 	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
@@ -1759,8 +1759,8 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	10, // 1: seam.wire.v1.Batch.confirm:type_name -> seam.wire.v1.Confirm
-	11, // 2: seam.wire.v1.Batch.confirmed:type_name -> seam.wire.v1.Confirmed
+	10, // 1: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	11, // 2: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
 	12, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
 	14, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
 	0,  // 5: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind

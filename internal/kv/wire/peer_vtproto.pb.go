@@ -49,8 +49,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.DirectLag = m.DirectLag
 	r.HeardVia = m.HeardVia
 	r.Exhausted = m.Exhausted
-	r.Confirm = m.Confirm.CloneVT()
-	r.Confirmed = m.Confirmed.CloneVT()
+	r.ReadIndexRequest = m.ReadIndexRequest.CloneVT()
+	r.ReadIndexResponse = m.ReadIndexResponse.CloneVT()
 	r.Transfer = m.Transfer.CloneVT()
 	r.IdGrant = m.IdGrant.CloneVT()
 	if rhs := m.Messages; rhs != nil {
@@ -287,11 +287,11 @@ func (m *Survey) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Confirm) CloneVT() *Confirm {
+func (m *ReadIndexRequest) CloneVT() *ReadIndexRequest {
 	if m == nil {
-		return (*Confirm)(nil)
+		return (*ReadIndexRequest)(nil)
 	}
-	r := new(Confirm)
+	r := new(ReadIndexRequest)
 	r.Round = m.Round
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -305,15 +305,15 @@ func (m *Confirm) CloneVT() *Confirm {
 	return r
 }
 
-func (m *Confirm) CloneMessageVT() proto.Message {
+func (m *ReadIndexRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Confirmed) CloneVT() *Confirmed {
+func (m *ReadIndexResponse) CloneVT() *ReadIndexResponse {
 	if m == nil {
-		return (*Confirmed)(nil)
+		return (*ReadIndexResponse)(nil)
 	}
-	r := new(Confirmed)
+	r := new(ReadIndexResponse)
 	r.Round = m.Round
 	if rhs := m.Denied; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -327,7 +327,7 @@ func (m *Confirmed) CloneVT() *Confirmed {
 	return r
 }
 
-func (m *Confirmed) CloneMessageVT() proto.Message {
+func (m *ReadIndexResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -466,10 +466,10 @@ func (this *Batch) EqualVT(that *Batch) bool {
 			}
 		}
 	}
-	if !this.Confirm.EqualVT(that.Confirm) {
+	if !this.ReadIndexRequest.EqualVT(that.ReadIndexRequest) {
 		return false
 	}
-	if !this.Confirmed.EqualVT(that.Confirmed) {
+	if !this.ReadIndexResponse.EqualVT(that.ReadIndexResponse) {
 		return false
 	}
 	if !this.Transfer.EqualVT(that.Transfer) {
@@ -845,7 +845,7 @@ func (this *Survey) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Confirm) EqualVT(that *Confirm) bool {
+func (this *ReadIndexRequest) EqualVT(that *ReadIndexRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -866,14 +866,14 @@ func (this *Confirm) EqualVT(that *Confirm) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Confirm) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Confirm)
+func (this *ReadIndexRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReadIndexRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Confirmed) EqualVT(that *Confirmed) bool {
+func (this *ReadIndexResponse) EqualVT(that *ReadIndexResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -894,8 +894,8 @@ func (this *Confirmed) EqualVT(that *Confirmed) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Confirmed) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Confirmed)
+func (this *ReadIndexResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReadIndexResponse)
 	if !ok {
 		return false
 	}
@@ -1163,8 +1163,8 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.Confirmed != nil {
-		size, err := m.Confirmed.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReadIndexResponse != nil {
+		size, err := m.ReadIndexResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1173,8 +1173,8 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.Confirm != nil {
-		size, err := m.Confirm.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReadIndexRequest != nil {
+		size, err := m.ReadIndexRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2027,7 +2027,7 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Confirm) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadIndexRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2040,12 +2040,12 @@ func (m *Confirm) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Confirm) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadIndexRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadIndexRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2085,7 +2085,7 @@ func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Confirmed) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadIndexResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2098,12 +2098,12 @@ func (m *Confirmed) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Confirmed) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadIndexResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Confirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadIndexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2435,12 +2435,12 @@ func (m *Batch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Confirm != nil {
-		l = m.Confirm.SizeVT()
+	if m.ReadIndexRequest != nil {
+		l = m.ReadIndexRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Confirmed != nil {
-		l = m.Confirmed.SizeVT()
+	if m.ReadIndexResponse != nil {
+		l = m.ReadIndexResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Transfer != nil {
@@ -2785,7 +2785,7 @@ func (m *Survey) SizeVT() (n int) {
 	return n
 }
 
-func (m *Confirm) SizeVT() (n int) {
+func (m *ReadIndexRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2805,7 +2805,7 @@ func (m *Confirm) SizeVT() (n int) {
 	return n
 }
 
-func (m *Confirmed) SizeVT() (n int) {
+func (m *ReadIndexResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3173,7 +3173,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3200,16 +3200,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Confirm == nil {
-				m.Confirm = &Confirm{}
+			if m.ReadIndexRequest == nil {
+				m.ReadIndexRequest = &ReadIndexRequest{}
 			}
-			if err := m.Confirm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReadIndexRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3236,10 +3236,10 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Confirmed == nil {
-				m.Confirmed = &Confirmed{}
+			if m.ReadIndexResponse == nil {
+				m.ReadIndexResponse = &ReadIndexResponse{}
 			}
-			if err := m.Confirmed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReadIndexResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5432,7 +5432,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confirm) UnmarshalVT(dAtA []byte) error {
+func (m *ReadIndexRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5455,10 +5455,10 @@ func (m *Confirm) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confirm: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadIndexRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confirm: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadIndexRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5578,7 +5578,7 @@ func (m *Confirm) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confirmed) UnmarshalVT(dAtA []byte) error {
+func (m *ReadIndexResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5601,10 +5601,10 @@ func (m *Confirmed) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confirmed: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadIndexResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confirmed: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadIndexResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6633,7 +6633,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6660,16 +6660,16 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Confirm == nil {
-				m.Confirm = &Confirm{}
+			if m.ReadIndexRequest == nil {
+				m.ReadIndexRequest = &ReadIndexRequest{}
 			}
-			if err := m.Confirm.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReadIndexRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6696,10 +6696,10 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Confirmed == nil {
-				m.Confirmed = &Confirmed{}
+			if m.ReadIndexResponse == nil {
+				m.ReadIndexResponse = &ReadIndexResponse{}
 			}
-			if err := m.Confirmed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReadIndexResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8884,7 +8884,7 @@ func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReadIndexRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8907,10 +8907,10 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confirm: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadIndexRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confirm: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadIndexRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9030,7 +9030,7 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confirmed) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReadIndexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9053,10 +9053,10 @@ func (m *Confirmed) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confirmed: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadIndexResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confirmed: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadIndexResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

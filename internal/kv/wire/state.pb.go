@@ -132,7 +132,7 @@ type Identity struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Store  uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	// A life lasts for as long as the disk is known to have forgotten nothing.
+	// An incarnation lasts for as long as the disk is known to have forgotten nothing.
 	// The first is named after the store.
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cluster that the store's data belongs to, and which history of it. They are
@@ -1022,7 +1022,7 @@ func (x *Freeze) GetAt() *Position {
 	return nil
 }
 
-// Writes is the common log entry. With no writes it only raises last.
+// Writes is the common log entry. With no writes it only raises the closed timestamp.
 type Writes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposed int64                  `protobuf:"fixed64,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
@@ -1457,7 +1457,7 @@ type Thresholds struct {
 	History  int64                  `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
 	Requests int64                  `protobuf:"fixed64,2,opt,name=requests,proto3" json:"requests,omitempty"`
 	Dated    int64                  `protobuf:"fixed64,50,opt,name=dated,proto3" json:"dated,omitempty"`
-	// They replace the layout's, unless there are none.
+	// They replace the RangeState's, unless there are none.
 	RequestMarks  []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,7 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
-const patience = 20 * time.Second
+const waitTimeout = 20 * time.Second
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -44,7 +44,7 @@ func dial(t *testing.T, l *Listener, from string) net.Conn {
 	if err != nil {
 		t.Skip(err) // not every system has all of 127/8
 	}
-	conn.SetDeadline(time.Now().Add(patience))
+	conn.SetDeadline(time.Now().Add(waitTimeout))
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }

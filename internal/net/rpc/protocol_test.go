@@ -33,7 +33,7 @@ func newPeer(t testing.TB, w io.Writer, r io.Reader, settings ...http2.Setting) 
 
 func (f *fixture) peer(settings ...http2.Setting) *peer {
 	nc := f.connect()
-	nc.SetDeadline(time.Now().Add(patience))
+	nc.SetDeadline(time.Now().Add(waitTimeout))
 	p := newPeer(f, nc, nc, settings...)
 	p.nc = nc
 	return p

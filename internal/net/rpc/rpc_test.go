@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const patience = 20 * time.Second
+const waitTimeout = 20 * time.Second
 
 // rawCodec has messages that are bytes, for both ends.
 type rawCodec struct{}
@@ -158,7 +158,7 @@ func must[T any](v T, err error) T {
 }
 
 func invoke(ctx context.Context, cc *grpc.ClientConn, method string, request []byte, options ...grpc.CallOption) (resp []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	err = cc.Invoke(ctx, "/t/"+method, request, &resp, options...)
 	return resp, err
@@ -277,7 +277,7 @@ func TestCallIsItsCallersContext(t *testing.T) {
 	for _, end := range []func(){cancel, func() { cc.Close() }} {
 		begin(ctx, cc, "Hold")
 		call := <-f.held
-		if deadline, _ := call.Deadline(); call.Err() != nil || time.Until(deadline) > patience || time.Until(deadline) < patience/2 {
+		if deadline, _ := call.Deadline(); call.Err() != nil || time.Until(deadline) > waitTimeout || time.Until(deadline) < waitTimeout/2 {
 			t.Errorf("a new call has error %v and deadline %v", call.Err(), deadline)
 		}
 		end()

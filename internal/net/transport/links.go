@@ -266,11 +266,11 @@ func (c *watchedConn) watch() {
 	var receipt [8]byte
 	for {
 		c.mu.Lock()
-		patience := c.idle
+		timeout := c.idle
 		if c.owed = binary.BigEndian.Uint64(receipt[:]) != c.sent; c.owed {
-			patience = c.stall + c.slack()
+			timeout = c.stall + c.slack()
 		}
-		c.SetReadDeadline(time.Now().Add(patience))
+		c.SetReadDeadline(time.Now().Add(timeout))
 		c.mu.Unlock()
 		if _, c.ended = io.ReadFull(c, receipt[:]); c.ended != nil {
 			if tcp, ok := c.raw.(*net.TCPConn); ok {

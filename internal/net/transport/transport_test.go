@@ -17,7 +17,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 )
 
-const patience = 20 * time.Second
+const waitTimeout = 20 * time.Second
 
 func attach(t testing.TB, store uint64, addr string, source *certs.Source) *Endpoint {
 	t.Helper()
@@ -57,7 +57,7 @@ func next[T any](t testing.TB, from chan T) (v T) {
 	t.Helper()
 	select {
 	case v = <-from:
-	case <-time.After(patience):
+	case <-time.After(waitTimeout):
 		t.Fatal("nothing arrived")
 	}
 	return v
@@ -65,7 +65,7 @@ func next[T any](t testing.TB, from chan T) (v T) {
 
 func eventually(t *testing.T, what string, ok func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !ok(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
@@ -255,7 +255,7 @@ func TestNonsenseEndsOnlyItsConnection(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		conn.SetDeadline(time.Now().Add(patience))
+		conn.SetDeadline(time.Now().Add(waitTimeout))
 		conn.Write([]byte(opening))
 		if _, err := io.ReadAll(conn); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -276,7 +276,7 @@ func TestAnyFlippedBitEndsTheConnection(t *testing.T) {
 			}
 			sent := frame.Append(nil, make(frame.Bytes, size), size)
 			sent[at] ^= 1 << (at % 8)
-			conn.SetDeadline(time.Now().Add(patience))
+			conn.SetDeadline(time.Now().Add(waitTimeout))
 			conn.Write(sent)
 			io.Copy(io.Discard, conn)
 			conn.Close()

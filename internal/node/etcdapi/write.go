@@ -108,7 +108,7 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 // they are found afterwards, in the history: no other write of the range has a
 // piece's timestamp, so the state just before it is exactly what was deleted.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	gone := graveyard{budget: s.budget}
+	gone := deletions{budget: s.budget}
 	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.ToEnd(), client.EachPiece(func(p client.Piece) error {
 		before := client.AtConfirmed(p.Timestamp - 1)
 		if !r.PrevKv {
@@ -135,8 +135,8 @@ func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	return &pb.DeleteRangeResponse{Header: s.node.header(revision), Deleted: gone.count, PrevKvs: gone.kvs}, nil
 }
 
-// A graveyard gathers what the pieces of a span delete removed.
-type graveyard struct {
+// deletions gathers what the pieces of a span delete removed.
+type deletions struct {
 	budget *budget
 
 	mu    sync.Mutex
@@ -145,7 +145,7 @@ type graveyard struct {
 	bytes int
 }
 
-func (g *graveyard) add(count int64, items []client.Item) error {
+func (g *deletions) add(count int64, items []client.Item) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.count += count

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// udpPatience is how long a node goes without a UDP packet before it asks for TCP.
-	udpPatience = 3 * time.Second
+	// udpTimeout is how long a node goes without a UDP packet before it asks for TCP.
+	udpTimeout = 3 * time.Second
 	// packetIdle is short because probes go to every store in turn.
 	packetIdle = 5 * time.Second
 )
@@ -87,7 +87,7 @@ func (d *detector) join(p place) {
 func (d *detector) leave() { d.list.Leave(2 * tick) }
 func (d *detector) close() { d.list.Shutdown() }
 
-func (d *detector) needsTCP() bool { return time.Since(*d.lastUDP.Load()) > udpPatience }
+func (d *detector) needsTCP() bool { return time.Since(*d.lastUDP.Load()) > udpTimeout }
 
 func (d *detector) deliver(packet []byte) {
 	select {
@@ -151,8 +151,8 @@ func (m *Membership) setAlive(p place, alive bool) {
 func (m *Membership) compareAlive(neighbor place, theirs uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	patience := newsIdle + time.Duration(len(m.roster.alive))*mendPause
-	if theirs != m.aliveHash && time.Since(m.stirredAt) > patience && m.ctx.Err() == nil {
+	timeout := newsIdle + time.Duration(len(m.roster.alive))*mendPause
+	if theirs != m.aliveHash && time.Since(m.stirredAt) > timeout && m.ctx.Err() == nil {
 		m.stirredAt = time.Now()
 		m.wg.Go(func() { m.detector.Load().join(neighbor) })
 	}

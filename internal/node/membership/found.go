@@ -21,7 +21,7 @@ import (
 // Founding a cluster takes three steps. The founder surveys every node that it
 // can reach through seeds and visitors, and gives up if any is in a cluster or is
 // sought by one. It then claims each, in order of store ID, so that of two founders
-// who share any node one waits for the other, and they cannot both be waiting. Closed
+// who share any node one waits for the other, and they cannot both be waiting. Last
 // it records the identity, and offers it to those that it claimed.
 //
 // A seed that does not answer is absent if the network says that nothing runs
@@ -29,10 +29,10 @@ import (
 // cluster that the founder was in before it was wiped. So while any is silent,
 // most seeds must say that they are in no cluster.
 const (
-	// seedPatience is how long a founder waits for seeds that it can do without,
-	// and silentPatience for those that it cannot.
-	seedPatience   = 3 * time.Second
-	silentPatience = 8 * time.Second
+	// seedTimeout is how long a founder waits for seeds that it can do without,
+	// and silentTimeout for those that it cannot.
+	seedTimeout   = 3 * time.Second
+	silentTimeout = 8 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
 	surveyWidth = 64
 	// aheadAtMost is how far a founder's clock may be ahead of every other node's.
@@ -148,13 +148,13 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 			break
 		}
 		var doubt error
-		patience := seedPatience
+		timeout := seedTimeout
 		if !force {
 			if doubt = p.doubt(); doubt != nil {
-				patience = silentPatience
+				timeout = silentTimeout
 			}
 		}
-		waiting := len(p.missing()) > 0 && time.Since(began) < patience
+		waiting := len(p.missing()) > 0 && time.Since(began) < timeout
 		if !waiting && time.Since(m.started) >= noticeTime && m.identity.Load() == nil {
 			return p, cmp.Or(ctx.Err(), doubt)
 		}
@@ -242,7 +242,7 @@ func (m *Membership) claim(ctx context.Context, store uint64, addr string) *Welc
 
 // offerAll tells the claimed nodes of the cluster, as their own seeds might not.
 func (m *Membership) offerAll(ctx context.Context, present map[uint64]string) {
-	ctx, cancel := context.WithTimeout(ctx, seedPatience)
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, surveyWidth)

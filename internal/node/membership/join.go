@@ -98,7 +98,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	peer, w := peerOf(c.Peer), new(Welcome)
-	m.checkOutlived(peer)
+	m.checkOldCopy(peer)
 	m.mu.Lock()
 	m.standing.Address(g, peer, addr)
 	m.mu.Unlock()
@@ -126,7 +126,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		c.Send(w)
 		return
 	}
-	m.checkOutlived(peer)
+	m.checkOldCopy(peer)
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
 	accepted := m.standing.Visit(peer, g, time.Now())
@@ -165,10 +165,10 @@ func (m *Membership) hearOfSelf(p Peer, own *Record) {
 	m.followUp(before)
 }
 
-// checkOutlived hands the folder over to the real cluster, if a peer shows that there is one.
-func (m *Membership) checkOutlived(p Peer) {
+// checkOldCopy hands the folder over to the real cluster, if a peer shows that there is one.
+func (m *Membership) checkOldCopy(p Peer) {
 	m.mu.Lock()
-	id := m.standing.Outlived(p)
+	id := m.standing.ProvedOldCopy(p)
 	// The lock is held so that no node is let in meanwhile.
 	yielded := id != nil && m.folder().Bind(id) == nil
 	if yielded {
@@ -183,7 +183,7 @@ func (m *Membership) checkOutlived(p Peer) {
 	}
 	if yielded {
 		m.saveVital()
-		m.fence.Do(func() { m.fenced <- ErrOutlived })
+		m.fence.Do(func() { m.fenced <- ErrOldCopy })
 	}
 }
 

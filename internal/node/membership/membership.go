@@ -166,7 +166,7 @@ func (m *Membership) View() *View { return m.view.Load() }
 // ClusterID names the cluster, or is "" while the node is in none.
 func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
 
-// Fenced delivers the reason if this store turns out to be gone, ousted or outlived. Its
+// Fenced delivers the reason if this store turns out to be gone, ousted or an old copy. Its
 // ranges may have gone on without it, so it must never take part again.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
@@ -232,7 +232,7 @@ func (m *Membership) followUp(position uint64) bool {
 func (m *Membership) noteStanding() {
 	signal(m.unsaved)
 	signal(m.review)
-	if err := m.standing.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOutlived) {
+	if err := m.standing.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOldCopy) {
 		m.fence.Do(func() { m.fenced <- err })
 	}
 }

@@ -308,7 +308,7 @@ type Usage struct {
 	Troubles []*seampb.Trouble `protobuf:"bytes,30,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The store's disk has stopped answering.
 	Stalled bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The first few stores that it has set aside and copies of outvoted replicas, and the size of all.
+	// The first few stores that it has set aside and copies of diverged replicas, and the size of all.
 	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields

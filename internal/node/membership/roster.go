@@ -188,13 +188,13 @@ func (r *roster) live(e *entry) bool {
 }
 
 // missed returns the stores that cannot be used, by this store's own
-// account or by that of two witnesses. One alone may itself be the one cut off.
-func (r *roster) missed(witness func(*entry) bool) map[uint64]bool {
+// account or by that of two other stores. One alone may itself be the one cut off.
+func (r *roster) missed(observer func(*entry) bool) map[uint64]bool {
 	once, missed := map[uint64]bool{}, map[uint64]bool{}
 	for _, e := range r.entries {
 		own := e.Store == r.self.store
 		for _, store := range e.Facts.GetUsage().GetMissed() {
-			if store != r.self.store && (own || witness(e)) {
+			if store != r.self.store && (own || observer(e)) {
 				missed[store], once[store] = once[store] || own, true
 			}
 		}
@@ -202,7 +202,7 @@ func (r *roster) missed(witness func(*entry) bool) map[uint64]bool {
 	return missed
 }
 
-// credible returns a test for the witnesses that have not lately been absent themselves.
+// credible returns a test for the observers that have not lately been absent themselves.
 func (r *roster) credible(now time.Time, v *View) func(*entry) bool {
 	accused := r.missed(r.live)
 	for _, e := range r.entries {

@@ -13,15 +13,15 @@ import (
 
 // The reasons why a store may never take part again.
 var (
-	ErrGone     = errors.New("this store was declared gone")
-	ErrOusted   = errors.New("another process, started on a copy of this data folder, has taken this store's place")
-	ErrOutlived = errors.New("this data folder is an old copy, from before its cluster had other nodes")
+	ErrGone    = errors.New("this store was declared gone")
+	ErrOusted  = errors.New("another process, started on a copy of this data folder, has taken this store's place")
+	ErrOldCopy = errors.New("this data folder is an old copy, from before its cluster had other nodes")
 )
 
 // Fences reports whether an error means that a store, though it may be intact, can have
 // no part in the cluster.
 func Fences(err error) bool {
-	return errors.Is(err, ErrGone) || errors.Is(err, ErrOusted) || errors.Is(err, ErrOutlived) || errors.Is(err, store.ErrOrphaned)
+	return errors.Is(err, ErrGone) || errors.Is(err, ErrOusted) || errors.Is(err, ErrOldCopy) || errors.Is(err, store.ErrOrphaned)
 }
 
 // Self is one process, as its store and its command line describe it.
@@ -218,10 +218,10 @@ func (s *Standing) Shuns(store, incarnation, boot uint64) bool {
 	return known.gone() || known.Tenure.ends(&Tenure{Boot: boot, Incarnation: incarnation})
 }
 
-// Outlived returns the identity to bind the folder to, if a peer proves it to be an old
+// ProvedOldCopy returns the identity to bind the folder to, if a peer proves it to be an old
 // copy: somebody let that peer into the cluster, and this disk has let in nobody.
 // The caller must then Yield.
-func (s *Standing) Outlived(p Peer) *Identity {
+func (s *Standing) ProvedOldCopy(p Peer) *Identity {
 	if s.identity == nil || p.Cluster != s.identity.Cluster || s.kin(p) || p.Store == s.self.Store || len(s.roster.entries) > 1 {
 		return nil
 	}
@@ -233,7 +233,7 @@ func (s *Standing) Outlived(p Peer) *Identity {
 // Yield ends the store's part, and leaves the way to the peer for the store that follows it.
 func (s *Standing) Yield(p Peer) {
 	s.hear(&Record{Store: p.Store, Facts: &Facts{Version: 1, Addr: p.Addr}})
-	s.fenced, s.vital = ErrOutlived, s.roster.position
+	s.fenced, s.vital = ErrOldCopy, s.roster.position
 }
 
 // MustSave reports whether the folder lacks something that others are about to rely on:

@@ -60,7 +60,7 @@ func (s *Server) Serve(port *transport.Port) {
 }
 
 func (s *Server) serveClient(c *transport.Client, admin bool) {
-	ctx := s.life
+	ctx := s.lifetime
 	if admin {
 		ctx = context.WithValue(ctx, adminKey{}, true)
 	}

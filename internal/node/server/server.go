@@ -82,9 +82,9 @@ type Server struct {
 	draining  atomic.Bool
 	readiness readiness
 	writeOffs writeOffs
-	// closing ends when no more requests are taken, and life when connections are dropped.
-	closing, life context.Context
-	close, drop   context.CancelFunc
+	// closing ends when no more requests are taken, and lifetime when connections are dropped.
+	closing, lifetime context.Context
+	close, drop       context.CancelFunc
 	// accepting orders the start of a connection against the end of closing.
 	accepting sync.Mutex
 	conns     sync.WaitGroup
@@ -95,7 +95,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Budget}, readers: make(chan func())}
 	s.arriving = semaphore.NewWeighted(cfg.Budget)
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.life, s.drop = context.WithCancel(context.Background())
+	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{}, cfg.Budget)
 	seampb.RegisterKVServer(s.rpc, s)
 	seampb.RegisterAdminServer(s.rpc, s)

@@ -18,8 +18,8 @@ import (
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
-// recoverPatience is how long a recovery goes on while it gets nowhere.
-const recoverPatience = time.Minute
+// recoverTimeout is how long a recovery goes on while it gets nowhere.
+const recoverTimeout = time.Minute
 
 // ErrNoSurvivor is a recovery's refusal to start a span empty.
 var ErrNoSurvivor = errors.New("no replica is left")
@@ -69,7 +69,7 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.S
 		if before = plan; plan != nil && len(plan.Losses) != left {
 			left, movedAt = len(plan.Losses), time.Now()
 		}
-		if ctx.Err() != nil || time.Since(movedAt) > recoverPatience {
+		if ctx.Err() != nil || time.Since(movedAt) > recoverTimeout {
 			return fmt.Errorf("the recovery is not finished, and can be run again: %w", err)
 		}
 	}
@@ -106,7 +106,7 @@ func (c *Client) rebuild(ctx context.Context, status *seampb.StatusResponse, pla
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoverPatience)
+	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
 	var all errgroup.Group
 	for _, req := range requests {

@@ -36,8 +36,8 @@ type Cluster interface {
 
 // Options tune an audit.
 type Options struct {
-	// Patience is how long to go on without verifying anything more.
-	Patience time.Duration
+	// StallTimeout is how long to go on without verifying anything more.
+	StallTimeout time.Duration
 	// Progress, if set, hears how many spans have been compared and how many are
 	// known to be left. Calls do not overlap.
 	Progress func(done, left int)
@@ -80,7 +80,7 @@ func Run(ctx context.Context, c Cluster, opts Options) (*Report, error) {
 		if a.done > before {
 			progressed = time.Now()
 		}
-		if tiled && len(pending) == 0 || time.Since(progressed) >= opts.Patience {
+		if tiled && len(pending) == 0 || time.Since(progressed) >= opts.StallTimeout {
 			break
 		}
 	}

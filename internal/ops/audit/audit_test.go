@@ -97,7 +97,7 @@ func (m *model) Read(_ context.Context, addr string, read *seampb.Read) (*seampb
 
 func run(t *testing.T, m *model) *Report {
 	t.Helper()
-	r, err := Run(t.Context(), m, Options{Patience: 500 * time.Millisecond})
+	r, err := Run(t.Context(), m, Options{StallTimeout: 500 * time.Millisecond})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -87,7 +87,7 @@ func TestOnlyLastingSymptomsAreTroubles(t *testing.T) {
 		}
 		return kinds
 	}
-	got := fmt.Sprint(look(0, 1), look(patience/2, 1), look(patience, 2), look(2*patience, 2), look(3*patience, 9))
+	got := fmt.Sprint(look(0, 1), look(gracePeriod/2, 1), look(gracePeriod, 2), look(2*gracePeriod, 2), look(3*gracePeriod, 9))
 	if want := "[] [] [BEHIND] [BEHIND STALLED] [BEHIND]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -197,7 +197,7 @@ func (j *judge) absence(store, rangeID uint64) string {
 		return "the disk of " + n.Name() + " does not answer"
 	case n.has(seampb.Trouble_HALTED, rangeID):
 		return n.Name() + " has stopped at an entry that it cannot apply"
-	case n.has(seampb.Trouble_OUTVOTED, rangeID):
+	case n.has(seampb.Trouble_DIVERGED, rangeID):
 		return n.Name() + " holds wrong data"
 	case len(waitsFor) > 0:
 		names := make([]string, len(waitsFor))

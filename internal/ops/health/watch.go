@@ -13,9 +13,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// patience is how long a symptom that elections, merges and bursts of writes show in
+// gracePeriod is how long a symptom that elections, merges and bursts of writes show in
 // passing must last to be a trouble.
-const patience = 2 * time.Second
+const gracePeriod = 2 * time.Second
 
 // Watch turns one store's accounts of its replicas into troubles.
 type Watch struct {
@@ -49,20 +49,20 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 			note(seampb.Trouble_WAITING, other, 0, 0)
 		}
 		for _, other := range info.Behind {
-			note(seampb.Trouble_BEHIND, other, 0, patience)
+			note(seampb.Trouble_BEHIND, other, 0, gracePeriod)
 		}
 		switch leader := info.Route.GetLeader(); {
 		case info.Halted != "":
 			note(seampb.Trouble_HALTED, 0, 0, 0)
 		case info.Diverged:
-			note(seampb.Trouble_OUTVOTED, 0, 0, 0)
+			note(seampb.Trouble_DIVERGED, 0, 0, 0)
 		case leader == 0:
-			note(seampb.Trouble_LEADERLESS, 0, 0, patience)
+			note(seampb.Trouble_LEADERLESS, 0, 0, gracePeriod)
 		case leader != store:
 		case info.State == "frozen":
-			note(seampb.Trouble_FROZEN, 0, info.Route.Range.Generation, patience)
+			note(seampb.Trouble_FROZEN, 0, info.Route.Range.Generation, gracePeriod)
 		case info.Proposed > info.Applied:
-			note(seampb.Trouble_STALLED, 0, info.Applied, patience)
+			note(seampb.Trouble_STALLED, 0, info.Applied, gracePeriod)
 		}
 		if info.Disputed && info.Route.GetLeader() == store {
 			note(seampb.Trouble_DISPUTED, 0, 0, 0)

@@ -118,10 +118,10 @@ func (c *Canvass) newest() *directory.Table {
 	return table
 }
 
-// witnesses returns a test for the members whose answers bear a descriptor out: those that
+// corroborators returns a test for the members whose answers bear a descriptor out: those that
 // have its replica, or an older one of its first key. A store that has moved on, or has
 // nothing, may have helped to commit a later descriptor that nobody here knows of.
-func (c *Canvass) witnesses() func(*seampb.Descriptor, *seampb.Member) bool {
+func (c *Canvass) corroborators() func(*seampb.Descriptor, *seampb.Member) bool {
 	type replica struct{ store, rangeID uint64 }
 	generations, holders := map[replica]uint64{}, map[uint64]*directory.Table{}
 	for store, answer := range c.Answers {

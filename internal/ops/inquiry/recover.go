@@ -73,7 +73,7 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 			spare = n.Store
 		}
 	}
-	r := &Recovery{canvass: c, bearsOut: c.witnesses(), newest: keys.NewMap[*seampb.Descriptor]()}
+	r := &Recovery{canvass: c, bearsOut: c.corroborators(), newest: keys.NewMap[*seampb.Descriptor]()}
 	best := r.rank()
 	for _, span := range r.lostSpans() {
 		for p := range best.Overlapping(span) {

@@ -99,7 +99,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
 	}
 	off[store] = true
-	bearsOut := c.witnesses()
+	bearsOut := c.corroborators()
 	for _, route := range newest.Span(keys.Span{}, 0) {
 		d := route.Range
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }

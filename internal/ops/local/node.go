@@ -24,10 +24,10 @@ type Node struct {
 	// Log is the file that gathers the output of all its processes.
 	Log string
 
-	cluster *Cluster
-	ports   ports
-	witness string
-	resumed bool
+	cluster        *Cluster
+	ports          ports
+	syncCounterDir string
+	resumed        bool
 
 	mu      sync.Mutex
 	process *process
@@ -56,7 +56,7 @@ func (c *Cluster) newNode() (*Node, error) {
 	n.resumed = err == nil
 	// Named for the port, so that what a killed parent leaves behind is removed
 	// by the port's next user.
-	n.witness = filepath.Join(sharedMemory(), fmt.Sprintf("seam-local-%d-%d", os.Getuid(), n.ports.first))
+	n.syncCounterDir = filepath.Join(sharedMemory(), fmt.Sprintf("seam-local-%d-%d", os.Getuid(), n.ports.first))
 	c.nodes = append(c.nodes, n)
 	if c.cfg.Advertise != nil {
 		if n.Addr, err = c.cfg.Advertise(n); err != nil {
@@ -80,7 +80,7 @@ func (n *Node) Command() *exec.Cmd {
 	cfg := n.cluster.cfg
 	seeds := n.cluster.Endpoints()
 	args := []string{"start", "--data", n.Dir, "--listen", n.Listen, "--advertise", n.Addr, "--http", n.HTTP,
-		"--machine", n.Name, "--join", strings.Join(seeds[:min(len(seeds), maxSeeds)], ","), "--witness-dir", n.witness}
+		"--machine", n.Name, "--join", strings.Join(seeds[:min(len(seeds), maxSeeds)], ","), "--sync-counter-dir", n.syncCounterDir}
 	args = append(args, n.cluster.security()...)
 	if cfg.Zones > 0 {
 		args = append(args, "--zone", "zone"+strconv.Itoa(n.Index%cfg.Zones+1))
@@ -100,7 +100,7 @@ func (n *Node) Command() *exec.Cmd {
 func (n *Node) Start(ctx context.Context) error {
 	cmd := n.Command()
 	err := n.whileStopped(func() (err error) {
-		if err := os.MkdirAll(n.witness, 0o700); err != nil {
+		if err := os.MkdirAll(n.syncCounterDir, 0o700); err != nil {
 			return err
 		}
 		n.process, err = spawn(cmd, n.Log, func(err error) { n.cluster.crashed(n, n.exitError(err)) })
@@ -191,7 +191,7 @@ func (n *Node) Restore(path string) error {
 // ForgetSyncCounter drops what a node that is not running left in shared memory,
 // as a reboot would.
 func (n *Node) ForgetSyncCounter() error {
-	return n.whileStopped(func() error { return os.RemoveAll(n.witness) })
+	return n.whileStopped(func() error { return os.RemoveAll(n.syncCounterDir) })
 }
 
 func (n *Node) running() *process {
@@ -225,7 +225,7 @@ func (n *Node) close() error {
 	}
 	n.Kill()
 	defer n.ports.lock.Close()
-	return os.RemoveAll(n.witness)
+	return os.RemoveAll(n.syncCounterDir)
 }
 
 func (n *Node) exitError(err error) error {

@@ -28,7 +28,7 @@ func (n *Node) Stray(ctx context.Context, dir string, atItsAddress bool, seeds [
 		Index: n.Index, Name: fmt.Sprint("stray", ports.first), Dir: dir, cluster: n.cluster, ports: ports,
 		Addr: loopback(ports.first), Listen: loopback(ports.first), HTTP: loopback(ports.first + 1),
 	}}
-	s.Log, s.witness = fmt.Sprintf("%s-%s.log", n.Dir, s.Name), n.witness+"-"+s.Name
+	s.Log, s.syncCounterDir = fmt.Sprintf("%s-%s.log", n.Dir, s.Name), n.syncCounterDir+"-"+s.Name
 	if atItsAddress {
 		s.Addr, s.Listen = n.Addr, n.Listen
 	}
@@ -36,7 +36,7 @@ func (n *Node) Stray(ctx context.Context, dir string, atItsAddress bool, seeds [
 	if seeds != nil {
 		cmd.Args[slices.Index(cmd.Args, "--join")+1] = strings.Join(seeds, ",")
 	}
-	if err = os.MkdirAll(s.witness, 0o700); err == nil {
+	if err = os.MkdirAll(s.syncCounterDir, 0o700); err == nil {
 		s.process, err = spawn(cmd, s.Log, func(error) {})
 	}
 	if err == nil && s.waitFor(ctx, "/healthz") != nil {
@@ -49,11 +49,11 @@ func (n *Node) Stray(ctx context.Context, dir string, atItsAddress bool, seeds [
 }
 
 // Refusal waits a while for the process to exit, and returns its last words, or "" if it runs on.
-func (s Stray) Refusal(patience time.Duration) string {
+func (s Stray) Refusal(timeout time.Duration) string {
 	select {
 	case <-s.process.done:
 		return s.lastWords()
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return ""
 	}
 }

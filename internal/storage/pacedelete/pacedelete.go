@@ -17,8 +17,8 @@ const (
 	// stepBytes are freed at a time, with a rest between.
 	stepBytes = 1 << 20
 	rest      = 2 * time.Millisecond
-	// patience is how long the file's last reader is given to close it.
-	patience = 3 * time.Second
+	// closeTimeout is how long the file's last reader is given to close it.
+	closeTimeout = 3 * time.Second
 	// maxBacklog is the most space that may be waiting. Beyond it, or with the
 	// disk as full as that, files go at once.
 	maxBacklog = 1 << 30
@@ -98,10 +98,10 @@ func (fs *FS) work() {
 // the file system would gather them up again.
 func (d doomed) shrink() {
 	for !unreachable(d.File) {
-		if time.Since(d.since) > patience {
+		if time.Since(d.since) > closeTimeout {
 			return
 		}
-		time.Sleep(patience / 100)
+		time.Sleep(closeTimeout / 100)
 	}
 	for size := d.size - stepBytes; size > 0 && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
 		time.Sleep(rest)

@@ -161,7 +161,7 @@ func TestFailedSyncIsFinalAndOpenSyncsWhatItFinds(t *testing.T) {
 	}
 }
 
-// Frames written at one position in different lives begin with the same bytes.
+// Frames written at one position in different runs begin with the same bytes.
 func TestTornFrameIsNotCompletedByTheNext(t *testing.T) {
 	disk := vfs.NewMem()
 	l := open(t, disk, "log", 0)

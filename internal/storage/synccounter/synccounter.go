@@ -21,12 +21,12 @@ import (
 
 // page is the file's content, in the machine's byte order.
 type page struct {
-	format    atomic.Uint64
-	life, seq atomic.Uint64
+	format           atomic.Uint64
+	incarnation, seq atomic.Uint64
 	// boot is the kernel's boot ID. The directory may be on a disk after all,
 	// where a reboot would leave an old counter.
 	boot [40]byte
-	// file is the file's own identity, so that a copy of it vouches for no copy of the disk.
+	// file is the file's own identity, so that a copy of it proves nothing of a copy of the disk.
 	file fileID
 }
 
@@ -52,7 +52,7 @@ type File struct {
 func Open(dir string, store uint64) (*File, error) {
 	boot, err := os.ReadFile(bootIDPath)
 	if err != nil {
-		return nil, fmt.Errorf("witness: %w", err)
+		return nil, fmt.Errorf("sync counter: %w", err)
 	}
 	return open(path(dir, store), boot)
 }
@@ -60,17 +60,17 @@ func Open(dir string, store uint64) (*File, error) {
 func open(path string, bootID []byte) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("witness: %w", err)
+		return nil, fmt.Errorf("sync counter: %w", err)
 	}
 	memory, id, err := claim(file)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("witness: %s: %w", path, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("sync counter: %s: %w", path, err), file.Close())
 	}
 	p := (*page)(unsafe.Pointer(&memory[0]))
 	var boot [len(p.boot)]byte
 	copy(boot[:], bootID)
 	if p.format.Load() != format || p.boot != boot || p.file != id {
-		p.life.Store(0)
+		p.incarnation.Store(0)
 		p.seq.Store(0)
 		p.boot, p.file = boot, id
 		p.format.Store(format)
@@ -105,19 +105,19 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	return memory, fileID{uint64(stat.Dev), stat.Ino}, err
 }
 
-// Load returns what was last stored. A life of 0 means that nothing is known.
-func (f *File) Load() (life, seq uint64) {
-	return f.page.life.Load(), f.page.seq.Load()
+// Load returns what was last stored. An incarnation of 0 means that nothing is known.
+func (f *File) Load() (incarnation, seq uint64) {
+	return f.page.incarnation.Load(), f.page.seq.Load()
 }
 
 // Store sets the counter, without a system call.
-func (f *File) Store(life, seq uint64) {
-	if f.page.life.Load() != life {
-		// Being killed here must not pair one life with another's count.
-		f.page.life.Store(0)
+func (f *File) Store(incarnation, seq uint64) {
+	if f.page.incarnation.Load() != incarnation {
+		// Being killed here must not pair one incarnation with another's count.
+		f.page.incarnation.Store(0)
 	}
 	f.page.seq.Store(seq)
-	f.page.life.Store(life)
+	f.page.incarnation.Store(incarnation)
 }
 
 // Close unmaps the counter, which stays for the next Open.
@@ -135,7 +135,7 @@ func Remove(dir string, store uint64) error {
 	if _, why := os.Lstat(path(dir, store)); why != nil && !errors.Is(why, fs.ErrPermission) {
 		return nil
 	}
-	return fmt.Errorf("witness: %w", err)
+	return fmt.Errorf("sync counter: %w", err)
 }
 
 func path(dir string, store uint64) string {

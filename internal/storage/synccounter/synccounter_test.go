@@ -20,10 +20,10 @@ func must(t *testing.T, err error) {
 func swap(t *testing.T, f *File, err error) [2]uint64 {
 	t.Helper()
 	must(t, err)
-	life, seq := f.Load()
+	incarnation, seq := f.Load()
 	f.Store(7, 42)
 	must(t, f.Close())
-	return [2]uint64{life, seq}
+	return [2]uint64{incarnation, seq}
 }
 
 var blank, stored = [2]uint64{}, [2]uint64{7, 42}

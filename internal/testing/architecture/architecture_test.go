@@ -17,7 +17,7 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store salvage`)
+var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.

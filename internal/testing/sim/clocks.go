@@ -101,7 +101,7 @@ func (w *workload) pushTime() {
 	c := w.c
 	ahead := pick(c, c.between(100*time.Millisecond, 5*time.Second), c.between(time.Minute, 23*time.Hour), year)
 	read := &seampb.Read{Key: w.keyAt(w.position()), Mode: seampb.Read_AT, Timestamp: c.Clock() + int64(ahead), Confirmed: true}
-	c.Do(&seampb.Request{Read: read}, w.patience(), nil)
+	c.Do(&seampb.Request{Read: read}, w.drawTimeout(), nil)
 }
 
 // repeatLater sends a named write that was acknowledged once more, about when its ID expires.

@@ -90,7 +90,7 @@ type Cluster struct {
 
 	// young is set during a storm that began with too few nodes to lose one.
 	young bool
-	// unproven is set once some store has had to restart without its witness.
+	// unproven is set once some store has had to restart without its sync counter.
 	unproven bool
 
 	// stores holds every store that there has been, oldest first.

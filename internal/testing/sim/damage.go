@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -19,7 +19,7 @@ func damages(seed uint64) bool { return seed/FirstDamageSeed == 1 }
 
 const storesSetAside = "stores set aside"
 
-func (n *Node) folder() salvage.Folder { return salvage.Folder{FS: n.disk, Store: dataDir} }
+func (n *Node) folder() quarantine.Folder { return quarantine.Folder{FS: n.disk, Store: dataDir} }
 
 // Damage harms some file in a folder, whether or not the node is running.
 func (n *Node) Damage(dir string, harm disk.Harm) {

@@ -25,10 +25,10 @@ func (p Packet) String() string {
 		text = describeMessage(b.Messages[0])
 	case b.Transfer != nil:
 		text = describeTransfer(b.Transfer)
-	case b.Confirm != nil:
-		text = "confirm" + fields(b.Confirm)
-	case b.Confirmed != nil:
-		text = "confirmed" + fields(b.Confirmed)
+	case b.ReadIndexRequest != nil:
+		text = "readindex" + fields(b.ReadIndexRequest)
+	case b.ReadIndexResponse != nil:
+		text = "readindex-answer" + fields(b.ReadIndexResponse)
 	case b.IdGrant != nil:
 		text = "ids" + fields(b.IdGrant, "boot")
 	}

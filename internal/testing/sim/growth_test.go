@@ -24,7 +24,7 @@ func splitUp(nodes, ranges int, log Log) *Cluster {
 
 // A replica that had only just been promoted used to ignore the request to take
 // over, and its range paused until the leader gave up.
-func TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails(t *testing.T) {
+func TestYoungClusterSpreadsAsItSplitsAndNoTransferFails(t *testing.T) {
 	var story strings.Builder
 	c := splitUp(12, 80, Log{To: &story})
 	defer c.Close()
@@ -36,7 +36,7 @@ func TestYoungClusterSpreadsAsItSplitsAndNoHandOverFails(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	moves, failed := strings.Count(story.String(), "ENTER_JOINT"), strings.Count(story.String(), "the leadership transfer timed out")
 	if c.Err() != nil || moves < 10 || failed > 0 {
-		t.Errorf("%d hand-overs failed in %d moves: %v", failed, moves, c.Err())
+		t.Errorf("%d leadership transfers failed in %d moves: %v", failed, moves, c.Err())
 	}
 }
 

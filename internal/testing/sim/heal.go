@@ -194,7 +194,7 @@ func (c *Cluster) Status() string {
 		}
 		for _, info := range n.Store().Replicas() {
 			fmt.Fprintf(&b, "%s %s%s%s\n", n.Name, Describe(info.Route.GetRange()),
-				fields(info.Route, "range"), fields(info, "route", "horizon", "load"))
+				fields(info.Route, "range"), fields(info, "route", "gc_threshold", "load"))
 		}
 	}
 	return c.Named(b.String())

@@ -183,13 +183,13 @@ func (c *Cluster) applyRules(whole Packet) Packet {
 
 func header(b *wire.Batch) *wire.Batch {
 	h := b.CloneVT()
-	h.Messages, h.Confirm, h.Confirmed, h.Transfer, h.IdGrant = nil, nil, nil, nil, nil
+	h.Messages, h.ReadIndexRequest, h.ReadIndexResponse, h.Transfer, h.IdGrant = nil, nil, nil, nil, nil
 	return h
 }
 
 func merge(into, part *wire.Batch) {
 	into.Messages = append(into.Messages, part.Messages...)
-	into.Confirm, into.Confirmed = cmp.Or(into.Confirm, part.Confirm), cmp.Or(into.Confirmed, part.Confirmed)
+	into.ReadIndexRequest, into.ReadIndexResponse = cmp.Or(into.ReadIndexRequest, part.ReadIndexRequest), cmp.Or(into.ReadIndexResponse, part.ReadIndexResponse)
 	into.Transfer, into.IdGrant = cmp.Or(into.Transfer, part.Transfer), cmp.Or(into.IdGrant, part.IdGrant)
 }
 
@@ -205,8 +205,8 @@ func (p Packet) parts() (parts []Packet) {
 	for i := range b.Messages {
 		add(true, &wire.Batch{Messages: b.Messages[i : i+1]})
 	}
-	add(b.Confirm != nil, &wire.Batch{Confirm: b.Confirm})
-	add(b.Confirmed != nil, &wire.Batch{Confirmed: b.Confirmed})
+	add(b.ReadIndexRequest != nil, &wire.Batch{ReadIndexRequest: b.ReadIndexRequest})
+	add(b.ReadIndexResponse != nil, &wire.Batch{ReadIndexResponse: b.ReadIndexResponse})
 	add(b.Transfer != nil, &wire.Batch{Transfer: b.Transfer})
 	add(b.IdGrant != nil, &wire.Batch{IdGrant: b.IdGrant})
 	return parts

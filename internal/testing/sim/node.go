@@ -21,16 +21,16 @@ type Node struct {
 	// Draining and Leaving are what the operator has asked of it.
 	Draining, Leaving bool
 
-	c         *Cluster
-	zone      string
-	disk      *disk.Disk
-	witness   witness
-	identity  *identity // of the store that it ran last
-	process   *process  // nil while it is down
-	links     map[*Node]*link
-	everCut   bool
-	firewalls int
-	space     storeenv.Space
+	c           *Cluster
+	zone        string
+	disk        *disk.Disk
+	syncCounter syncCounter
+	identity    *identity // of the store that it ran last
+	process     *process  // nil while it is down
+	links       map[*Node]*link
+	everCut     bool
+	firewalls   int
+	space       storeenv.Space
 	// addr and seeds are its --advertise and --join, and refused is set while it
 	// will not start on its folder. They matter only with Config.Mistakes.
 	addr    string
@@ -53,8 +53,8 @@ type Node struct {
 	rebuild *seampb.RecoverRequest
 }
 
-// witness is the shared memory of R19.
-type witness struct{ store, life, seq uint64 }
+// syncCounter is the shared memory of R19.
+type syncCounter struct{ store, incarnation, seq uint64 }
 
 // Crash is a way for a process to end.
 type Crash int
@@ -62,10 +62,10 @@ type Crash int
 const (
 	// Kill ends only the process.
 	Kill Crash = iota
-	// LoseWrites also drops unsynced writes, yet keeps the witness. A machine
+	// LoseWrites also drops unsynced writes, yet keeps the sync counter. A machine
 	// cannot do that, but a network volume can.
 	LoseWrites
-	// PowerLoss drops unsynced writes and the witness.
+	// PowerLoss drops unsynced writes and the sync counter.
 	PowerLoss
 )
 
@@ -111,7 +111,7 @@ func (n *Node) end(kind Crash, left *disk.Disk) {
 	n.process.stop()
 	n.process, n.disk, n.trap = nil, left, nil
 	if kind == PowerLoss {
-		n.witness, n.c.unproven = witness{}, true
+		n.syncCounter, n.c.unproven = syncCounter{}, true
 	}
 }
 

@@ -241,21 +241,21 @@ func (p *process) runTask(id uint64) {
 	fn()
 }
 
-// syncCounterOf is a process's mapping of its node's witness.
+// syncCounterOf is a process's mapping of its node's sync counter.
 type syncCounterOf struct {
 	p     *process
 	store uint64
 }
 
-func (w syncCounterOf) Load() (life, seq uint64) {
-	if saved := w.p.node.witness; saved.store == w.store {
-		return saved.life, saved.seq
+func (w syncCounterOf) Load() (incarnation, seq uint64) {
+	if saved := w.p.node.syncCounter; saved.store == w.store {
+		return saved.incarnation, saved.seq
 	}
 	return 0, 0
 }
 
-func (w syncCounterOf) Store(life, seq uint64) {
+func (w syncCounterOf) Store(incarnation, seq uint64) {
 	if w.p.alive() {
-		w.p.node.witness = witness{w.store, life, seq}
+		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq}
 	}
 }

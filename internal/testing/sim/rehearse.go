@@ -45,11 +45,11 @@ func (c *Cluster) copyWithout(lost ...*Node) *Cluster {
 		twin := r.addNode(n.disk.Crash(n.loss(kind)))
 		twin.Skew, twin.retired = c.now, n.retired || slices.Contains(lost, n)
 		if kind != PowerLoss {
-			twin.witness = n.witness
+			twin.syncCounter = n.syncCounter
 		}
 		twins[n] = twin
 	}
-	// While every disk has a witness, the others must manage without an operator (R19).
+	// While every disk has a sync counter, the others must manage without an operator (R19).
 	declared := c.unproven || kind == PowerLoss
 	for _, s := range c.stores {
 		twin := twins[s.node]

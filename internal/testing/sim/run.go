@@ -24,7 +24,7 @@ type Result struct {
 	Counts Counts
 }
 
-// Run makes a cluster from a seed, and puts it through a few storms, and perhaps an ordeal.
+// Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
 	if config.Mistakes = seed >= FirstMistakeSeed; config.Mistakes {
@@ -52,7 +52,7 @@ func Run(seed uint64, log Log) Result {
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
-	// Damage that is found during an ordeal could take the majority that it demands.
+	// Damage that is found during a lasting fault could take the majority that it demands.
 	if c.err == nil && !config.Damage && c.chance(0.5) {
 		c.endure()
 	}

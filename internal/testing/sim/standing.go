@@ -10,7 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node/membership"
@@ -88,7 +88,7 @@ func (m *member) admits(other *member) bool {
 }
 
 func (m *member) meet(peer membership.Peer) {
-	if id := m.Outlived(peer); id != nil && m.err == nil {
+	if id := m.ProvedOldCopy(peer); id != nil && m.err == nil {
 		if m.err = m.folder.Bind(id); m.err == nil {
 			m.Yield(peer)
 			m.save()
@@ -299,7 +299,7 @@ func (n *Node) setAsideFenced(cause error) {
 	if errors.Is(cause, membership.ErrOusted) && !n.identity.copied {
 		c.Failf("%s was ousted, though its folder was never copied", n.Name)
 	}
-	_, err := salvage.Folder{FS: n.disk, Store: dataDir}.SetAside(salvage.Disowned(cause))
+	_, err := quarantine.Folder{FS: n.disk, Store: dataDir}.SetAside(quarantine.Disowned(cause))
 	if err := errors.Join(n.memberFolder().Disown(n.addr, cause), err); err != nil {
 		c.Failf("%s cannot set its store aside: %w", n.Name, err)
 	}

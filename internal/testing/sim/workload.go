@@ -61,7 +61,7 @@ func (w *workload) start() {
 	}
 }
 
-// repeat runs fn at random times, with the odd lull in which ranges fall asleep.
+// repeat runs fn at random times, with the odd pause in which ranges quiesce.
 func (w *workload) repeat(mean time.Duration, fn func()) {
 	w.c.After(w.c.draw(Delay{Usual: mean, Odds: 0.01, Worst: 2 * time.Second}), func() {
 		if !w.stopped {
@@ -96,7 +96,7 @@ func (w *workload) span() (start, end []byte) {
 	return w.keyAt(i), w.keyAt(i + 1 + w.c.rnd.IntN(pick(w.c, 4, 16, 64)))
 }
 
-func (w *workload) patience() time.Duration { return w.c.between(time.Millisecond, 3*time.Second) }
+func (w *workload) drawTimeout() time.Duration { return w.c.between(time.Millisecond, 3*time.Second) }
 
 func (w *workload) remember(response *seampb.Response) {
 	if response.Error == nil {
@@ -125,7 +125,7 @@ func (w *workload) read() {
 
 // scan reads on where a response says to, at the same timestamp.
 func (w *workload) scan(read *seampb.Read) {
-	w.c.Do(&seampb.Request{Read: read}, w.patience(), func(response *seampb.Response) {
+	w.c.Do(&seampb.Request{Read: read}, w.drawTimeout(), func(response *seampb.Response) {
 		w.remember(response)
 		if response.Item != nil {
 			w.seen[string(read.Key)] = response.Item
@@ -173,7 +173,7 @@ func (w *workload) scanSpan() {
 		return
 	}
 	ahead := &seampb.Read{Key: within(), Mode: seampb.Read_AT, Timestamp: c.Clock() + int64(c.between(20*time.Millisecond, 400*time.Millisecond))}
-	c.Do(&seampb.Request{Read: ahead}, w.patience(), begin)
+	c.Do(&seampb.Request{Read: ahead}, w.drawTimeout(), begin)
 }
 
 func (w *workload) write() {
@@ -202,7 +202,7 @@ func (w *workload) send(write *seampb.Write, then func()) {
 	}
 	w.writing++
 	var call *Call
-	call = w.c.Do(&seampb.Request{Write: write}, w.patience(), func(response *seampb.Response) {
+	call = w.c.Do(&seampb.Request{Write: write}, w.drawTimeout(), func(response *seampb.Response) {
 		if w.c.config.WrongClock && len(write.RequestId) > 0 && response.Error == nil {
 			w.repeatLater(call)
 		}
@@ -276,7 +276,7 @@ func (w *workload) change() {
 	case len(d.Start) > 0 && len(c.Ranges()) >= w.maxRanges:
 		op.Kind, op.Key, op.Boundary = seampb.RangeOp_MERGE, w.before(d.Start), d.Start
 	}
-	c.Do(&seampb.Request{RangeOp: op}, w.patience(), nil)
+	c.Do(&seampb.Request{RangeOp: op}, w.drawTimeout(), nil)
 }
 
 // before returns the key before another, or the start of the keyspace.

@@ -22,8 +22,8 @@ import (
 	"github.com/seamkv/seam/internal/node"
 )
 
-// patience bounds every wait. It is long, as tests share their machine.
-const patience = 30 * time.Second
+// waitTimeout bounds every wait. It is long, as tests share their machine.
+const waitTimeout = 30 * time.Second
 
 // Config describes a cluster.
 type Config struct {
@@ -42,12 +42,12 @@ type Config struct {
 // Cluster is a set of nodes, numbered from 0, that ends with its test. Its
 // methods fail the test on any error, and are for the test's goroutine.
 type Cluster struct {
-	t       testing.TB
-	cfg     Config
-	host    string
-	witness string
-	certs   string
-	slots   []*slot
+	t              testing.TB
+	cfg            Config
+	host           string
+	syncCounterDir string
+	certs          string
+	slots          []*slot
 }
 
 // slot is what outlives a node's restarts.
@@ -64,7 +64,7 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	if cfg.Nodes == 0 {
 		cfg.Nodes = 3
 	}
-	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), witness: t.TempDir()}
+	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), syncCounterDir: t.TempDir()}
 	if cfg.Secure {
 		c.certs = t.TempDir()
 		if err := certs.Generate(c.certs, []string{c.host}); err != nil {
@@ -121,7 +121,7 @@ func (c *Cluster) Restart(i int) {
 	}
 	cfg := node.Config{
 		Dir: s.dir, Listen: s.listen, HTTP: c.host + ":0", CertsDir: c.certs, Insecure: !c.cfg.Secure,
-		SyncCounterDir: c.witness, Settings: settings.Default(), Workers: 2,
+		SyncCounterDir: c.syncCounterDir, Settings: settings.Default(), Workers: 2,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", i),
 	}
 	cfg.Settings.NodeMemory = 256 << 20
@@ -213,7 +213,7 @@ func (c *Cluster) Admin(i int) seampb.AdminClient { return seampb.NewAdminClient
 // WaitStatus waits until every node that is up reports a status that satisfies ok.
 func (c *Cluster) WaitStatus(what string, ok func(*seampb.StatusResponse) bool) {
 	c.t.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(waitTimeout)
 	for i, s := range c.slots {
 		for s.node != nil {
 			status, err := c.Admin(i).Status(c.t.Context(), &seampb.StatusRequest{})

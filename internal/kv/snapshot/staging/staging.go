@@ -1,7 +1,7 @@
 // Package staging holds received snapshots until they are installed or refused.
 //
 // Each has a name that no other has, and one owner, who alone ends it (R13).
-// Nothing here deletes a snapshot for being old or superseded: the only sweep
+// Nothing here deletes a snapshot for being old or superseded: the only clean-up
 // runs in Open, when there are no owners.
 package staging
 

@@ -154,7 +154,7 @@ func TestEveryExitLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestOpenSweepsWhatACrashLeft(t *testing.T) {
+func TestOpenDeletesWhatACrashLeft(t *testing.T) {
 	fs := vfs.NewMem()
 	crashed := openArea(t, fs, 1<<20)
 	_, err := receive(crashed, export(t, 3))

@@ -187,7 +187,7 @@ func (r *Receiver) advance() {
 		}
 		now := r.host.Now()
 		owed += size
-		t.asked, t.askedAt, t.toldAt, t.deadline = size, now, now, min(t.deadline, now+r.window.patience)
+		t.asked, t.askedAt, t.toldAt, t.deadline = size, now, now, min(t.deadline, now+r.window.timeout)
 		r.host.Send(t.from, &wire.Transfer{Kind: wire.Transfer_NEXT, Id: t.id, Sequence: t.sequence, Bytes: chunk})
 	}
 }

@@ -8,16 +8,16 @@ const (
 	// The window grows while chunks come this soon after they are asked for, and
 	// shrinks while they come this late.
 	promptChunk, lateChunk = 400 * time.Millisecond, time.Second
-	maxPatience            = time.Minute
+	maxChunkTimeout        = time.Minute
 )
 
 // window is how many bytes a receiver may have asked for and not yet got. It
 // follows the link's speed, so that a chunk never waits for long behind others.
 type window struct {
 	bytes int64
-	// patience is how long a chunk is waited for. It rises only when one has in
+	// timeout is how long a chunk is waited for. It rises only when one has in
 	// fact come late: on a link that loses chunks, waiting longer would not help.
-	patience time.Duration
+	timeout time.Duration
 }
 
 func newWindow() window { return window{firstWindow, stallTimeout} }
@@ -31,7 +31,7 @@ func (w *window) arrived(bytes int64, took time.Duration) {
 	case took > lateChunk:
 		w.bytes = max(w.bytes/4*3, minWindow)
 	}
-	w.patience = min(max(stallTimeout, w.patience/64*63, 2*took), maxPatience)
+	w.timeout = min(max(stallTimeout, w.timeout/64*63, 2*took), maxChunkTimeout)
 }
 
 // stalled takes it that the chunk is still on its way, with all that was asked for behind it.

@@ -44,9 +44,9 @@ func freezeIndex(s *state, attempt uint8) uint8 {
 	return s.committed[right].find(newEntry(freeze, attempt), 0)
 }
 
-// mergeChore returns what a leader may propose for a merge that has begun, apart from Abort.
+// nextMergeEntry returns what a leader may propose for a merge that has begun, apart from Abort.
 // R may hear of a Begin or an Abort at any time after it is committed.
-func (m *model) mergeChore(s *state, n, rng uint8, d *descriptor) (e entry, ok bool) {
+func (m *model) nextMergeEntry(s *state, n, rng uint8, d *descriptor) (e entry, ok bool) {
 	switch {
 	case rng == right && s.committed[left].find(newEntry(abortMerge, d.generation), 0) != 0:
 		return newEntry(thaw, d.generation), true

@@ -162,11 +162,11 @@ func (m *model) proposals(s *state, n, rng uint8, d *descriptor, offer func(bool
 	if m.ranges == 1 {
 		return
 	}
-	if e, ok := m.mergeChore(s, n, rng, d); ok {
+	if e, ok := m.nextMergeEntry(s, n, rng, d); ok {
 		offer(true, e)
 	}
 	if rng == left {
-		e, ok := splitChore(s, d)
+		e, ok := nextSplitEntry(s, d)
 		offer(ok, e)
 		offer(used.splits < m.splits && m.maySplit(s, d), newEntry(split, 0))
 		offer(used.aborts < m.aborts && d.attempt != 0 && !d.aborted, newEntry(abortMerge, d.attempt))

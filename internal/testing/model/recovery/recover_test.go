@@ -1,12 +1,12 @@
 package recovery
 
-// patience is how many rounds the nodes get to serve every key again.
-const patience = 8
+// maxRounds is how many rounds the nodes get to serve every key again.
+const maxRounds = 8
 
 // recover lets some nodes run with no more faults, by the model's own steps. It assumes
 // the worst of truncation: a leader has no entry left that it has applied.
 func (m *model) recover(s state, up set) violation {
-	for range patience {
+	for range maxRounds {
 		for rng := range m.ranges {
 			m.spreadNews(&s, rng, up)
 			if n, ok := m.elect(&s, rng, up); ok {
@@ -103,7 +103,7 @@ func (m *model) lead(s *state, n, rng uint8, up set) {
 	logged := m.describe(s, rng, &r.log, r.last)
 	for k := range (m.nodesOf(s, logged.members) & up).all {
 		e := recordOf(m.store[k], s.node[k].incarnation)
-		if logged.incarnation[m.store[k]] != e.incarnation() && r.find(e, r.applied) == 0 && r.last < maxLog-patience {
+		if logged.incarnation[m.store[k]] != e.incarnation() && r.find(e, r.applied) == 0 && r.last < maxLog-maxRounds {
 			m.propose(s, n, rng, e)
 		}
 	}
@@ -117,10 +117,10 @@ func (m *model) lead(s *state, n, rng uint8, up set) {
 		return
 	}
 	d := m.applied(s, n, rng)
-	e, ok := m.mergeChore(s, n, rng, &d)
+	e, ok := m.nextMergeEntry(s, n, rng, &d)
 	if !ok && rng == left {
 		// A merge that cannot be committed at once times out.
-		if e, ok = splitChore(s, &d); d.attempt != 0 && !d.aborted {
+		if e, ok = nextSplitEntry(s, &d); d.attempt != 0 && !d.aborted {
 			e, ok = newEntry(abortMerge, d.attempt), true
 		}
 	}

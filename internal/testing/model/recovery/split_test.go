@@ -18,8 +18,8 @@ func (d *descriptor) advanceSplit(e entry, index uint8) {
 	}
 }
 
-// splitChore returns what L's leader may propose for an open split.
-func splitChore(s *state, d *descriptor) (e entry, ok bool) {
+// nextSplitEntry returns what L's leader may propose for an open split.
+func nextSplitEntry(s *state, d *descriptor) (e entry, ok bool) {
 	if s.committed[right].last > 0 {
 		return newEntry(closeSplit, 0), d.splitAt != 0
 	}

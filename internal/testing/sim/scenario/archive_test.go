@@ -140,7 +140,7 @@ func TestRangeOverTheBudgetSplitsBeforeItIsSent(t *testing.T) {
 	config := archiveConfig()
 	config.Settings.RangeMaxBytes, config.Settings.RangeMergeAfter = 1<<20, time.Hour
 	s := start(t, config)
-	do(t, s, "transfer a A", "crash C kill", "stall search A sweep", "fill a - 500")
+	do(t, s, "transfer a A", "crash C kill", "stall search A gc", "fill a - 500")
 	for range 3 {
 		do(t, s, "fill z9 - 30000")
 	}

@@ -9,7 +9,7 @@ import (
 
 // Each of these tests crashes a store at its first disk operation, then in a new
 // cluster at its second, and so on until the change is over (R16, R17, R18). The
-// engine's operations count too. Unsynced writes are lost, with the witness and without.
+// engine's operations count too. Unsynced writes are lost, with the sync counter and without.
 
 func TestCrashAtEveryDiskOperationOfASplit(t *testing.T) {
 	crashEverywhere(t, []string{"A", "B"}, `

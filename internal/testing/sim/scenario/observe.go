@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Script) timeCommand(verb string, a *args) bool {
-	until := func(done func() bool) { require(s.RunUntil(patience, done), "waited in vain") }
+	until := func(done func() bool) { require(s.RunUntil(waitTimeout, done), "waited in vain") }
 	switch verb {
 	case "run":
 		s.RunFor(a.duration())

@@ -15,7 +15,7 @@ func (s *Script) operatorCommand(verb string, a *args) bool {
 	case "remove":
 		done := false
 		a.node().Remove(func(err error) { s.printOutcome(err); done = true })
-		s.RunUntil(patience, func() bool { return done })
+		s.RunUntil(waitTimeout, func() bool { return done })
 	case "recover-once":
 		s.recoverOnce(a.nodes(), a.runningNode(), true)
 	case "recover":

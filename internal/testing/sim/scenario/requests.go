@@ -14,7 +14,7 @@ import (
 )
 
 // requestTime is how long a routed request is retried.
-const requestTime = patience / 4
+const requestTime = waitTimeout / 4
 
 func (s *Script) requestCommand(verb string, a *args) {
 	switch verb {

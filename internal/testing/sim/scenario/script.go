@@ -71,7 +71,7 @@
 //	status [PATTERN]       a line for each replica
 //	stats NODE FIELD...    of store.Stats
 //	staged NODE            counts the files in its staging folder
-//	kept NODE              lists what it has set aside, and the copies of outvoted replicas
+//	kept NODE              lists what it has set aside, and the copies of diverged replicas
 //	audit NODE             fails if it has data or files with no owner
 //	compare NODE           has each of its replicas scan all that it holds, to be judged
 //	rehearse NODE          shows that the others could recover everything
@@ -90,8 +90,8 @@ import (
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
-// patience is how long a command waits.
-const patience = time.Minute
+// waitTimeout is how long a command waits.
+const waitTimeout = time.Minute
 
 // Script is a cluster and the names that commands have given to things.
 type Script struct {

@@ -9,9 +9,9 @@ import (
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
-// A storm asks for progress only once it has healed. An ordeal is a fault that leaves every
+// A storm asks for progress only once it has healed. A lasting fault leaves every
 // range a majority and does not end: the cluster must serve, split and repair under it.
-type ordeal struct {
+type lastingFault struct {
 	// a, b and c are three different nodes, for the fault to choose from.
 	a, b, c *Node
 	// away is the node, if any, that no other can use.
@@ -22,46 +22,46 @@ type ordeal struct {
 	full []*Node
 }
 
-var ordeals = []struct {
+var lastingFaults = []struct {
 	name  string
-	begin func(*Cluster, *ordeal)
+	begin func(*Cluster, *lastingFault)
 }{
-	{"cut link", func(c *Cluster, o *ordeal) { c.Cut([]*Node{o.a, o.b}, []*Node{o.a, o.b}) }},
-	{"link cut one way", func(c *Cluster, o *ordeal) { c.Cut([]*Node{o.a}, []*Node{o.b}) }},
-	{"ring of one-way cuts", func(c *Cluster, o *ordeal) {
+	{"cut link", func(c *Cluster, o *lastingFault) { c.Cut([]*Node{o.a, o.b}, []*Node{o.a, o.b}) }},
+	{"link cut one way", func(c *Cluster, o *lastingFault) { c.Cut([]*Node{o.a}, []*Node{o.b}) }},
+	{"ring of one-way cuts", func(c *Cluster, o *lastingFault) {
 		c.Cut([]*Node{o.a}, []*Node{o.b})
 		c.Cut([]*Node{o.b}, []*Node{o.c})
 		c.Cut([]*Node{o.c}, []*Node{o.a})
 	}},
-	{"slow link", func(c *Cluster, o *ordeal) {
+	{"slow link", func(c *Cluster, o *lastingFault) {
 		delay := Delay{Usual: c.between(50*time.Millisecond, 3*time.Second)}
 		o.a.linkTo(o.b).slow, o.b.linkTo(o.a).slow = delay, delay
 	}},
-	{"slow node", func(c *Cluster, o *ordeal) {
+	{"slow node", func(c *Cluster, o *lastingFault) {
 		o.away, o.limps = o.a, true
 		c.Slow(o.a, c.between(50*time.Millisecond, 2*time.Second))
 	}},
-	{"firewall", func(c *Cluster, o *ordeal) { o.away = o.a; c.Firewall(o.a) }},
-	{"hung disk", func(_ *Cluster, o *ordeal) {
+	{"firewall", func(c *Cluster, o *lastingFault) { o.away = o.a; c.Firewall(o.a) }},
+	{"hung disk", func(_ *Cluster, o *lastingFault) {
 		o.away = o.a
 		o.a.Hold(func(w Work) bool { return w.Task != "" })
 	}},
-	{"full disks", func(c *Cluster, o *ordeal) { o.fill([]*Node{o.a, o.b, o.c}[:1+c.rnd.IntN(3)]...) }},
-	{"full disk beside a dead node", func(_ *Cluster, o *ordeal) {
+	{"full disks", func(c *Cluster, o *lastingFault) { o.fill([]*Node{o.a, o.b, o.c}[:1+c.rnd.IntN(3)]...) }},
+	{"full disk beside a dead node", func(_ *Cluster, o *lastingFault) {
 		o.away = o.a
 		o.a.Crash(Kill)
 		o.fill(o.b)
 	}},
 }
 
-func (o *ordeal) fill(nodes ...*Node) {
+func (o *lastingFault) fill(nodes ...*Node) {
 	o.full = nodes
 	for _, n := range nodes {
 		n.SetSpace(storeenv.Exhausted)
 	}
 }
 
-// passing are the faults that strike during an ordeal, and end by themselves.
+// passing are the faults that strike during a lasting fault, and end by themselves.
 var passing = []fault{
 	{"crash", 1, (*storm).crash},
 	{"pause", 1, (*storm).pause},
@@ -69,7 +69,7 @@ var passing = []fault{
 	{"deaf to some ranges", 1, (*storm).deaf},
 }
 
-// endure puts a cluster that is whole through an ordeal, and then heals it.
+// endure puts a cluster that is whole through a lasting fault, and then heals it.
 func (c *Cluster) endure() {
 	defer c.catch()
 	s := &storm{c: c, faults: passing, crashes: []Crash{Kill, LoseWrites, PowerLoss}}
@@ -78,7 +78,7 @@ func (c *Cluster) endure() {
 	if len(nodes) < placement.Replication {
 		return
 	}
-	w, kind, o := newWorkload(c), pick(c, ordeals...), &ordeal{a: nodes[0], b: nodes[1], c: nodes[2]}
+	w, kind, o := newWorkload(c), pick(c, lastingFaults...), &lastingFault{a: nodes[0], b: nodes[1], c: nodes[2]}
 	w.start()
 	changing := false
 	c.spy = func(p Packet) { changing = changing || eventful(p.Batch) && c.chance(0.05) }
@@ -105,7 +105,7 @@ func (c *Cluster) endure() {
 	}
 }
 
-func (c *Cluster) demandProgress(o *ordeal, nodes []*Node) {
+func (c *Cluster) demandProgress(o *lastingFault, nodes []*Node) {
 	c.Logf("demanding progress")
 	for _, d := range c.Ranges() {
 		if i, _ := slices.BinarySearch(c.config.Keys, string(d.Start)); i < len(c.config.Keys) {

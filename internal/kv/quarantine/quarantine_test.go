@@ -1,4 +1,4 @@
-package salvage
+package quarantine
 
 import (
 	"errors"
@@ -112,7 +112,7 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 	} {
 		f := Folder{vfs.NewMem(), "data/store"}
 		create(t, f.FS, "data/store.aside/state/table", "content")
-		create(t, f.FS, "data/store/outvoted/range-1-replica-3.jsonl", `{"start":"YQ==","end":"Yw=="}`)
+		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"start":"YQ==","end":"Yw=="}`)
 		all, _ := f.Kept()
 		for _, k := range all {
 			_ = f.Delete(k, test.tiling, func(store uint64) bool { return store != 9 })
@@ -134,7 +134,7 @@ func TestDisownedStoreIsTheOperatorsToDelete(t *testing.T) {
 		left    int
 	}{
 		"damaged":                       {Folder{}.Diagnose(store.ErrCorrupt), 0},
-		"gone, ousted or outlived":      {Disowned(syscall.EPERM), 1},
+		"gone, ousted or an old copy":   {Disowned(syscall.EPERM), 1},
 		"of another history":            {Disowned(store.ErrOrphaned), 1},
 		"unbound, of another cluster":   {Disowned(&store.UnboundError{Cluster: "theirs"}), 1},
 		"unbound, and back in this one": {Disowned(&store.UnboundError{Cluster: "ours"}), 0},

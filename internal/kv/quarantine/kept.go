@@ -1,4 +1,4 @@
-package salvage
+package quarantine
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ const (
 	keptFor    = 24 * time.Hour
 )
 
-// Kept is a store that was set aside, or the copy of an outvoted replica.
+// Kept is a store that was set aside, or the copy of a diverged replica.
 type Kept struct {
 	Path string
 	// Span is what it may hold. A damaged store's word on that is worthless, so there it is every key.

@@ -8,24 +8,24 @@ import (
 
 const (
 	// reach is how far along the ring one replica may go by itself, in a repair or
-	// to make up for what teams cannot even out.
+	// to make up for what copysets cannot even out.
 	reach = 9
 	// scattered is how far apart a range's replicas may drift, as stores come and
-	// go, before it is worth moving to a team.
+	// go, before it is worth moving to a copyset.
 	scattered = 15
 
 	offRing = -1
 )
 
-// A team is three stores that are meant to hold ranges together. Ranges move from
-// team to team, so a store has two to four peers however large the cluster is.
-type team [Replication]*store
+// A copyset is three stores that are meant to hold ranges together. Ranges move from
+// copyset to copyset, so a store has two to four peers however large the cluster is.
+type copyset [Replication]*store
 
 // track lays the staying stores end to end, in order of zone and machine, each as
 // long as the part of all ranges that it should hold. That makes three laps of
-// length 1, and the stores that are abreast at any point are a team.
+// length 1, and the stores that are abreast at any point are a copyset.
 //
-// No zone or machine is longer than the copies that it may hold, so every team is
+// No zone or machine is longer than the copies that it may hold, so every copyset is
 // as well spread as can be. And if ranges are even along the lap, every store has
 // exactly its share.
 type track []*store
@@ -39,8 +39,8 @@ func newTrack(stores []*store) track {
 	return stores
 }
 
-// teamAt takes a point in [0, 1). There must be enough stores for a team.
-func (t track) teamAt(point float64) (abreast team) {
+// copysetAt takes a point in [0, 1). There must be enough stores for a copyset.
+func (t track) copysetAt(point float64) (abreast copyset) {
 	for lap := range abreast {
 		abreast[lap] = t[sort.Search(len(t)-1, func(i int) bool { return t[i].end > point+float64(lap) })]
 	}
@@ -76,7 +76,7 @@ func (g ring) distance(a, b *store) int {
 }
 
 // scatters reports whether three stores are too far apart to be kept together.
-func (g ring) scatters(t team) bool {
+func (g ring) scatters(t copyset) bool {
 	return max(g.distance(t[0], t[1]), g.distance(t[1], t[2]), g.distance(t[2], t[0])) > scattered
 }
 

@@ -5,11 +5,11 @@ import (
 	"sync"
 )
 
-// census counts a cluster's merges. Each merge ends one range, nothing else
+// mergeCounter counts a cluster's merges. Each merge ends one range, nothing else
 // does, and IDs are never reused; so the count is the IDs once seen and now
 // gone. Unlike the nodes' counters this survives restarts. It misses only a
-// range that comes and goes between two listings. A nil census counts nothing.
-type census struct {
+// range that comes and goes between two listings. A nil mergeCounter counts nothing.
+type mergeCounter struct {
 	ranges Ranges
 
 	mu      sync.Mutex
@@ -18,7 +18,7 @@ type census struct {
 }
 
 // take lists the ranges. If that fails, the last listing stands.
-func (c *census) take(ctx context.Context) {
+func (c *mergeCounter) take(ctx context.Context) {
 	if c == nil {
 		return
 	}
@@ -37,7 +37,7 @@ func (c *census) take(ctx context.Context) {
 	c.present = len(ids)
 }
 
-func (c *census) result() (ranges, merges int) {
+func (c *mergeCounter) result() (ranges, merges int) {
 	if c == nil {
 		return 0, 0
 	}

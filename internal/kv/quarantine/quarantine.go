@@ -1,8 +1,8 @@
-// Package salvage decides whether a store that has failed is beyond use, moves it out of
+// Package quarantine decides whether a store that has failed is beyond use, moves it out of
 // the way if so, and keeps it until the cluster is proved not to need it.
 //
 // A node and the simulator run the same code.
-package salvage
+package quarantine
 
 import (
 	"errors"
