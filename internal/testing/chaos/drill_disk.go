@@ -192,6 +192,10 @@ func fullStartDrill() Script {
 		return r.underLedger(r.ledgerOf(20), func(*traffic) error {
 			sleep(r.ctx, 5*time.Second)
 			r.kill(victim)
+			// With a second link to each of its files, the node cannot make room by deleting old logs.
+			if err := command(r.ctx, "cp", "-al", filepath.Join(victim.Dir, "store"), filepath.Join(victim.Dir, "links")); err != nil {
+				return err
+			}
 			_ = command(r.ctx, "dd", "if=/dev/zero", "bs=64K", "conv=fsync", "of="+filepath.Join(victim.Dir, "ballast")) // until it fails
 			if err := r.start(victim); err != nil {
 				return err
