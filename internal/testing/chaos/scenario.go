@@ -28,6 +28,7 @@ var Scenarios = []Scenario{
 	{"merge-pause", "the longest pause of a write to a merging range with live keys on both sides", mergePauseScript},
 	{"failover", "the time for writes to resume after an unannounced death", failoverScript},
 	{"restart", "two of three serve after one restarts while the third is dead; then all reboot", restartScript},
+	{"reboot-in-turn", "machines are rebooted in turn, each once the last is ready, and no range stops", rebootInTurnScript},
 	{"wide", "scans and counts of every range stay exact during a storm, on enough nodes to be relayed", wideScript},
 	{"large-values", "replicas agree although bursts of small writes find large values, during a storm", largeValuesScript},
 	{"elastic", "one node grows to seven, shrinks to three and grows again, while disks are restored", elasticScript},

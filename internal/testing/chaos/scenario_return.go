@@ -180,3 +180,33 @@ func (r *run) expectRefusal(n int, vigil time.Duration, vias ...api) error {
 	}
 	return err
 }
+
+// rebootInTurnScript reboots each machine the moment that the last one is ready, while
+// ranges split, merge and move. The others must serve for as long as it is down.
+func rebootInTurnScript(full bool) Script {
+	nodes := sized(full, 4, 3)
+	demands := workloadDemands(1)
+	demands.Counters = map[string]int64{splits: 1}
+	return Script{nodes: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
+		r.startWorkload()
+		r.startReshaping()
+		s := strike{run: r}
+		for turn := range sized(full, 8, 1) * nodes {
+			n, next := r.cluster.Node(turn%nodes), (turn+1)%nodes
+			r.kill(n)
+			inParallel(lanes, lanes, func(lane int) error {
+				s.demandService(r.etcd[next], lane, 700+lane)
+				return nil
+			})
+			err := inOrder(
+				func() error { return r.reboot(n) },
+				func() error { return r.start(n) },
+				func() error { return await(r.ctx, recoveryLimit, n.WaitReady) },
+			)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
