@@ -416,3 +416,4 @@ These were read too.
 | --- | --- |
 | the simulator's gossip | A node that hears that a store is gone also hears of the stores that existed when it was declared so. Each fact used to arrive by its own chance, and the scripts `survey` and `bug_stale_pair` passed by luck: the first forked its range with 8 seeds of 60. Real news is one message with all that its receiver lacks. The one real path that could part the two facts [was closed](bugs.md). No script, seed or limit changed. |
 | drill `disk-full-start` | It now makes a second link to each of the store's files before it fills the disk. It had failed twice with "the store opened": the log is now opened first, and deleted 9 MiB of old segments in a trial by hand, so the disk was no longer full. That is better than waiting, but the drill is about a node that has no room. No limit, seed or workload changed. |
+| scenarios `fold` and `fold-one-down`, at full size | `range.max-bytes` is 16 MiB, where it was 1 MiB. They keep 18 MB of history for 30 minutes, and require it to end in one range within 10. A range may now store only [twice `range.max-bytes`](archival.md), so with one node down the merging stopped at about 14 ranges, rightly. The number of ranges, the data, the time limit and the demands are unchanged. |
