@@ -145,3 +145,24 @@ first waits about a second for the writers' rest, and then fails if any one fenc
 
 The first guess was that fences ran out too soon for so slow a machine. But holding them for twice as long as the last attempt had taken
 left one caller at 2.5 to 5.2 s, so that change was dropped. Not tried: looking at the ranges again after the rest, and handing a fence on to the right half of a split.
+
+## After the new rule for returning disks
+
+Someone who had not written the code ran these once each, at 3d5494d or 44f644d. Three to six clusters shared four cores, on a machine of 32
+whose load was between 50 and 135, so no time here is worth much. **No run gave a wrong answer, lost a write or crashed a node.**
+
+| run | seed | operations | merges | snapshots | subsumptions | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| storm of 5 nodes, every fault | 122112624 | 84,536 | 1,048 | 917 | 128 | every check held |
+| storm of 3 nodes, every fault | 930273008 | 103,650 | 1,334 | 1,024 | 356 | every check held, once the test was corrected |
+| `elastic`, with 12 restored disks | 154297902 | 122,502 | 941 | 1,640 | 380 | the same |
+| `reboot-in-turn`, with 32 reboots | 14922974 | 18,556 | 212 | 193 | 75 | every check held |
+| `dated-ids`, with 2,855 repeats of forgotten IDs | | 7,639 | 30 | 74 | 12 | every check held |
+| `clocks-storm` | | 44,885 | 469 | 368 | 191 | every check held |
+
+Five runs failed because [the test was wrong](changed-fault-tests.md#when-the-outside-check-met-clusters-that-change-size), and passed with the same seed
+once it was corrected: the storm of three nodes, `elastic`, `disk-full-start`, `fold` and `fold-one-down`. The last two then merged their 2,000 ranges in 12 and 13 s.
+
+Two drills failed on starved cores, and were not run again. In `disk-one-full` the median write took 0.6 s, and 48 requests timed out. In `zone`, whose
+12 nodes shared the cores with three to five other clusters, it took 12 s, 228,313 requests failed, and ranges were called unavailable. Both need a run on a quiet machine.
+So do the limits on time: in `failover` one freeze took 5.2 s, and in `merge-pause` the longest write took 584 ms during merges and 273 ms between them.

@@ -410,10 +410,19 @@ These were read too.
 | `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
 | `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestCopysetsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
+| `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestTeamsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
+
 ## When a survey was found to depend on the order of news
 
 | test | change |
 | --- | --- |
 | the simulator's gossip | A node that hears that a store is gone also hears of the stores that existed when it was declared so. Each fact used to arrive by its own chance, and the scripts `survey` and `bug_stale_pair` passed by luck: the first forked its range with 8 seeds of 60. Real news is one message with all that its receiver lacks. The one real path that could part the two facts [was closed](bugs.md). No script, seed or limit changed. |
+
+## When the outside check met clusters that change size
+
+| test | change |
+| --- | --- |
+| the wait for a whole cluster, before a disk is lost or a lasting fault begins, and at the end of every run | It now also needs `seam check` to be complete. With seed 930273008, a storm of three nodes walled one in 2 s after `clone` had killed a voter. Status had not yet noticed the death, as it is allowed not to, and the check was `ok` without that voter. So the storm demanded progress of ranges with one voter of three. No limit, seed or workload changed. |
+| scenario `elastic`, which is new | Its first form required a current count of all keys through every member at once, within 30 s of each change. With five members that failed, on a starved machine, while single keys were served. The documents allow such a scan to be refused, and [it is slow there](black-box-check.md#wide-scans-in-a-storm). It now requires a snapshot count, which every leader must confirm, and writes and current reads in every lane through every member. The end of every run still requires the current count through each node. |
 | drill `disk-full-start` | It now makes a second link to each of the store's files before it fills the disk. It had failed twice with "the store opened": the log is now opened first, and deleted 9 MiB of old segments in a trial by hand, so the disk was no longer full. That is better than waiting, but the drill is about a node that has no room. No limit, seed or workload changed. |
 | scenarios `fold` and `fold-one-down`, at full size | `range.max-bytes` is 16 MiB, where it was 1 MiB. They keep 18 MB of history for 30 minutes, and require it to end in one range within 10. A range may now store only [twice `range.max-bytes`](archival.md), so with one node down the merging stopped at about 14 ranges, rightly. The number of ranges, the data, the time limit and the demands are unchanged. |
