@@ -299,7 +299,7 @@ By the same reader, from the diffs.
 ## When incarnations, joint changes, relays and the cluster's clock came in
 
 Many mechanisms changed at once, and their tests with them. A second reader, who wrote none of it, went through the difference in the
-tests, scripts, drills, simulator checks and mutants that existed before, and ran 35 mutants against the tests that had changed. "Read" means that
+tests, scripts, drills, simulator checks and mutants that existed before, and ran 35 mutants, most against tests that had changed. Another 59, which unchanged scripts catch, were all still caught. "Read" means that
 the verdict rests on the difference alone.
 
 ### Checks that had become weaker
