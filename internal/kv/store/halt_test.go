@@ -151,13 +151,17 @@ func TestSplitFillsAReplicaThatHasHalted(t *testing.T) {
 	if !c.runUntil(time.Second, func() bool { return s.Stats().Halted == 1 }) || c.info(s, 1).Applied != applied {
 		t.Fatalf("the right half did not halt before the split: %v", s.Replicas())
 	}
-	c.tap = func(*wire.Batch) {}
+	c.tap = func(b *wire.Batch) {
+		if b.From == s.ID() && slices.ContainsFunc(b.Messages, func(m *wire.Message) bool { return m.Range != 1 && m.Control == nil }) {
+			t.Fatalf("the right half takes part in Raft: %v", b)
+		}
+	}
 	c.ask(put("a", "1"))
 	c.run(time.Second)
 	if s.Stats().Halted != 1 || s.failure != nil || !c.serves(s, "a") || c.serves(s, "z") {
 		t.Fatalf("the store does not serve just the left half: %v, and its failure is %v", s.Replicas(), s.failure)
 	}
-	s = c.restart(2)
+	c.tap, s = func(*wire.Batch) {}, c.restart(2)
 	if c.run(3 * time.Second); !c.serves(s, "z") {
 		t.Fatalf("the right half did not keep what the split gave it: %v", s.Replicas())
 	}
