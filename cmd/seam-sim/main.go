@@ -36,7 +36,7 @@ var (
 
 func main() {
 	flag.Parse()
-	debug.SetGCPercent(800) // the heap is tiny, and all garbage
+	debug.SetGCPercent(200) // a run makes much garbage, and holds up to 500 MB
 	run := batch
 	if *seed != 0 {
 		run = replay
