@@ -20,6 +20,8 @@ var (
 	ledgerScale = flag.Int("ledger.scale", 5, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
+	ledgerScans = flag.Int("ledger.scans", 100, "it scans 10 to 100 keys once in this many rounds")
+	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
 	ledgerNamed = flag.Bool("ledger.named", false, "give each of its writes a request ID")
 )
 
@@ -33,7 +35,6 @@ const (
 	ledgerWorkers = 4
 	// A step is a worker's round, and the reads that a node answers meanwhile.
 	stepWrites, stepReads = 15, 13
-	stepsPerScan          = 100
 )
 
 // BenchmarkLedger is one node's share of the ledger's traffic, on a real disk,
@@ -93,7 +94,7 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(after.Shortcuts-before.Shortcuts)/float64(len(took)*(stepWrites+stepReads)), "shortcuts/req")
 	b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-us/round")
 	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/round")
-	b.ReportMetric(float64(scanning.Microseconds())*stepsPerScan/float64(len(took)), "us/scan")
+	b.ReportMetric(float64(scanning.Microseconds())*float64(*ledgerScans)/float64(len(took)), "us/scan")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(len(took)*stepWrites), "table-B/write")
 	b.ReportMetric(float64(after.TableBytes>>20), "table-MiB")
 	b.ReportMetric(float64(after.CompactionDebt>>20), "debt-MiB")

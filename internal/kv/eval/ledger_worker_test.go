@@ -122,7 +122,7 @@ func (w *ledgerWorker) second() {
 	for i := range time.Second / time.Duration(w.stepTime) {
 		time.Sleep(time.Until(began.Add(i * interval)))
 		w.round()
-		if w.reads(); len(w.took)%stepsPerScan == 0 {
+		if w.reads(); len(w.took)%*ledgerScans == 0 {
 			w.scan()
 		}
 	}
@@ -151,7 +151,7 @@ func (w *ledgerWorker) send(k ledgerKey) (r *ledgerRange) {
 	if *ledgerNamed {
 		w.write.RequestId = strconv.AppendUint(w.write.RequestId[:0], w.write.Nonce, 16)
 	}
-	w.mutation.Kind, w.mutation.Value = seampb.Mutation_PUT, w.noise[w.rnd.IntN(len(w.noise)-250):][:100+w.rnd.IntN(151)]
+	w.mutation.Kind, w.mutation.Value = seampb.Mutation_PUT, w.noise[w.rnd.IntN(len(w.noise)/2):][:*ledgerValue+w.rnd.IntN(*ledgerValue*3/2+1)]
 	if k > 0 && k&1 == 1 {
 		w.mutation.Kind, w.mutation.Delta = seampb.Mutation_ADD, 1
 	}
@@ -203,15 +203,14 @@ func (w *ledgerWorker) verify(read pastRead) {
 }
 
 func (w *ledgerWorker) scan() {
-	const length = 16
-	began := time.Now()
+	began, length := time.Now(), 10+w.rnd.IntN(91)
 	first := ledgerKey(2 * w.rnd.IntN(len(w.versions)/2-length))
 	start, _ := w.locate(nil, first)
-	end, _ := w.locate(nil, first+2*length)
+	end, _ := w.locate(nil, first+ledgerKey(2*length))
 	v, err := w.engine.Pin(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
 	var out seampb.Response
 	if err == nil {
-		err = Scan(v, keys.Span{}, w.now, &seampb.Read{Shape: seampb.Read_SCAN, Key: start, Limit: length}, &out)
+		err = Scan(v, keys.Span{}, w.now, &seampb.Read{Shape: seampb.Read_SCAN, Key: start, Limit: uint32(length)}, &out)
 		v.Close()
 	}
 	if w.scanning += time.Since(began); err != nil || len(out.Items) != length || !bytes.Equal(out.Items[0].Key, start) {
