@@ -38,7 +38,7 @@ the 16 KiB blocks, but 4 KiB blocks without compression, with a larger cache, le
 against 31.1). The cost is in opening a table on each of seven or more levels, a dozen cache misses apiece, and in pushing
 a block that will not be read again through the block cache.
 
-The **shortcut** (`mvcc/shortcut.go`) keeps every table open with its filter and index, and reads only where a filter has the
+The **shortcut** (now the direct table reader, `pointread/tables.go`) keeps every table open with its filter and index, and reads only where a filter has the
 key: 22 to 27 µs. It does not imitate Pebble. It declines a key that changed after its list of tables, a deletion, an entry that
 two tables have, a table with a range deletion, and any error. It cannot stop at the first table that has the key, because a
 compaction may cut between two versions and move the newer ones further down.

@@ -49,8 +49,9 @@ recycling logs (`fba8b1b`). The p99 got worse: 15.9, 16.1 and 16.9 ms against 11
 busier in those three runs. The trace that I should have taken first shows no wait at rotation on that machine, and twice
 as many slow syncs of the Raft log once the engine's logs were new files.
 
-The change stays for a reason found on the way. Pebble had kept five old logs at full size, 360 MB of a 700 MB store, for
-ever. The engine now writes over one spare log while it is busy, and keeps none when it is idle.
+Half of the change stays, for a reason found on the way. Pebble had kept five old logs at full size, 360 MB of a 700 MB store, for
+ever. The engine now writes over one spare log while it is busy, and keeps none when it is idle. The other half, which put
+off the sync and the creation of a log until its first write, had no measured gain and was removed.
 
 ## Pacing: less CPU, no less latency
 

@@ -127,7 +127,7 @@ func (s scrape) engine(m mvcc.Metrics) {
 	s.counter("engine_compactions_total", "Compactions.", uint64(m.Compactions))
 	s.counter("engine_cache_hits_total", "Table blocks found in the cache.", uint64(m.BlockHits))
 	s.counter("engine_cache_misses_total", "Table blocks read from files.", uint64(m.BlockMisses))
-	s.counter("engine_shortcuts_total", "Reads of one key that missed the cache and went straight to the tables.", uint64(m.Shortcuts))
+	s.counter("engine_shortcuts_total", "Reads of one key that missed the cache and went straight to the tables.", uint64(m.DirectReads))
 	s.counter("engine_lookups_total", "Reads of one key that took the slow way through Pebble.", uint64(m.Lookups))
 }
 

@@ -91,7 +91,7 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(loadCPU.Microseconds())/accounts, "load-cpu-us")
 	b.ReportMetric(float64(used.Microseconds())/float64(len(took)*(stepWrites+stepReads)), "cpu-us/req")
 	b.ReportMetric(float64(after.Lookups-before.Lookups)/float64(len(took)*(stepWrites+stepReads)), "lookups/req")
-	b.ReportMetric(float64(after.Shortcuts-before.Shortcuts)/float64(len(took)*(stepWrites+stepReads)), "shortcuts/req")
+	b.ReportMetric(float64(after.DirectReads-before.DirectReads)/float64(len(took)*(stepWrites+stepReads)), "direct/req")
 	b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-us/round")
 	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/round")
 	b.ReportMetric(float64(scanning.Microseconds())*float64(*ledgerScans)/float64(len(took)), "us/scan")

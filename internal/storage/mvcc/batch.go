@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // maxPointClear is the most entries that Clear deletes one by one. A range
@@ -86,15 +87,15 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 		return err
 	}
 	position, err := b.e.position()
-	b.e.shortcut.changed.noteKeys(&b.changes, position)
+	b.e.keysChanged(&b.changes, position)
 	for _, c := range b.cleared {
-		b.e.shortcut.changed.noteSpan(c.span, position)
+		b.e.tables.SpanChanged(c.span, position)
 		b.e.deleted.add(c.removal)
 	}
 	return err
 }
 
-// announce tells the cache and the census what was committed.
+// announce tells the cache and the key filter what was committed.
 func (b *Batch) announce() {
 	for i := range b.list {
 		c := &b.list[i]
@@ -103,18 +104,18 @@ func (b *Batch) announce() {
 		if c.op != opSet || at < 0 {
 			continue
 		}
-		b.e.census.add(c.hash)
+		b.e.filter.Add(c.hash)
 		if stored[at] == kindVersion {
 			b.e.gaps.written(stored, at)
 			b.stored = appendUserKey(b.stored[:0], stored[:at])
-			b.e.cache.committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
+			b.e.cache.Committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
 		}
 	}
 	if b.added > 0 {
-		b.e.census.count.Add(b.added)
+		b.e.filter.Grew(b.added)
 	}
 	for _, c := range b.cleared {
-		b.e.cache.void(c.span)
+		b.e.cache.Void(c.span)
 	}
 }
 
@@ -126,7 +127,7 @@ func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
 
 func (b *Batch) changeMeta(op op, key, value []byte) {
 	b.stored = appendMetaKey(b.stored[:0], key)
-	b.add(op, b.e.cache.hash(b.stored), b.stored, value)
+	b.add(op, pointread.Hash(b.stored), b.stored, value)
 }
 
 // Put adds a version, which must be the key's newest.
@@ -135,7 +136,7 @@ func (b *Batch) Put(key []byte, v Version) {
 		x.latest[v.Nonce] = v.Timestamp
 	}
 	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
-	b.add(opSet, b.e.cache.hash(key), b.stored, b.encoded)
+	b.add(opSet, pointread.Hash(key), b.stored, b.encoded)
 	b.grown += entrySize(len(b.stored), len(b.encoded))
 	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
 	b.vacantAt = 0
@@ -152,8 +153,8 @@ func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error
 }
 
 func (b *Batch) newest(key []byte, at int64) (Version, error) {
-	hash := b.e.cache.hash(key)
-	b.target = appendVersionKey(b.target[:0], key, at)
+	hash := pointread.Hash(key)
+	b.Target = appendVersionKey(b.Target[:0], key, at)
 	if ts, settled, err := b.seekOwn(hash); settled {
 		return b.decode(ts, err)
 	}
@@ -170,7 +171,7 @@ func (b *Batch) seekOwn(hash uint64) (ts int64, settled bool, err error) {
 		ts = b.seekChanges(&b.changes, hash)
 		return ts, ts != 0, nil
 	}
-	it, err := b.e.iterate(b.target, prefixEnd(b.target[:prefixLen(b.target)]), &b.changes)
+	it, err := b.e.iterate(b.Target, prefixEnd(b.Target[:prefixLen(b.Target)]), &b.changes)
 	if err != nil {
 		return 0, true, err
 	}
@@ -185,7 +186,7 @@ type LiveKey struct {
 
 // LiveKeys lists the keys in span that have a value now. It gives up, and ok is
 // false, if anything is stored under more than limit keys, live or not. It does not
-// even look where a span was deleted before: Pebble would step over all that was swept there.
+// even look where a span was deleted before: Pebble would step over all that was collected there.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
 	if tombstones.covers(span.Start) {
 		return nil, false, nil
@@ -224,7 +225,7 @@ func (b *Batch) Clear(span keys.Span) error {
 		return err
 	}
 	if len(stored) == 0 {
-		return b.e.spanChanged(span) // the cache and the shortcut may still hold what a sweep removed
+		return b.e.spanChanged(span) // the cache and the direct table reader may still hold what garbage collection removed
 	}
 	if len(stored) > maxPointClear {
 		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)

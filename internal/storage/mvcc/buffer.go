@@ -27,7 +27,7 @@ const (
 // A buffer is let go only once Pebble has it, so a reader that looks at the
 // buffers first and at Pebble second misses nothing.
 //
-// A buffer never deletes data. Whatever does (a clearing, a sweep, an install)
+// A buffer never deletes data. Whatever does (a clearing, garbage collection, an install)
 // drains what came before it, and then goes straight to Pebble.
 type writeBehind struct {
 	mu sync.Mutex
@@ -107,7 +107,7 @@ func (e *Engine) drain() error {
 	if err != nil {
 		return err
 	}
-	e.shortcut.changed.noteKeys(&full.changes, position)
+	e.keysChanged(&full.changes, position)
 
 	w.mu.Lock()
 	w.buffers = slices.Delete(w.buffers, 0, 1)

@@ -184,7 +184,7 @@ func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 	}
 }
 
-// Neighbors share buffers, tables and a census, so one's install or clearing cuts
+// Neighbors share buffers, tables and a key filter, so one's install or clearing cuts
 // through what the others are reading, while the engine's upkeep goes on.
 func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 1 << (10 + rand.IntN(8)), MemTableBytes: 64 << 10, Go: inBackground}))
@@ -199,8 +199,8 @@ func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 	}
 	repeat(e.Tidy)
 	repeat(func() {
-		e.census.count.Store(1 << 30) // so a recount is always due
-		check(t, errors.Join(e.recount(5), e.Reclaim(t.Context()), flush(e)))
+		e.filter.Grew(1 << 30) // so a rebuilding of the key filter is always due
+		check(t, errors.Join(e.rebuildFilter(5), e.Reclaim(t.Context()), flush(e)))
 	})
 	for _, prefix := range []string{"a", "b", "c"} {
 		r, rnd := newRacedKeys(e, prefix), rand.New(rand.NewPCG(rand.Uint64(), 1))
@@ -223,7 +223,7 @@ func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 	writers.Wait()
 	over.Store(true)
 	others.Wait()
-	t.Logf("%d lookups took the shortcut, and %d did not", e.shortcuts.Load(), e.lookups.Load())
+	t.Logf("%d lookups took the direct table reader, and %d did not", e.directReads.Load(), e.lookups.Load())
 	check(t, e.Close())
 }
 

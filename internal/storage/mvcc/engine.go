@@ -2,7 +2,7 @@
 // ranges: callers name spans, and keep each span's Tombstones themselves.
 //
 // A Batch writes, Engine.Get reads one key, and a View pins a span to scan,
-// export or sweep it. An Import receives an export, and Engine.Install puts it
+// export it or collect its garbage. An Import receives an export, and Engine.Install puts it
 // in place of whatever was there.
 //
 // Commits are not synced, since the Raft log can repeat them, and reach Pebble
@@ -20,13 +20,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/enginefs"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 var (
 	// ErrCorrupt is wrapped by errors about bytes that cannot be decoded.
 	ErrCorrupt = errors.New("mvcc: corrupt data")
 	// ErrDamaged means that the files do not hold what was written to them.
-	ErrDamaged = errors.New("the engine is damaged")
+	ErrDamaged = enginefs.ErrDamaged
 )
 
 // Options configure an Engine. The zero value is a small one.
@@ -53,52 +55,47 @@ type Options struct {
 
 // Engine is one store's data. It is safe for concurrent use.
 type Engine struct {
-	db                 *pebble.DB
-	behind             writeBehind
-	cache              *cache
-	census             *census
-	shortcut           *shortcut
-	fs                 vfs.FS
-	dir                string
-	opts               Options
-	tuning             *pebble.Options
-	failure            atomic.Pointer[error]
-	syncs              atomic.Uint64
-	lookups, shortcuts atomic.Int64
-	gaps               gaps
-	removed, deleted   removals
-	prefaulted         sync.Once
-	janitor            janitor
-	backoff            backoff
-	wal                *walFS
+	db      *pebble.DB
+	opts    Options
+	tuning  *pebble.Options
+	disk    vfs.FS
+	fs      *enginefs.FS // the disk, as Pebble sees it
+	dir     string
+	failure *enginefs.Failure
+
+	// Writing.
+	behind   writeBehind
+	receipts receipts
+	syncs    atomic.Uint64
+	pressure
+
+	// Reading.
+	cache                *pointread.Cache
+	filter               *pointread.KeyFilter
+	tables               *pointread.Tables
+	gaps                 gaps
+	lookups, directReads atomic.Int64
+
+	// Upkeep.
+	removed, deleted removals
+	janitor          janitor
+	prefaulted       sync.Once
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
 	writtenAtReclaim atomic.Int64
-	unflushed        atomic.Int64
-	// syncing counts the callers that are waiting for durability.
-	syncing atomic.Int32
-	// reshaped is set when the tree has changed since lastSublevels was.
-	reshaped      atomic.Bool
-	lastSublevels atomic.Int32
-
-	receipts       receipts
-	failed, wedged chan struct{}
-	failedFlushes  int
-	interrupted    atomic.Bool
 }
 
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
 	e.Interrupt()
 	_ = e.drain() // an error has failed the engine
-	e.shortcut.replace(listing{}, nil)
+	e.tables.Close()
 	e.janitor.stop()
 	err := e.closePebble()
 	return errors.Join(err, e.err())
 }
 
 func (e *Engine) closePebble() error {
-	e.backoff.end(true)
-	defer e.wal.settle()
+	e.fs.Backoff.End(true)
 	return e.db.Close()
 }
 
@@ -113,9 +110,7 @@ func (e *Engine) Sync() error {
 // syncSteps makes durable all that Pebble has been given.
 func (e *Engine) syncSteps() error {
 	step := e.receipts.last.Load()
-	e.syncing.Add(1)
-	defer e.syncing.Add(-1)
-	e.try(func() error { return e.db.LogData(nil, pebble.Sync) })
+	e.failure.Try(func() error { return e.db.LogData(nil, pebble.Sync) })
 	if err := e.err(); err != nil {
 		return err
 	}
@@ -129,11 +124,11 @@ func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error 
 	e.unflushed.Add(int64(b.Len()))
 	e.janitor.committed(int64(b.Len()), e.opts.MemTableBytes)
 	if b.Count() == 0 {
-		e.try(func() error { return b.Commit(pebble.NoSync) })
+		e.failure.Try(func() error { return b.Commit(pebble.NoSync) })
 	} else {
 		e.awaitCompactions()
 		e.receipts.mu.Lock()
-		e.try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
+		e.failure.Try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
 		e.receipts.mu.Unlock()
 	}
 	if durability.Sync {
@@ -151,19 +146,7 @@ func (e *Engine) Unflushed() int64 {
 // has become durable did so by chance, and nobody may rely on it.
 func (e *Engine) Syncs() uint64 { return e.syncs.Load() }
 
-func (e *Engine) fail(err error) {
-	if e.failure.CompareAndSwap(nil, &err) {
-		close(e.failed)
-		e.opts.Fatal(err)
-	}
-}
-
-func (e *Engine) err() error {
-	if err := e.failure.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
+func (e *Engine) err() error { return e.failure.Err() }
 
 // ScanMeta calls fn, in order, for the metadata whose keys have a prefix. The
 // arguments are valid only during the call.

@@ -93,7 +93,7 @@ func TestFailedDiskFailsEveryLaterWrite(t *testing.T) {
 func TestCorruptTableIsNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e := must(Open(fs, "db", Options{}))
-	fill(t, e, "a", 2*recountAtOpen, 1) // so that Open does not get as far
+	fill(t, e, "a", 2*rebuildAtOpen, 1) // so that Open does not get as far
 	check(t, flush(e))
 	lower, upper := storedSpan(everything)
 	check(t, e.db.Compact(t.Context(), lower, upper, false))

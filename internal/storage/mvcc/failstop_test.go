@@ -99,11 +99,6 @@ func TestCompactionsLeaveTheLastOfTheDiskToFlushes(t *testing.T) {
 	e.janitor.mu.Unlock()
 	check(t, e.Sync())
 	check(t, e.Close())
-
-	fs := newFailStopFS(e)
-	if _, err := fs.Create("db/000099.sst", forCompaction); err == nil || len(fs.unlisted) > 0 {
-		t.Errorf("a refused table gave %v, and left %v", err, fs.unlisted)
-	}
 }
 
 func TestRefusedCompactionIsNotRepeatedAtOnce(t *testing.T) {

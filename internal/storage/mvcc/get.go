@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // Get returns what key held at a timestamp, or nil. The item has no Key, and is
@@ -13,14 +14,14 @@ import (
 func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item, error) {
 	f := finders.Get().(*finder)
 	defer finders.Put(f)
-	v, err := f.committed(e, e.cache.hash(key), key, at)
+	v, err := f.committed(e, pointread.Hash(key), key, at)
 	return tombstones.visible(key, v, at).Item(), err
 }
 
 // finder holds the buffers for looking up one entry. What it returns is valid
 // until it is used again.
 type finder struct {
-	target, found []byte
+	pointread.Lookup
 }
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
@@ -28,22 +29,22 @@ var finders = sync.Pool{New: func() any { return new(finder) }}
 // committed returns the newest committed version at a timestamp, which may be a
 // deletion, or the zero Version.
 func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
-	ts, found, ticket := e.cache.get(hash, key, at, f.found[:0])
-	f.found = found
-	if ts == absent {
+	ts, found, ticket := e.cache.Get(hash, key, at, f.Found[:0])
+	f.Found = found
+	if ts == pointread.Absent {
 		return Version{}, nil
 	} else if ts != 0 {
-		return decodeVersion(ts, f.found)
+		return decodeVersion(ts, f.Found)
 	}
-	if ticket.missed {
-		if !e.census.mayHave(hash) {
+	if ticket.Missed {
+		if !e.filter.MayHave(hash) {
 			return Version{}, nil
 		}
 		newest, err := f.version(e, hash, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err
 		}
-		if e.cache.fill(hash, key, ticket, newest.Timestamp, f.found); newest.Timestamp <= at {
+		if e.cache.Fill(hash, key, ticket, newest.Timestamp, f.Found); newest.Timestamp <= at {
 			return newest, nil
 		}
 	}
@@ -52,13 +53,13 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 
 // version is committed without the cache.
 func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
-	f.target = appendVersionKey(f.target[:0], key, at)
+	f.Target = appendVersionKey(f.Target[:0], key, at)
 	ts := f.seekBuffers(&e.behind, hash)
 	if ts != 0 {
 		return f.decode(ts, nil)
 	}
-	if ts, ok := f.seekTables(e.shortcut, hash, key); ok {
-		e.shortcuts.Add(1)
+	if ts, ok := e.tables.Seek(&f.Lookup, hash, key); ok {
+		e.directReads.Add(1)
 		return f.decode(ts, nil)
 	}
 	return f.decode(f.seek(e))
@@ -69,7 +70,7 @@ func (f *finder) decode(ts int64, err error) (Version, error) {
 	if err != nil || ts == 0 {
 		return Version{}, err
 	}
-	return decodeVersion(ts, f.found)
+	return decodeVersion(ts, f.Found)
 }
 
 // seek finds Pebble's first entry at or after the target that differs from it only
@@ -80,7 +81,7 @@ func (f *finder) seek(e *Engine) (ts int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return f.take(it, it.SeekPrefixGE(f.target)), it.Close()
+	return f.take(it, it.SeekPrefixGE(f.Target)), it.Close()
 }
 
 // take keeps the entry that an iterator has found, if any, and returns its timestamp.
@@ -88,17 +89,17 @@ func (f *finder) take(it *pebble.Iterator, found bool) int64 {
 	if !found {
 		return 0
 	}
-	f.found = append(f.found[:0], it.Value()...)
+	f.Found = append(f.Found[:0], it.Value()...)
 	return timestampOf(it.Key())
 }
 
 // seekChanges is seek within some changes.
 func (f *finder) seekChanges(cs *changes, hash uint64) int64 {
-	c := cs.find(hash, f.target)
+	c := cs.find(hash, f.Target)
 	if c == nil {
 		return 0
 	}
-	f.found = append(f.found[:0], cs.value(c)...)
+	f.Found = append(f.Found[:0], cs.value(c)...)
 	return timestampOf(cs.key(c))
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -118,3 +119,5 @@ func collect(t testing.TB, e *Engine, s keys.Span, tombstones Tombstones, opts G
 		}
 	}
 }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // maxSmallImport is the most that is installed as a batch, during which other
@@ -38,7 +39,7 @@ type Import struct {
 	chunks   int64
 	sawLast  bool
 	previous []byte   // the last stored key
-	hashes   []uint64 // for the census
+	hashes   []uint64 // for the key filter
 
 	// The entries are kept in small until they outgrow it and spill to a table.
 	small   []byte
@@ -102,7 +103,7 @@ func (i *Import) check(stored, value []byte) error {
 		return fmt.Errorf("%w: stored key %q is out of order or outside %v", ErrCorrupt, stored, i.span)
 	}
 	i.previous = append(i.previous[:0], stored...)
-	if hash := i.e.censusHash(stored); len(i.hashes) == 0 || hash != i.hashes[len(i.hashes)-1] {
+	if hash := filterHash(stored); len(i.hashes) == 0 || hash != i.hashes[len(i.hashes)-1] {
 		i.hashes = append(i.hashes, hash)
 	}
 	if e.kind == kindVersion {
@@ -164,14 +165,14 @@ func (i *Import) metaPath() string { return i.path + ".meta" }
 
 // remove fails the engine if it cannot, since only a start sweeps up what is left (R13).
 func (e *Engine) remove(path string) {
-	if err := e.fs.RemoveAll(path); err != nil {
-		e.fail(fmt.Errorf("removing a staged file: %w", err))
+	if err := e.disk.RemoveAll(path); err != nil {
+		_ = e.failure.Set(fmt.Errorf("removing a staged file: %w", err))
 	}
 }
 
 // createTable starts a table to ingest, which closing it syncs.
 func (e *Engine) createTable(path string) (*sstable.Writer, error) {
-	f, err := tableFS{e.fs}.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := enginefs.Buffered(e.disk).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -32,9 +32,9 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	}
 	defer func() {
 		for _, hash := range i.hashes {
-			e.census.add(hash)
+			e.filter.Add(hash)
 		}
-		e.census.count.Add(int64(len(i.hashes)))
+		e.filter.Grew(int64(len(i.hashes)))
 		_ = e.spanChanged(clear) // an error has failed the engine
 	}()
 	if i.spilled {
@@ -73,8 +73,6 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.writeMetaTable(i.metaPath(), meta, slip); err != nil {
 		return err
 	}
-	e.syncing.Add(1)
-	defer e.syncing.Add(-1)
 	// An ingest may bypass the write-ahead log, and so outlive earlier commits.
 	if err := e.Sync(); err != nil {
 		return err
@@ -84,7 +82,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		return err
 	}
 	ingested()
-	e.shortcut.tablesChanged()
+	e.tables.Reshaped()
 	// Or it may go through the log. Either way, a step that no longer lists it vouches for it.
 	b := e.db.NewBatch()
 	defer b.Close()

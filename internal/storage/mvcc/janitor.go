@@ -70,8 +70,8 @@ func (j *janitor) tidy() {
 // the last call, and lets a failed compaction try again. Call it about once a second,
 // away from requests: it may take a while.
 func (e *Engine) Tidy() {
-	e.backoff.end(false)
-	e.refreshShortcut()
+	e.fs.Backoff.End(false)
+	e.tables.Refresh(e.db)
 	e.janitor.tidy()
 	e.gaps.tidy()
 }

@@ -10,9 +10,9 @@ type Metrics struct {
 	Flushes, Compactions int64
 	// WrittenBytes is what flushes and compactions have written.
 	WrittenBytes int64
-	// Of the reads of one key that missed the cache, Shortcuts counts those that
+	// Of the reads of one key that missed the cache, DirectReads counts those that
 	// went straight to the tables, and Lookups those that only Pebble could answer.
-	Shortcuts, Lookups int64
+	DirectReads, Lookups int64
 	// BlockHits and BlockMisses count lookups in the cache of table blocks.
 	BlockHits, BlockMisses int64
 }
@@ -29,7 +29,7 @@ func (e *Engine) Metrics() Metrics {
 		Flushes:        m.Flush.Count,
 		Compactions:    m.Compact.Count,
 		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn),
-		Shortcuts:      e.shortcuts.Load(),
+		DirectReads:    e.directReads.Load(),
 		Lookups:        e.lookups.Load(),
 		BlockHits:      m.BlockCache.Hits,
 		BlockMisses:    m.BlockCache.Misses,

@@ -86,7 +86,7 @@ func (e *Engine) beginIngest() (slip []byte, end func(), err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.ingesting = slices.DeleteFunc(r.ingesting, func(other uint64) bool { return other == step })
-	}, e.failIf(r.commitStep(b, e.opts.Stamp()))
+	}, e.failure.Set(r.commitStep(b, e.opts.Stamp()))
 }
 
 // checkReceipts returns ErrDamaged unless the engine is whole up to Options.Vouched at least.

@@ -72,15 +72,15 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 }
 
 // Reclaim compacts the spans from which much was deleted, clears deleted keys out
-// of the census, and prepares memory. It blocks while it works, and returns at once
+// of the key filter, and prepares memory. It blocks while it works, and returns at once
 // if there is nothing to do. Call it every few seconds from the start: after Open,
-// inserts are slower until it has finished the first census.
+// inserts are slower until it has finished building the key filter.
 //
 // It compacts old versions away only while few writes are coming. Otherwise Pebble gets
 // there by itself, and at less cost, since a compaction by hand first forces a flush. But
 // nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
-	if err := errors.Join(e.drain(), e.recount(recountStep)); err != nil {
+	if err := errors.Join(e.drain(), e.rebuildFilter(rebuildStep)); err != nil {
 		return err
 	}
 	e.prepareMemory()
@@ -120,7 +120,7 @@ func (e *Engine) shedLogs(written, logged int64) error {
 	if written-e.writtenAtReclaim.Swap(written) > memTable/256 {
 		return nil
 	}
-	if reused := e.wal.dropSpare(e.dir); reused || logged > memTable/32 {
+	if reused := e.fs.DropSpareLog(); reused || logged > memTable/32 {
 		return e.flush()
 	}
 	return nil

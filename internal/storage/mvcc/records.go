@@ -7,7 +7,7 @@ type RecordID struct {
 	ID   [recordIDSize]byte
 }
 
-// RecordKind says which of a sweep's horizons a record expires with.
+// RecordKind says which of garbage collection's thresholds a record expires with.
 type RecordKind byte
 
 // The kinds of record.
@@ -23,10 +23,10 @@ func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
 }
 
 // PutRecord stores a record. It does not overwrite an expired one of the same
-// name, which a sweep may be about to delete.
+// name, which garbage collection may be about to delete.
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
-	b.add(opSet, b.e.censusHash(b.stored), b.stored, data)
+	b.add(opSet, filterHash(b.stored), b.stored, data)
 	b.grown += entrySize(len(b.stored), len(data))
 	b.added++
 }
@@ -34,13 +34,13 @@ func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 // Record returns the newest record with an ID, if it is later than after. The
 // data is valid until the next read from b.
 func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
-	b.target = appendRecordKey(b.target[:0], key, id, never)
-	hash := b.e.censusHash(b.target)
+	b.Target = appendRecordKey(b.Target[:0], key, id, never)
+	hash := filterHash(b.Target)
 	ts, settled, err := b.seekOwn(hash)
-	if !settled && b.e.census.mayHave(hash) {
+	if !settled && b.e.filter.MayHave(hash) {
 		if ts = b.seekBuffers(&b.e.behind, hash); ts == 0 {
 			ts, err = b.seek(b.e)
 		}
 	}
-	return b.found, ts > max(after, 0), err
+	return b.Found, ts > max(after, 0), err
 }

@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,9 +16,18 @@ const (
 	// A flush that has failed wedgedAfter times, with a flushRest after each, is hopeless.
 	wedgedAfter = 10
 	flushRest   = 50 * time.Millisecond
-	// longestBackoff ends a backoff that Tidy does not.
-	longestBackoff = 2 * time.Second
 )
+
+// pressure is how far flushes and compactions are behind.
+type pressure struct {
+	unflushed atomic.Int64
+	// reshaped is set when the tree has changed since lastSublevels was.
+	reshaped      atomic.Bool
+	lastSublevels atomic.Int32
+	interrupted   atomic.Bool
+	failedFlushes int
+	wedged        chan struct{}
+}
 
 // awaitCompactions returns once level 0 has room for more.
 func (e *Engine) awaitCompactions() {
@@ -39,7 +48,7 @@ func (e *Engine) flush() error {
 	}
 	select {
 	case <-done:
-	case <-e.failed:
+	case <-e.failure.Done():
 	}
 	return e.err()
 }
@@ -47,7 +56,7 @@ func (e *Engine) flush() error {
 // ingestFlushFailed is called for one flush at a time. The flush of an ingest reads the
 // tables around it, and if one is damaged Pebble tries again for ever.
 func (e *Engine) ingestFlushFailed(info pebble.FlushInfo) {
-	e.fail(info.Err)
+	_ = e.failure.Set(info.Err)
 	if e.failedFlushes++; e.failedFlushes == wedgedAfter {
 		close(e.wedged)
 	}
@@ -57,48 +66,3 @@ func (e *Engine) ingestFlushFailed(info pebble.FlushInfo) {
 // Wedged is closed if the engine has failed in such a way that a call which is inside it
 // may never return. It writes nothing any more, so its folder may be opened again.
 func (e *Engine) Wedged() <-chan struct{} { return e.wedged }
-
-// backoff holds compactions back from one's failure until the next Tidy. Pebble
-// would try again at once, thousands of times a second.
-type backoff struct {
-	mu sync.Mutex
-	// over is nil unless compactions are held back.
-	over chan struct{}
-	// allowed is not set while Pebble opens or closes, as it then waits for its compactions.
-	allowed bool
-}
-
-func (b *backoff) allow() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.allowed = true
-}
-
-func (b *backoff) begin() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.over == nil && b.allowed {
-		b.over = make(chan struct{})
-	}
-}
-
-func (b *backoff) end(forGood bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.over != nil {
-		close(b.over)
-	}
-	b.over, b.allowed = nil, b.allowed && !forGood
-}
-
-func (b *backoff) wait() {
-	b.mu.Lock()
-	over := b.over
-	b.mu.Unlock()
-	if over != nil {
-		select {
-		case <-over:
-		case <-time.After(longestBackoff):
-		}
-	}
-}

@@ -167,7 +167,7 @@ func (t Tombstones) Join(other Tombstones) Tombstones {
 }
 
 // DropThrough returns the tombstones later than ts. The others are no longer
-// needed once a whole sweep with a horizon of ts has been collected.
+// needed once a whole pass of garbage collection with a GC threshold of ts has been collected.
 func (t Tombstones) DropThrough(ts int64) Tombstones {
 	if t.oldest > ts {
 		return t

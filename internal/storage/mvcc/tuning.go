@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 const (
@@ -35,24 +37,21 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// The shares of CacheBytes. The census has two filters during a recount.
+// The shares of CacheBytes. There are two key filters while one is rebuilt.
 func (o Options) versionCacheBytes() int64 { return o.CacheBytes / 2 }
 func (o Options) blockCacheBytes() int64   { return o.CacheBytes * 3 / 8 }
-func (o Options) censusBytes() int64       { return o.CacheBytes / 16 }
+func (o Options) keyFilterBytes() int64    { return o.CacheBytes / 16 }
 
-// shortcutBytes is the most that open tables may take out of the block cache.
-func (o Options) shortcutBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
-
-const filterPolicy = bloom.FilterPolicy(10)
+// openTableBytes is the most that open tables may take out of the block cache.
+func (o Options) openTableBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
 
 // pebbleOptions holds the choices measured in journal/engine-tuning.md and steady-state.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
-	e.wal = &walFS{FS: newFailStopFS(e), e: e}
 	var failures atomic.Uint64
 	o := &pebble.Options{
-		FS:                          e.wal,
-		Cleaner:                     noRecycling{},
+		FS:                          e.fs,
+		Cleaner:                     enginefs.NoRecycling{},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
@@ -68,16 +67,16 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				e.backoff.begin()
+				e.fs.Backoff.Begin()
 				if n := failures.Add(1); n&(n-1) == 0 { // a disk may stay full for days
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.fail(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Set(info.Details) },
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.reshaped.Store(true)
-				e.shortcut.tablesChanged()
+				e.tables.Reshaped()
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				}
@@ -88,8 +87,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		o.TargetFileSizes[level] = max(memTable/8, 256<<10)
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
-	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the shortcut needs
-	o.Levels[0].FilterPolicy = filterPolicy
+	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the direct table reader needs
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.EnsureDefaults()
 	return o
@@ -103,10 +102,10 @@ func (e *Engine) flushEnded(info pebble.FlushInfo) {
 	if info.Err == nil && !info.Ingest {
 		e.unflushed.Store(max(e.Unflushed()-int64(info.InputBytes), 0))
 		for _, table := range info.Output {
-			e.shortcut.flushed.Store(max(e.shortcut.flushed.Load(), int64(table.LargestSeqNum)))
+			e.tables.Flushed(int64(table.LargestSeqNum))
 		}
 	}
-	e.shortcut.tablesChanged()
+	e.tables.Reshaped()
 	e.reshaped.Store(true)
 }
 
@@ -121,4 +120,6 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.e.opts.Logger.Error(fmt.Sprintf(format, args...))
 }
 
-func (l pebbleLogger) Fatalf(format string, args ...any) { l.e.fail(fmt.Errorf(format, args...)) }
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	_ = l.e.failure.Set(fmt.Errorf(format, args...))
+}

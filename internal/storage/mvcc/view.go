@@ -11,7 +11,7 @@ import (
 
 // View is a span as it was when it was pinned, whatever is cleared or installed
 // later (R4). It is used by one goroutine at a time. It can make one export and
-// one sweep, and any number of scans.
+// one pass of garbage collection, and any number of scans.
 //
 // It is an open iterator, because a pebble.Snapshot silently loses a span that
 // is excised.
@@ -23,7 +23,7 @@ type View struct {
 	// gap is the one that the span began in just before it was pinned, or nil.
 	gap    *gap
 	export export
-	sweep  sweep
+	gc     gcPass
 }
 
 // Pin opens a view, which must be closed.
@@ -76,7 +76,7 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	return err
 }
 
-// steppedOverGap asks Pebble, which also steps over what was swept until that is compacted.
+// steppedOverGap asks Pebble, which also steps over what was collected until that is compacted.
 func (v *View) steppedOverGap() bool { return v.it.Stats().InternalStats.PointCount >= minGap }
 
 // SplitKey returns the first live key with at least leftBytes of live data, and

@@ -52,7 +52,7 @@ func TestIdleEngineKeepsNoLogs(t *testing.T) {
 	}
 	var size int64
 	for _, name := range must(fs.List("db")) {
-		if strings.HasSuffix(name, ".log") || name == spareLog {
+		if strings.HasSuffix(name, ".log") || name == "SPARE-LOG" {
 			size += must(fs.Stat(fs.PathJoin("db", name))).Size()
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const module = "github.com/seamkv/seam/"
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
+var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers enginefs pointread mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
@@ -33,7 +33,7 @@ var outside = map[string]string{
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The
 // first joins a store to them. The others only wait for Pebble, which has its own.
-var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
+var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/enginefs/backoff.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
 
 // A file is a source file that is neither a test nor generated.
 type file struct {

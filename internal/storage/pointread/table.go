@@ -1,4 +1,4 @@
-package mvcc
+package pointread
 
 import (
 	"bytes"
@@ -17,10 +17,11 @@ import (
 // the last ones that it read.
 const maxKeptBlock = 32 << 10
 
-var errNotPlain = errors.New("mvcc: a table that only Pebble should read")
+var errNotPlain = errors.New("pointread: a table that only Pebble should read")
 
 // tableFile is an open table, with its filter and its index in memory.
 type tableFile struct {
+	config *TablesConfig
 	filter []byte
 
 	mu      sync.Mutex
@@ -36,15 +37,15 @@ type tableFile struct {
 
 // openTable returns nil for a table that is not plain, or that cannot be read. If
 // that is because of damage, Pebble will say so when it is asked instead.
-func (e *Engine) openTable(info pebble.SSTableInfo) *tableFile {
-	f, err := e.fs.Open(e.fs.PathJoin(e.dir, info.BackingSSTNum.String()+".sst"), vfs.RandomReadsOption)
+func openTable(c *TablesConfig, info pebble.SSTableInfo) *tableFile {
+	f, err := c.FS.Open(c.FS.PathJoin(c.Dir, info.BackingSSTNum.String()+".sst"), vfs.RandomReadsOption)
 	if err != nil {
 		return nil
 	}
-	t := new(tableFile)
+	t := &tableFile{config: c}
 	readable, err := sstable.NewSimpleReadable(f)
 	if err == nil {
-		t.reader, err = sstable.NewReader(context.Background(), readable, e.tuning.MakeReaderOptions())
+		t.reader, err = sstable.NewReader(context.Background(), readable, c.Options.MakeReaderOptions())
 	}
 	if err != nil {
 		_ = f.Close() // it was only read
@@ -55,7 +56,7 @@ func (e *Engine) openTable(info pebble.SSTableInfo) *tableFile {
 		t.close()
 		return nil
 	}
-	t.release = e.tuning.Cache.Reserve(int(t.size))
+	t.release = c.Options.Cache.Reserve(int(t.size))
 	return t
 }
 
@@ -75,7 +76,7 @@ func (t *tableFile) load() error {
 	for _, h := range layout.ValueBlock {
 		largest = max(largest, h.Length)
 	}
-	if largest > maxKeptBlock || len(layout.Filter) != 1 || layout.Filter[0].Name != "fullfilter."+filterPolicy.Name() {
+	if largest > maxKeptBlock || len(layout.Filter) != 1 || layout.Filter[0].Name != "fullfilter."+t.filterPolicy().Name() {
 		return errNotPlain
 	}
 	properties, err := r.ReadPropertiesBlock(ctx, nil)
@@ -119,31 +120,35 @@ func (t *tableFile) close() {
 	}
 }
 
+func (t *tableFile) filterPolicy() pebble.FilterPolicy {
+	return t.config.Options.Levels[0].FilterPolicy
+}
+
 func (t *tableFile) mayHave(prefix []byte) bool {
-	return filterPolicy.MayContain(pebble.TableFilter, t.filter, prefix)
+	return t.filterPolicy().MayContain(pebble.TableFilter, t.filter, prefix)
 }
 
 // seek returns the timestamp of the table's first entry for f's target, or 0, and
 // whether that is a version. If so, and it is later than best, f has its bytes.
-func (t *table) seek(f *finder, best int64) (ts int64, plain bool, err error) {
+func (t *table) seek(f *Lookup, prefix []byte, best int64) (ts int64, plain bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	kv := t.it.SeekGE(f.target, 0)
+	kv := t.it.SeekGE(f.Target, 0)
 	if kv == nil {
 		return 0, false, t.it.Error()
 	}
 	stored := kv.K.UserKey
-	if len(stored) != len(f.target) || !bytes.HasPrefix(stored, f.target[:len(stored)-timestampSize]) {
+	if len(stored) != len(f.Target) || !bytes.HasPrefix(stored, prefix) {
 		return 0, false, nil
 	}
 	if bytes.Compare(stored, t.first) < 0 || bytes.Compare(stored, t.last) >= 0 && t.partial {
 		return 0, false, errNotPlain
 	}
-	ts, plain = timestampOf(stored), kv.Kind() == pebble.InternalKeyKindSet || kv.Kind() == pebble.InternalKeyKindSetWithDelete
+	ts, plain = t.config.TimestampOf(stored), kv.Kind() == pebble.InternalKeyKindSet || kv.Kind() == pebble.InternalKeyKindSetWithDelete
 	if plain && ts > best {
 		var value []byte
 		value, _, err = kv.Value(nil)
-		f.found = append(f.found[:0], value...)
+		f.Found = append(f.Found[:0], value...)
 	}
 	return ts, plain, err
 }

@@ -1,10 +1,9 @@
-package mvcc
+package pointread
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -14,8 +13,7 @@ import (
 type changed struct {
 	mu    sync.Mutex // for writers
 	lines []changedLine
-	// spans has positions for timestamps.
-	spans atomic.Pointer[Tombstones]
+	spans atomic.Pointer[spanMarks]
 }
 
 // changedLine fills one cache line. A cell is a position over a tag of the key's hash.
@@ -25,12 +23,13 @@ type changedLine struct {
 	evicted atomic.Int64
 }
 
-const lastPosition = never >> tagBits
+// LastPosition is later than every change.
+const LastPosition = math.MaxInt64 >> tagBits
 
 func newChanged(size int64) *changed {
 	c := new(changed)
 	c.lines = makeTable[changedLine](c, int(max(size/cacheLine, 1)))
-	c.spans.Store(new(Tombstones))
+	c.spans.Store(new(spanMarks))
 	return c
 }
 
@@ -46,30 +45,20 @@ func (c *changed) since(position int64, hash uint64, key []byte) bool {
 			return true
 		}
 	}
-	return line.evicted.Load() > position || c.spans.Load().firstAfter(key, position) != never
+	return line.evicted.Load() > position || c.spans.Load().at(key) > position
 }
 
-// noteKeys takes the keys of some changes to have changed at a position.
-func (c *changed) noteKeys(cs *changes, position int64) {
-	for i := range cs.list { // loads can miss the processor's cache together; atomic stores cannot
-		line, _ := c.locate(cs.list[i].hash)
+func (c *changed) noteKeys(position int64, hashes ...uint64) {
+	for _, hash := range hashes { // loads can miss the processor's cache together; atomic stores cannot
+		line, _ := c.locate(hash)
 		line.evicted.Load()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := range cs.list {
-		if change := &cs.list[i]; cs.keys[change.key] == dataPrefix {
-			line, tag := c.locate(change.hash)
-			line.note(position<<tagBits | tag)
-		}
+	for _, hash := range hashes {
+		line, tag := c.locate(hash)
+		line.note(position<<tagBits | tag)
 	}
-}
-
-func (c *changed) noteKey(hash uint64, position int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	line, tag := c.locate(hash)
-	line.note(position<<tagBits | tag)
 }
 
 func (l *changedLine) note(cell int64) {
@@ -92,9 +81,12 @@ func (l *changedLine) note(cell int64) {
 func (c *changed) noteSpan(span keys.Span, position int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	spans := c.spans.Load().Add(span, position)
-	if spans.Len() > maxVoided {
-		spans = Tombstones{}.Add(keys.Span{}, spans.newest)
+	spans := c.spans.Load().with(span, position)
+	if len(spans) > maxMarks {
+		for _, m := range spans {
+			position = max(position, m.number)
+		}
+		spans = spanMarks{{number: position}}
 	}
 	c.spans.Store(&spans)
 }
@@ -103,26 +95,5 @@ func (c *changed) noteSpan(span keys.Span, position int64) {
 func (c *changed) forgetThrough(position int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.spans.Store(new(c.spans.Load().DropThrough(position)))
-}
-
-// position returns one that is later than all that Pebble has been given.
-func (e *Engine) position() (int64, error) {
-	b := e.db.NewBatch()
-	defer b.Close()
-	_ = b.LogData(nil, nil)
-	if err := e.commit(b, pebble.NoSync); err != nil {
-		return lastPosition, err
-	}
-	return int64(b.SeqNum()), nil
-}
-
-// spanChanged tells the shortcut and the cache of a change that Pebble has been
-// given. The cache comes second, or a fill could bring back what was there.
-func (e *Engine) spanChanged(span keys.Span) error {
-	position, err := e.position()
-	e.shortcut.changed.noteSpan(span, position)
-	e.cache.void(span)
-	e.gaps.forget(storedSpan(span))
-	return err
+	c.spans.Store(new(c.spans.Load().above(position)))
 }

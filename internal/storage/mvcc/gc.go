@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // GCOptions must be the same for every step of a pass, except for MaxKeys.
@@ -23,7 +25,7 @@ type GCOptions struct {
 type Tally struct {
 	LiveBytes int64
 	// GarbageBytes is what a later pass could remove, named records aside, and
-	// GarbageSince the earliest horizon at which it could remove any, or 0.
+	// GarbageSince the earliest GC threshold at which it could remove any, or 0.
 	GarbageBytes, GarbageSince int64
 	// RequestsSince is the timestamp of the oldest named or dated record, and DatedSince
 	// that of the oldest dated one, or 0.
@@ -33,13 +35,13 @@ type Tally struct {
 	// StoredBytes is all that an export would carry.
 	StoredBytes int64
 	// DeletedBytes is the last values of the keys that have none now, and
-	// DeletedSince the earliest horizon at which a pass could remove one, or 0.
+	// DeletedSince the earliest GC threshold at which a pass could remove one, or 0.
 	DeletedBytes, DeletedSince int64
-	// VacantAt is a horizon at which everything is garbage, or 0 if there is none.
+	// VacantAt is a GC threshold at which everything is garbage, or 0 if there is none.
 	VacantAt int64
 }
 
-// Garbage is what one step of a sweep found, for Engine.Collect.
+// Garbage is what one step of garbage collection found, for Engine.Collect.
 type Garbage struct {
 	stored []byte // the stored keys, each after its length
 	sizes  []uint32
@@ -63,18 +65,18 @@ func (g *Garbage) add(stored []byte, valueSize int) {
 	g.exported += entrySize(len(stored), valueSize)
 }
 
-// sweep is the state of a pass.
-type sweep struct {
+// gcPass is the state of a pass.
+type gcPass struct {
 	next  []byte // the stored key to go on from
 	done  bool
 	tally Tally
-	// lastToGo is the latest horizon at which an entry that is left will be garbage.
+	// lastToGo is the latest GC threshold at which an entry that is left will be garbage.
 	lastToGo int64
 
 	// The rest is about the key that the pass has reached.
 	owner, key []byte
 	newer      int64 // the timestamp of the version before this one, or never
-	// A deletion at or before the horizon hides the versions after it, so it is
+	// A deletion at or before the GC threshold hides the versions after it, so it is
 	// held back until they have all been listed.
 	held []byte
 	// valued is set once one of its versions has had a value.
@@ -82,14 +84,14 @@ type sweep struct {
 }
 
 // FindGarbage takes the next step of a pass over the view, and returns the versions
-// that no read at or after the horizon can see, and the expired records. The
+// that no read at or after the GC threshold can see, and the expired records. The
 // steps must be collected in order, but the pass may be dropped after any.
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
-	s, g := &v.sweep, new(Garbage)
+	s, g := &v.gc, new(Garbage)
 	if s.done {
 		return g, true, nil
 	}
-	// Collect must come after what it deletes, and after the horizon that allows it.
+	// Collect must come after what it deletes, and after the GC threshold that allows it.
 	if s.next == nil {
 		if err := v.e.drain(); err != nil {
 			return nil, false, err
@@ -118,16 +120,16 @@ func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err err
 
 // Tally is complete once FindGarbage is done.
 func (v *View) Tally() Tally {
-	t := v.sweep.tally
+	t := v.gc.tally
 	if t.GarbageBytes == t.StoredBytes {
-		t.VacantAt = max(v.sweep.lastToGo, 1)
+		t.VacantAt = max(v.gc.lastToGo, 1)
 	}
 	return t
 }
 
 // visit reads the value only of a live version. Pebble keeps the others' values
-// in blocks of their own, which a sweep then need not load.
-func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
+// in blocks of their own, which garbage collection then need not load.
+func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
 	lazy := it.LazyValue()
 	stored, size := it.Key(), lazy.Len()
 	e, err := parseEntry(stored)
@@ -164,7 +166,7 @@ func (s *sweep) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions
 }
 
 // visitVersion returns the time until which the version gives its key a value.
-func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, horizon int64, g *Garbage) (end int64) {
+func (s *gcPass) visitVersion(stored []byte, size int, tombstones Tombstones, threshold int64, g *Garbage) (end int64) {
 	ts, isDeletion := timestampOf(stored), size == nonceSize
 	replaced, deleted := s.newer, tombstones.firstAfter(s.key, ts)
 	s.newer, end = ts, min(replaced, deleted)
@@ -172,13 +174,13 @@ func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, hor
 		end = ts
 	} else if !s.valued {
 		s.valued = true
-		s.noteLastValue(size, end, horizon, g)
+		s.noteLastValue(size, end, threshold, g)
 	}
 	switch {
 	case end == never:
-	case end > horizon:
+	case end > threshold:
 		s.leave(stored, size, end)
-	case isDeletion && replaced > horizon:
+	case isDeletion && replaced > threshold:
 		s.held = append(s.held, stored...)
 	default:
 		g.add(stored, size)
@@ -189,9 +191,9 @@ func (s *sweep) visitVersion(stored []byte, size int, tombstones Tombstones, hor
 	return end
 }
 
-func (s *sweep) noteLastValue(size int, end, horizon int64, g *Garbage) {
+func (s *gcPass) noteLastValue(size int, end, threshold int64, g *Garbage) {
 	switch {
-	case end <= horizon:
+	case end <= threshold:
 		g.deleted = true
 	case end != never:
 		s.tally.DeletedBytes += int64(len(s.key) + size - nonceSize)
@@ -199,14 +201,14 @@ func (s *sweep) noteLastValue(size int, end, horizon int64, g *Garbage) {
 	}
 }
 
-// leave counts an entry that a later horizon will make garbage.
-func (s *sweep) leave(stored []byte, size int, horizon int64) {
-	s.lastToGo = max(s.lastToGo, horizon)
+// leave counts an entry that a later GC threshold will make garbage.
+func (s *gcPass) leave(stored []byte, size int, threshold int64) {
+	s.lastToGo = max(s.lastToGo, threshold)
 	s.tally.GarbageBytes += entrySize(len(stored), size)
-	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, horizon)
+	s.tally.GarbageSince = Earliest(s.tally.GarbageSince, threshold)
 }
 
-func (s *sweep) release(g *Garbage) {
+func (s *gcPass) release(g *Garbage) {
 	if len(s.held) > 0 {
 		g.add(s.held, nonceSize)
 		s.held = s.held[:0]
@@ -221,9 +223,9 @@ func Earliest(a, b int64) int64 {
 	return min(a, b)
 }
 
-// Collect deletes what a step of a sweep found. Writes may have gone on since
+// Collect deletes what a step of garbage collection found. Writes may have gone on since
 // the view was pinned, but no Install: the sender may have kept older versions
-// under a deletion that this sweep takes to be the last of its key.
+// under a deletion that this pass takes to be the last of its key.
 func (e *Engine) Collect(g *Garbage) error {
 	if g.Len() == 0 {
 		return nil
@@ -240,9 +242,9 @@ func (e *Engine) Collect(g *Garbage) error {
 	at, err := e.position()
 	for d := (decoder{rest: g.uncovered}); d.more(); {
 		key := d.bytes()
-		hash := e.cache.hash(key)
-		e.shortcut.changed.noteKey(hash, at) // first, or a fill could bring the version back
-		e.cache.forget(hash, key)
+		hash := pointread.Hash(key)
+		e.tables.KeysChanged(at, hash) // first, or a fill could bring the version back
+		e.cache.Forget(hash, key)
 	}
 	if g.deleted {
 		e.deleted.add(g.extent)

@@ -1,4 +1,4 @@
-package mvcc
+package enginefs
 
 import (
 	"bufio"
@@ -13,14 +13,17 @@ import (
 // transferBytes is how much of a table is written, or read in sequence, at a time.
 const transferBytes = 128 << 10
 
-// tableFS spares flushes and compactions a system call for each block.
-type tableFS struct{ vfs.FS }
+// bufferedFS spares flushes and compactions a system call for each block.
+type bufferedFS struct{ vfs.FS }
+
+// Buffered returns a disk that writes tables in large pieces, for those that are made outside Pebble.
+func Buffered(disk vfs.FS) vfs.FS { return bufferedFS{disk} }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
 	if err != nil || !isTable(name) {
 		return f, err
@@ -31,7 +34,7 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 // Open buffers the files that Pebble opens for one iterator that goes straight ahead.
-func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
 	if err != nil || !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
 		return f, err

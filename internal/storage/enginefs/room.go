@@ -1,4 +1,4 @@
-package mvcc
+package enginefs
 
 import (
 	"syscall"
@@ -22,16 +22,19 @@ type roomFS struct {
 	vfs.FS
 	dir      string
 	keepFree int64
-	backoff  *backoff
+	backoff  *Backoff
 }
 
 func (fs roomFS) Unwrap() vfs.FS { return fs.FS }
 
+// HasRoom reports whether that many bytes are free on the disk of dir, or it cannot tell.
+func HasRoom(disk vfs.FS, dir string, bytes int64) bool {
+	usage, err := disk.GetDiskUsage(dir)
+	return err != nil || int64(usage.AvailBytes) >= bytes
+}
+
 func (fs roomFS) check() error {
-	if fs.keepFree == 0 {
-		return nil
-	}
-	if usage, err := fs.GetDiskUsage(fs.dir); err == nil && int64(usage.AvailBytes) < fs.keepFree {
+	if fs.keepFree > 0 && !HasRoom(fs.FS, fs.dir, fs.keepFree) {
 		return syscall.ENOSPC
 	}
 	return nil

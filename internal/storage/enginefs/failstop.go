@@ -1,4 +1,4 @@
-package mvcc
+package enginefs
 
 import (
 	"errors"
@@ -11,20 +11,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// failStopFS leaves the folder of a failed Engine as a crash would have.
+// failStopFS leaves the folder of a failed engine as a crash would have.
 //
 // Pebble does not survive an error from a log, a manifest or a sync of its folder:
 // it panics, or goes on to delete tables that the manifest may name. So it is told
-// of none. The Engine fails instead, and from then on nothing that recovery reads
+// of none. The engine fails instead, and from then on nothing that recovery reads
 // is written, renamed or removed. No caller is misled, since a commit checks the
-// Engine after Pebble returns.
+// engine after Pebble returns.
 //
 // A flush that fails is repeated for ever, while Open, or every commit, waits for it.
-// So that fails the Engine too, and the next try writes its tables to memory.
+// So that fails the engine too, and the next try writes its tables to memory.
 type failStopFS struct {
 	vfs.FS
-	e *Engine
-	// limbo holds the tables that were flushed after the Engine failed.
+	failure *Failure
+	backoff *Backoff
+	// limbo holds the tables that were flushed after the engine failed.
 	limbo *vfs.MemFS
 
 	mu sync.Mutex
@@ -33,23 +34,8 @@ type failStopFS struct {
 	unlisted map[string]bool
 }
 
-func newFailStopFS(e *Engine) *failStopFS {
-	disk := tableFS{roomFS{e.fs, e.dir, e.opts.KeepFree, &e.backoff}}
-	return &failStopFS{FS: disk, e: e, limbo: vfs.NewMem(), unlisted: map[string]bool{}}
-}
-
-// try runs op unless the Engine has failed, and fails it if op does.
-func (e *Engine) try(op func() error) {
-	if e.err() == nil {
-		_ = e.failIf(op())
-	}
-}
-
-func (e *Engine) failIf(err error) error {
-	if err != nil {
-		e.fail(err)
-	}
-	return err
+func newFailStopFS(disk vfs.FS, failure *Failure, backoff *Backoff) *failStopFS {
+	return &failStopFS{FS: disk, failure: failure, backoff: backoff, limbo: vfs.NewMem(), unlisted: map[string]bool{}}
 }
 
 // standIn returns a file that is on no disk.
@@ -63,18 +49,18 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 	switch {
 	case isTable(name) && category == forFlush:
 		return fs.createFlushed(name)
-	case isTable(name) && fs.e.err() != nil:
-		fs.e.backoff.wait()
-		return nil, fs.e.err()
+	case isTable(name) && fs.failure.Err() != nil:
+		fs.backoff.wait()
+		return nil, fs.failure.Err()
 	case isTable(name):
 		return fs.createTable(name, category)
 	case isLog(name):
 		return fs.FS.Create(name, category)
 	case isMarker(fs.PathBase(name)):
 		// Pebble syncs a new manifest, but not its name. The marker must not outlast that.
-		fs.e.try(func() error { return syncFolder(fs.FS, fs.PathDir(name)) })
+		fs.failure.Try(func() error { return syncFolder(fs.FS, fs.PathDir(name)) })
 	}
-	fs.e.try(func() error {
+	fs.failure.Try(func() error {
 		f, err = fs.FS.Create(name, category)
 		return err
 	})
@@ -105,18 +91,18 @@ func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (
 }
 
 func (fs *failStopFS) createFlushed(name string) (vfs.File, error) {
-	if fs.e.err() != nil {
+	if fs.failure.Err() != nil {
 		return fs.limbo.Create(fs.PathBase(name), forFlush)
 	}
 	f, err := fs.createTable(name, forFlush)
 	if err != nil {
-		return nil, fs.e.failIf(err)
+		return nil, fs.failure.Set(err)
 	}
-	return flushOutput{f, fs.e}, nil
+	return flushOutput{f, fs.failure}, nil
 }
 
 func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if fs.e.err() != nil {
+	if fs.failure.Err() != nil {
 		if f, err := fs.limbo.Open(fs.PathBase(name)); err == nil {
 			return f, nil
 		}
@@ -125,21 +111,21 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 	if err != nil {
 		return nil, err
 	}
-	return storedFile{f, name, fs.e}, nil
+	return storedFile{f, name, fs.failure}, nil
 }
 
-// storedFile fails the Engine if it cannot be read, so that nothing is built on a part of
+// storedFile fails the engine if it cannot be read, so that nothing is built on a part of
 // it. Pebble would repeat for ever a compaction whose table was cut short while open.
 type storedFile struct {
 	vfs.File
-	name string
-	e    *Engine
+	name    string
+	failure *Failure
 }
 
 func (f storedFile) Read(p []byte) (int, error) {
 	n, err := f.File.Read(p)
 	if !errors.Is(err, io.EOF) {
-		err = f.e.failIf(err)
+		err = f.failure.Set(err)
 	}
 	return n, err
 }
@@ -152,28 +138,28 @@ func (f storedFile) ReadAt(p []byte, offset int64) (int, error) {
 		}
 		err = fmt.Errorf("%w: %s ends before byte %d", ErrDamaged, f.name, offset+int64(len(p)))
 	}
-	return n, f.e.failIf(err)
+	return n, f.failure.Set(err)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, err
-	} else if fs.e.failIf(err) != nil {
+	} else if fs.failure.Set(err) != nil {
 		return standIn()
 	}
 	return vitalFile{dir, fs}, nil
 }
 
 func (fs *failStopFS) Rename(from, to string) error {
-	fs.e.try(func() error { return fs.FS.Rename(from, to) })
+	fs.failure.Try(func() error { return fs.FS.Rename(from, to) })
 	return nil
 }
 
 // List hides its error too: an Open that fails late leaves goroutines behind, which panic.
 func (fs *failStopFS) List(dir string) ([]string, error) {
 	names, err := fs.FS.List(dir)
-	_ = fs.e.failIf(err)
+	_ = fs.failure.Set(err)
 	return names, nil
 }
 
@@ -185,30 +171,30 @@ func (fs *failStopFS) Remove(name string) error {
 	unlisted := fs.unlisted[name]
 	delete(fs.unlisted, name)
 	fs.mu.Unlock()
-	if fs.e.err() != nil && !unlisted {
+	if fs.failure.Err() != nil && !unlisted {
 		return nil
 	}
 	return fs.FS.Remove(name)
 }
 
-// flushOutput is a table whose errors fail the Engine, as well as the flush.
+// flushOutput is a table whose errors fail the engine, as well as the flush.
 type flushOutput struct {
 	vfs.File
-	e *Engine
+	failure *Failure
 }
 
-func (f flushOutput) Sync() error     { return f.e.failIf(f.File.Sync()) }
-func (f flushOutput) SyncData() error { return f.e.failIf(f.File.SyncData()) }
-func (f flushOutput) Close() error    { return f.e.failIf(f.File.Close()) }
+func (f flushOutput) Sync() error     { return f.failure.Set(f.File.Sync()) }
+func (f flushOutput) SyncData() error { return f.failure.Set(f.File.SyncData()) }
+func (f flushOutput) Close() error    { return f.failure.Set(f.File.Close()) }
 
 func (f flushOutput) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
-	return n, f.e.failIf(err)
+	return n, f.failure.Set(err)
 }
 
 func (f flushOutput) SyncTo(length int64) (bool, error) {
 	full, err := f.File.SyncTo(length)
-	return full, f.e.failIf(err)
+	return full, f.failure.Set(err)
 }
 
 // vitalFile is a folder, a manifest, a marker that names one, or Pebble's options.
@@ -218,7 +204,7 @@ type vitalFile struct {
 }
 
 func (f vitalFile) Write(p []byte) (int, error) {
-	f.fs.e.try(func() error {
+	f.fs.failure.Try(func() error {
 		f.fs.mu.Lock()
 		clear(f.fs.unlisted)
 		f.fs.mu.Unlock()
@@ -229,6 +215,6 @@ func (f vitalFile) Write(p []byte) (int, error) {
 }
 
 func (f vitalFile) Sync() error {
-	f.fs.e.try(f.File.Sync)
+	f.fs.failure.Try(f.File.Sync)
 	return nil
 }

@@ -1,4 +1,4 @@
-package mvcc
+package pointread
 
 import (
 	"bytes"
@@ -8,19 +8,24 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// shortcut looks up a key that has not changed lately straight in Pebble's tables.
+// Tables is the direct table reader. It looks up a key that has not changed lately
+// straight in Pebble's tables.
 //
 // Pebble's iterator searches every memtable and opens a table on every level, which
-// is most of the cost of a key that is not cached. The shortcut keeps the tables
+// is most of the cost of a key that is not cached. This keeps the tables
 // open, and reads only those whose filters have the key.
 //
 // It knows the tables as they were at the last refresh, when they held every change
 // up to a position in Pebble's sequence. Whoever changes what a key reads as notes
 // a later position for it, before any reader may depend on that. For such a key,
 // and on anything but a plain version found once, it declines, and Pebble is asked.
-type shortcut struct {
+type Tables struct {
+	config TablesConfig
 	// flushed is the position up to which the memtables have been flushed.
 	flushed atomic.Int64
 	changed *changed
@@ -33,6 +38,20 @@ type shortcut struct {
 	// due counts the refreshes that must list the tables again.
 	due  atomic.Int32
 	open map[uint64]*tableFile
+}
+
+// TablesConfig says where the tables are, and how they are written.
+type TablesConfig struct {
+	FS  vfs.FS
+	Dir string
+	// Options are Pebble's. Its comparer must split a key before the timestamp, which
+	// has a fixed length and sorts newest first.
+	Options *pebble.Options
+	// TimestampOf returns a stored key's timestamp, which is positive.
+	TimestampOf func(stored []byte) int64
+	// OpenBytes is the most that open tables may take out of Pebble's cache, and
+	// ChangedBytes is the size of the record of changed keys.
+	OpenBytes, ChangedBytes int64
 }
 
 // listing is the tables at one moment.
@@ -55,17 +74,40 @@ type table struct {
 	partial     bool   // if so, what the file has from last on may be gone
 }
 
-func newShortcut(size int64) *shortcut {
-	s := &shortcut{changed: newChanged(size)}
-	s.tablesChanged()
+// NewTables returns a reader that declines everything until Refresh.
+func NewTables(config TablesConfig) *Tables {
+	s := &Tables{config: config, changed: newChanged(config.ChangedBytes)}
+	s.Reshaped()
 	return s
 }
 
-// tablesChanged may be called just before they do, so the first refresh may be too early.
-func (s *shortcut) tablesChanged() { s.due.Store(2) }
+// Reshaped tells that the set of tables changes. It may be called just before it does, so
+// the first refresh may be too early.
+func (s *Tables) Reshaped() { s.due.Store(2) }
 
-// seekTables is seek for a version that is in no buffer, unless it declines.
-func (f *finder) seekTables(s *shortcut, hash uint64, key []byte) (ts int64, ok bool) {
+// Flushed tells that the tables hold every change up to a position. One goroutine calls it at a time.
+func (s *Tables) Flushed(position int64) { s.flushed.Store(max(s.flushed.Load(), position)) }
+
+// KeysChanged tells of changes to some keys, no later than a position.
+func (s *Tables) KeysChanged(position int64, hashes ...uint64) {
+	s.changed.noteKeys(position, hashes...)
+}
+
+// SpanChanged tells of a change to a whole span, no later than a position.
+func (s *Tables) SpanChanged(span keys.Span, position int64) { s.changed.noteSpan(span, position) }
+
+// Close closes the tables.
+func (s *Tables) Close() { s.replace(listing{}, nil) }
+
+// Lookup holds the buffers of a search for one entry.
+type Lookup struct {
+	// Target is the stored key to begin at, and Found the value of the entry that was found.
+	Target, Found []byte
+}
+
+// Seek finds the first entry at or after the target that differs from it only in its
+// timestamp, and returns that, or 0. The key and its hash are the user's. It may decline.
+func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 	if !s.mu.TryRLock() {
 		return 0, false
 	}
@@ -74,7 +116,7 @@ func (f *finder) seekTables(s *shortcut, hash uint64, key []byte) (ts int64, ok 
 	if !l.listed || s.changed.since(l.through, hash, key) {
 		return 0, false
 	}
-	prefix := f.target[:len(f.target)-timestampSize]
+	prefix := f.Target[:s.config.Options.Comparer.Split(f.Target)]
 	after := sort.Search(len(l.stretches), func(i int) bool { return bytes.Compare(l.stretches[i].start, prefix) > 0 })
 	if after == 0 {
 		return 0, true
@@ -88,7 +130,7 @@ func (f *finder) seekTables(s *shortcut, hash uint64, key []byte) (ts int64, ok 
 		if t.tableFile == nil {
 			return 0, false
 		}
-		if found, isPlain, err := t.seek(f, ts); err != nil {
+		if found, isPlain, err := t.seek(f, prefix, ts); err != nil {
 			return 0, false
 		} else if found > 0 && found >= ts {
 			ts, plain = found, isPlain && found > ts
@@ -97,9 +139,8 @@ func (f *finder) seekTables(s *shortcut, hash uint64, key []byte) (ts int64, ok 
 	return ts, plain
 }
 
-// refreshShortcut lists the tables again, if they have changed.
-func (e *Engine) refreshShortcut() {
-	s := e.shortcut
+// Refresh lists the tables again, if they have changed.
+func (s *Tables) Refresh(db *pebble.DB) {
 	s.refreshMu.Lock()
 	defer s.refreshMu.Unlock()
 	if s.due.Load() == 0 {
@@ -107,25 +148,25 @@ func (e *Engine) refreshShortcut() {
 	}
 	s.due.Add(-1)
 	through := s.flushed.Load()
-	levels, err := e.db.SSTables()
+	levels, err := db.SSTables()
 	if err != nil {
 		return // the last listing is still good
 	}
 	infos := slices.Concat(levels...)
-	slices.SortFunc(infos, func(a, b pebble.SSTableInfo) int { return bytes.Compare(startOf(a), startOf(b)) })
+	slices.SortFunc(infos, func(a, b pebble.SSTableInfo) int { return bytes.Compare(s.startOf(a), s.startOf(b)) })
 
-	next, open, room := listing{through: through, listed: true}, map[uint64]*tableFile{}, e.opts.shortcutBytes()
+	next, open, room := listing{through: through, listed: true}, map[uint64]*tableFile{}, s.config.OpenBytes
 	var overlapping []*table
 	for _, info := range infos {
 		number := uint64(info.BackingSSTNum)
 		file, seen := open[number]
 		if !seen && room > 0 {
 			if file, seen = s.open[number]; !seen {
-				file = e.openTable(info)
+				file = openTable(&s.config, info)
 			}
 			open[number], room = file, room-file.memory()
 		}
-		start := startOf(info)
+		start := s.startOf(info)
 		overlapping = slices.DeleteFunc(overlapping, func(t *table) bool { return bytes.Compare(t.last, start) < 0 })
 		overlapping = append(overlapping, &table{file, info.Smallest.UserKey, info.Largest.UserKey, info.Virtual})
 		next.stretches = append(next.stretches, stretch{start, slices.Clone(overlapping)})
@@ -134,12 +175,12 @@ func (e *Engine) refreshShortcut() {
 }
 
 // startOf returns a table's first key without its timestamp.
-func startOf(info pebble.SSTableInfo) []byte {
-	return info.Smallest.UserKey[:prefixLen(info.Smallest.UserKey)]
+func (s *Tables) startOf(info pebble.SSTableInfo) []byte {
+	return info.Smallest.UserKey[:s.config.Options.Comparer.Split(info.Smallest.UserKey)]
 }
 
 // replace puts a listing in use, and closes the files that it does not need.
-func (s *shortcut) replace(next listing, open map[uint64]*tableFile) {
+func (s *Tables) replace(next listing, open map[uint64]*tableFile) {
 	s.mu.Lock()
 	s.listing = next
 	s.mu.Unlock()

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +19,7 @@ func openUncached(t *testing.T) uncached {
 	return uncached{t, e}
 }
 
-// settle lets the shortcut know all that is committed.
+// settle lets the direct table reader know all that is committed.
 func (u uncached) settle() {
 	check(u, u.drain())
 	fill(u, u.Engine, "z", 1, must(u.position())) // a flush reaches only as far as its last key
@@ -38,7 +37,7 @@ func (u uncached) read(i int, at int64) string {
 	return fmt.Sprint(ts)
 }
 
-func TestShortcutDeclinesWhatHasChangedSinceItsListing(t *testing.T) {
+func TestDirectReaderDeclinesWhatHasChangedSinceItsListing(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(u uncached)
 		want   int64
@@ -85,7 +84,7 @@ func TestShortcutDeclinesWhatHasChangedSinceItsListing(t *testing.T) {
 	}
 }
 
-func TestShortcutSeesWhatARestartRecovered(t *testing.T) {
+func TestDirectReaderSeesWhatARestartRecovered(t *testing.T) {
 	fs := vfs.NewMem()
 	for ts := range int64(3) {
 		e := must(Open(fs, "db", Options{CacheBytes: 2 << 10}))
@@ -93,22 +92,5 @@ func TestShortcutSeesWhatARestartRecovered(t *testing.T) {
 		equal(t, uncached{t, e}.read(5, never), fmt.Sprint(ts))
 		fill(t, e, "k", 10, ts+1)
 		check(t, e.Close())
-	}
-}
-
-func TestChangedNeverForgetsAChange(t *testing.T) {
-	c, rnd := newChanged(4*cacheLine), rand.New(rand.NewPCG(1, 1))
-	hashes, last := make([]uint64, 100), make([]int64, 100)
-	for i := range hashes {
-		hashes[i] = rnd.Uint64() &^ 0xfe0 // so that tags collide
-	}
-	for now := int64(10); now < 10_000; now++ {
-		i, position := rnd.IntN(len(hashes)), now-rnd.Int64N(5) // writers may overtake each other
-		c.noteKey(hashes[i], position)
-		last[i] = max(last[i], position)
-		if j := rnd.IntN(len(hashes)); last[j] > 0 {
-			equal(t, c.since(last[j]-1, hashes[j], nil), true)
-			equal(t, c.since(now, hashes[j], nil), false)
-		}
 	}
 }

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package mvcc
+package pointread
 
 // makeTable allocates a table that is valid as long as its owner is reachable.
 func makeTable[T, Owner any](_ *Owner, n int) []T { return make([]T, n) }

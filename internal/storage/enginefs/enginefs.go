@@ -1,0 +1,93 @@
+// Package enginefs is the file system that Pebble is given. It makes Pebble safe on
+// a disk that fails or fills, and cheaper on one that works. From the top down:
+//
+//   - FS puts off deleting files until the engine is known to be whole.
+//   - logFS writes over one old write-ahead log, and keeps no others.
+//   - failStopFS leaves the folder as a crash would have, from the first error on.
+//   - bufferedFS moves tables in large pieces.
+//   - roomFS keeps compactions from taking the last of the disk.
+package enginefs
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged means that the files do not hold what was written to them.
+var ErrDamaged = errors.New("the engine is damaged")
+
+// FS is the file system of one run of one engine.
+type FS struct {
+	vfs.FS
+	// Backoff holds compactions back after one has failed.
+	Backoff Backoff
+	dir     string
+	logs    *logFS
+
+	// A table that a damaged manifest no longer names may be the last copy of some key.
+	// So until AllowDeleting, files are only listed as doomed.
+	mu       sync.Mutex
+	deleting bool
+	doomed   []string
+}
+
+// New wraps a disk for the engine in dir. Compactions leave keepFree bytes of it free.
+func New(disk vfs.FS, dir string, keepFree int64, failure *Failure) *FS {
+	fs := &FS{dir: dir}
+	buffered := bufferedFS{roomFS{disk, dir, keepFree, &fs.Backoff}}
+	fs.logs = &logFS{FS: newFailStopFS(buffered, failure, &fs.Backoff), failure: failure}
+	fs.FS = fs.logs
+	return fs
+}
+
+func (fs *FS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *FS) Remove(name string) error {
+	fs.mu.Lock()
+	deleting := fs.deleting
+	if !deleting {
+		fs.doomed = append(fs.doomed, name)
+	}
+	fs.mu.Unlock()
+	if !deleting {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+// AllowDeleting removes the files that Pebble has asked to so far, and later ones at once.
+func (fs *FS) AllowDeleting() {
+	fs.mu.Lock()
+	fs.deleting = true
+	fs.mu.Unlock()
+	for _, name := range fs.doomed {
+		_ = fs.FS.Remove(name) // the next run tries again
+	}
+}
+
+// DropSpareLog deletes the old log that is kept to be written over, and reports whether
+// any has been since the last call.
+func (fs *FS) DropSpareLog() (reused bool) { return fs.logs.dropSpare(fs.dir) }
+
+// SyncRecoverable syncs the logs and manifests that a killed process may have left in
+// the page cache. Pebble builds on what it reads there, so a power cut that took it
+// away later would look like damage.
+func SyncRecoverable(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if err == nil && (isLog(name) || strings.HasPrefix(name, "MANIFEST-")) {
+			var f vfs.File
+			if f, err = disk.Open(disk.PathJoin(dir, name)); err == nil {
+				err = errors.Join(f.Sync(), f.Close())
+			}
+		}
+	}
+	return err
+}

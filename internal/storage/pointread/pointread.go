@@ -1,0 +1,90 @@
+// Package pointread has what spares a read of one key from Pebble's iterator, which
+// searches every memtable and every level. The engine asks these in turn:
+//
+//   - Cache has the latest versions of the keys in use.
+//   - KeyFilter knows that a key does not exist.
+//   - Tables, the direct table reader, finds a key that has not changed lately.
+//
+// Each may answer that it does not know. None sees the engine's writes by itself: each
+// says what a writer must tell it, and when.
+package pointread
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"sort"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+var seed = maphash.MakeSeed()
+
+// Hash returns the hash by which this package knows a key.
+func Hash(key []byte) uint64 { return maphash.Bytes(seed, key) }
+
+// maxMarks bounds a spanMarks.
+const maxMarks = 1024
+
+// spanMarks gives each key the highest of the numbers with which spans around it were
+// marked, or 0. It is immutable, and in order: each mark lasts until the next.
+type spanMarks []spanMark
+
+type spanMark struct {
+	start  []byte
+	number int64
+}
+
+func (m spanMarks) after(key []byte) int {
+	return sort.Search(len(m), func(i int) bool { return bytes.Compare(m[i].start, key) > 0 })
+}
+
+func (m spanMarks) at(key []byte) int64 {
+	if i := m.after(key); i > 0 {
+		return m[i-1].number
+	}
+	return 0
+}
+
+func (m spanMarks) with(span keys.Span, number int64) spanMarks {
+	if span.Empty() {
+		return m
+	}
+	next := slices.Clone(m)
+	cut := func(key []byte) int {
+		i := next.after(key)
+		if i > 0 && bytes.Equal(next[i-1].start, key) {
+			return i - 1
+		}
+		next = slices.Insert(next, i, spanMark{bytes.Clone(key), next.at(key)})
+		return i
+	}
+	from := cut(span.Start)
+	to := len(next)
+	if len(span.End) > 0 {
+		to = cut(span.End)
+	}
+	for i := from; i < to; i++ {
+		next[i].number = max(next[i].number, number)
+	}
+	return next.joined()
+}
+
+// above forgets the numbers up to a limit.
+func (m spanMarks) above(limit int64) spanMarks {
+	next := slices.Clone(m)
+	for i := range next {
+		if next[i].number <= limit {
+			next[i].number = 0
+		}
+	}
+	return next.joined()
+}
+
+func (m spanMarks) joined() spanMarks {
+	m = slices.CompactFunc(m, func(a, b spanMark) bool { return a.number == b.number })
+	if len(m) > 0 && m[0].number == 0 {
+		return m[1:]
+	}
+	return m
+}
