@@ -66,16 +66,7 @@ func (s *Store) Affiliate(a Affiliation) error {
 		return fmt.Errorf("%w: it belongs to %s, not %s", ErrForeign, identity.Cluster, a.Cluster)
 	}
 	identity.Cluster, identity.History = a.Cluster, a.History
-	record, err := identity.MarshalVT()
-	if err != nil {
-		return err
-	}
-	b := s.env.Engine.NewBatch()
-	b.SetMeta(identityKey, record)
-	if err := b.Commit(); err != nil {
-		return err
-	}
-	return s.env.Engine.Sync()
+	return s.saveIdentity(identity)
 }
 
 // Boot is a random ID for this opening of the store.

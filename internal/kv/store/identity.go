@@ -52,16 +52,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	}
 	s.env.Store, s.env.Incarnation = identity.Store, identity.Incarnation
 
-	record, err := identity.MarshalVT()
-	if err != nil {
-		return err
-	}
-	b := s.env.Engine.NewBatch()
-	b.SetMeta(identityKey, record)
-	if err := b.Commit(); err != nil {
-		return err
-	}
-	if err := s.env.Engine.Sync(); err != nil {
+	if err := s.saveIdentity(identity); err != nil {
 		return err
 	}
 	s.testify(s.env.Log.Sequence())
@@ -73,4 +64,18 @@ func (s *Store) testify(sequence uint64) {
 	if s.syncCounter != nil {
 		s.syncCounter.Store(s.env.Incarnation, sequence)
 	}
+}
+
+// saveIdentity syncs the engine.
+func (s *Store) saveIdentity(identity *wire.Identity) error {
+	record, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	b := s.env.Engine.NewBatch()
+	b.SetMeta(identityKey, record)
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return s.env.Engine.Sync()
 }
