@@ -3,6 +3,9 @@
 Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
 of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md).
 
+Older entries use older words and file names, such as witness, life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
+today's for each.
+
 With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [returning-disks](returning-disks.md) and
 [tail-latency](tail-latency.md).
 
@@ -63,6 +66,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 
 | | the question |
 | --- | --- |
+| [structure](structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
 | [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
 | [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |

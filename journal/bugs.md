@@ -223,7 +223,7 @@ three would have started again empty. The node now exits instead, and leaves its
 
 That copy might have been the last of some key. Each now gets a name of its own, and only an operator deletes it.
 
-### A run without the witness left its counter behind (`TestRunWithoutItsWitnessLeavesNoCounter`)
+### A run without the witness left its counter behind (`TestRunWithoutItsSyncCounterLeavesNoCounter`)
 
 The disk went on and the counter did not, so a copy from just before that run would have been trusted. The data folder now notes
 where its counter is. A run that cannot raise it deletes it first, and does not start if that fails.

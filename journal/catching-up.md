@@ -18,7 +18,7 @@ and all of a worker's ranges hear from the returned store at once.
 4. **An allowance for each round.** Raft asks the log for entries, and takes "compacted" to mean that it can send nothing now, since it
    is never given a snapshot either. So the log says that once the round has read 96 entries, and the leader queues for a later round.
 
-Seam does the fourth (`replica/replay.go`, `3200aa7`). Rounds follow each other without a pause while any leader is queued, so the
+Seam does the fourth (`raftgroup/replay.go`, `3200aa7`). Rounds follow each other without a pause while any leader is queued, so the
 catching up is no slower than the worker can read.
 
 ## The returned node

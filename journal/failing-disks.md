@@ -17,7 +17,7 @@ the directory. So etcd clients of that node are still served, from other nodes' 
 record a table after that sync has failed. The first fix hid the failure from the logs' handle alone, and knew that handle by
 the order in which Pebble opens them. A separate folder for the logs would have named it, but not the manifest's, which is in
 the tables' folder. Now no handle is told apart: every failure is hidden and fails the engine, which from then on writes no
-manifest and removes nothing that one may name. The folder is left as by a crash at that moment (`mvcc/failstop.go`).
+manifest and removes nothing that one may name. The folder is left as by a crash at that moment (`enginefs/failstop.go`).
 
 **Found on a real 300 MiB disk.** The test with a pretended disk passed. On a tmpfs, a node with default settings had
 12 MB left within seconds of its first traffic, and never recovered. Pebble preallocates 1.1 times the memtable's size

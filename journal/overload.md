@@ -109,7 +109,7 @@ everything below, and a peak could vary threefold from run to run. There were tw
 All 8 were of a leader whose store was healthy and which left a probe unanswered for 1 s. In the same run a link was dropped,
 with all that was queued on it, because a receipt was 800 ms late. With 40 loops there were 21 such failovers, and 52 for silence.
 
-Each of those timeouts is now stretched by one figure, the peer's *slack* (`peers/patience.go`): eight times the worst recent
+Each of those timeouts is now stretched by one figure, the peer's *slack* (`peers/slack.go`): eight times the worst recent
 delay beyond 75 ms, and 3 s at most. The delay is the largest of this store's own, the one that the peer reports, and the
 lateness of echoes that did arrive. A death or a partition produces none of these. No overload run since has had a failover.
 

@@ -14,7 +14,7 @@ import (
 //	LEAVE_JOINT     A is a learner
 //	REMOVE_LEARNER  A is no member
 //
-// Even one voter is added or removed through a joint configuration. Otherwise a replica
+// Even one voter is added or removed through a joint configuration (R20). Otherwise a replica
 // could be two configurations behind, and take a restored disk for part of a wide quorum (R19).
 
 // Allows reports whether a change of members would take effect.

@@ -16,6 +16,17 @@ import (
 
 const module = "github.com/seamkv/seam/"
 
+// layers are the top folders, less any "internal/". Each may import only itself and those
+// before it, so nothing in the product imports testing.
+var layers = strings.Fields(`base api clientlogic storage kv net client ops ledger node cli cmd/seam
+	testing cmd deploy scripts bench`)
+
+// upward lists the imports that go against the layers. Package inquiry is pure, and in the core.
+var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
+
+// raftUsers may import the Raft library. Only raftgroup runs it: the others carry and store its messages.
+var raftUsers = strings.Fields(`raftgroup wire raftlog`)
+
 // core is what the simulator runs. Each package may import only those before it.
 var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers enginefs pointread mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
 
@@ -67,15 +78,58 @@ func sources(t *testing.T) (files []file) {
 	return files
 }
 
-func TestDependenciesGoOneWay(t *testing.T) {
+// imports yields the path of each package that a file imports.
+func (f file) imports(yield func(*ast.ImportSpec, string) bool) {
+	for _, spec := range f.Imports {
+		if imported, _ := strconv.Unquote(spec.Path.Value); !yield(spec, imported) {
+			return
+		}
+	}
+}
+
+// layerOf returns the position of a folder's layer, or -1.
+func layerOf(folder string) int {
+	folder = strings.TrimPrefix(folder, "internal/") + "/"
+	return slices.IndexFunc(layers, func(layer string) bool { return strings.HasPrefix(folder, layer+"/") })
+}
+
+func TestLayersDependOneWay(t *testing.T) {
+	for _, f := range sources(t) {
+		folder := path.Dir(f.path)
+		if layerOf(folder) < 0 {
+			t.Errorf("%s is in no layer", f.path)
+			continue
+		}
+		for spec, imported := range f.imports {
+			imported, ours := strings.CutPrefix(imported, module)
+			if ours && layerOf(imported) > layerOf(folder) && upward[folder] != imported {
+				t.Errorf("%v: %s is in a higher layer", f.place(spec), imported)
+			}
+		}
+	}
+}
+
+func TestRaftLibraryIsConfined(t *testing.T) {
+	for _, f := range sources(t) {
+		if slices.Contains(raftUsers, f.pkg) || strings.HasPrefix(f.path, "internal/testing/") {
+			continue
+		}
+		for spec, imported := range f.imports {
+			if strings.HasPrefix(imported, "go.etcd.io/raft/") {
+				t.Errorf("%v: ask package raftgroup, not the Raft library", f.place(spec))
+			}
+		}
+	}
+}
+
+func TestPackagesImportOnlyWhatTheyMay(t *testing.T) {
 	for _, f := range sources(t) {
 		list, bound := outside[f.pkg]
 		allowed := strings.Fields(list)
 		if i := slices.Index(core, f.pkg); i >= 0 {
 			allowed, bound = core[:i], true
 		}
-		for _, spec := range f.Imports {
-			imported, _ := strconv.Unquote(spec.Path.Value)
+		for spec, imported := range f.imports {
 			imported, ours := strings.CutPrefix(imported, module)
 			imported = path.Base(imported)
 			if ours && (bound && !slices.Contains(allowed, imported) || imported == "cli" && f.pkg != "seam") {
