@@ -567,3 +567,9 @@ Real gossip carries both facts in one message, but `seam node remove` also tells
 
 The right half had heard from its leader, and met an entry that it could not apply, before its store applied the split. The table of Raft's phases had no way
 from halted to installing. It was found by reading that table against its callers; no seed reaches it, since the simulator makes no such entries.
+
+## A node behind slow links kept its leaders (`TestSlowLeaderLeavesABusyRange`, `TestVerySlowLeaderDoesNotWaitForItsRangeToSettle`)
+
+Five seeds of a long run made no progress with one node about a second from the others. A leadership transfer gave up after 400 ms, but on a busy range it needs a round trip
+for the follower to acknowledge the whole log. And a slow store gave up only settled ranges, while a neighbor's attempts to merge, each of which timed out, kept one unsettled.
+The timeout now grows with the leader's distance from its nearest peer, and a store that is very slow gives up any range at once.

@@ -34,9 +34,12 @@ func (ctl *Controller) TransferTo(store uint64) bool {
 		return false
 	}
 	ctl.replica.FlushWrites()
-	ctl.transfer.to, ctl.transfer.deadline = replica, ctl.clock.Now()+transferTimeout
+	// The follower must first acknowledge the whole log, which takes a round trip. A leader
+	// that is far from all its peers could otherwise never leave a busy range.
+	timeout := transferTimeout + 2*ctl.env.Peers.Remoteness()
+	ctl.transfer.to, ctl.transfer.deadline = replica, ctl.clock.Now()+timeout
 	ctl.group.TransferLeadership(replica)
-	ctl.ReconcileIn(transferTimeout)
+	ctl.ReconcileIn(timeout)
 	return true
 }
 

@@ -23,6 +23,9 @@ const (
 	// A store is slow if its Delay is slowFactor times the median, and slowFloor.
 	slowFactor = 4
 	slowFloor  = 20 * time.Millisecond
+	// A slow store whose Delay reaches tooSlowToLead does not wait for its ranges to settle.
+	// Their moves and merges may never end under it.
+	tooSlowToLead = 100 * time.Millisecond
 )
 
 // slowAbove compares the stores with each other, so that a cluster which is slow
@@ -76,6 +79,8 @@ func (p *plan) unfitToLead() string {
 		return "the store is draining"
 	case p.leader.Full && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
 		return "the store is full"
+	case p.leader.Delay >= tooSlowToLead && slices.ContainsFunc(p.voters, p.muchFaster):
+		return "the store is too slow"
 	}
 	return ""
 }
@@ -84,6 +89,11 @@ func (p *plan) unfitToLead() string {
 func (p *plan) fit(s *store) bool {
 	m, _ := p.member(s)
 	return s.open() && p.ready(s) && !m.Lagging && s.Delay <= p.c.slowAbove*3/4
+}
+
+// muchFaster reports whether the leader's store is slow, and s, a voter, would do much better.
+func (p *plan) muchFaster(s *store) bool {
+	return p.c.slow(p.leader) && p.fit(s) && s.Delay < p.leader.Delay/2
 }
 
 // transferLeadership transfers leadership to any voter that is ready for it.
@@ -113,7 +123,7 @@ func (p *plan) balanceLeaders() Step {
 		if !p.fit(to) {
 			continue
 		}
-		if p.c.slow(from) && to.Delay < from.Delay/2 && p.chance(slowChance*p.urgency()) {
+		if p.muchFaster(to) && p.chance(slowChance*p.urgency()) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "the store is slow"}
 		}
 		if gap, ok := p.relieves(to.Load); ok && p.chance(loadGain*gap/from.Load) {

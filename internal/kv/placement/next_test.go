@@ -63,6 +63,29 @@ func converge(c *Cluster, r *Range, rnd *rand.Rand) (steps []string, err error) 
 	return steps, fmt.Errorf("there is no end to it")
 }
 
+func TestVerySlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name, members string
+		delays        [3]time.Duration
+		want          string
+	}{
+		{"very slow", "1 2 3<", [3]time.Duration{150 * ms, ms, ms}, "T2!"},
+		{"a little slow", "1 2 3", [3]time.Duration{50 * ms, ms, ms}, ""},
+		{"as slow as the others", "1 2 3", [3]time.Duration{150 * ms, 60 * ms, 60 * ms}, ""},
+		{"nobody is ready", "1 2< 3?", [3]time.Duration{150 * ms, ms, ms}, ""},
+	} {
+		stores, r := parseStores("a1 a2 a3"), parseRange(c.members)
+		for i := range stores {
+			stores[i].Replicas, stores[i].Delay = 1, c.delays[i]
+		}
+		steps, err := converge(NewCluster(stores), &r, rand.New(rand.NewPCG(1, 1)))
+		if got := strings.Join(steps, " "); err != nil || got != c.want {
+			t.Errorf("%s: got %q, want %q: %v", c.name, got, c.want, err)
+		}
+	}
+}
+
 func TestNext(t *testing.T) {
 	for _, c := range []struct {
 		name, stores, members string

@@ -183,7 +183,9 @@ func (n *Node) Retire() {
 	n.Crash(Kill)
 	n.c.Logf("%s: declared gone", n.Name)
 	n.retired = true
-	n.c.declareGone(n.identity)
+	if n.identity != nil { // or it has refused its folder, and never ran a store
+		n.c.declareGone(n.identity)
+	}
 }
 
 // Staged returns what is in the staging folder, as counted on the disk.
