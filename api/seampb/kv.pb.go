@@ -1898,7 +1898,10 @@ type ReplicaInfo struct {
 	// The replica's data was found to differ from the others'.
 	Diverged bool `protobuf:"varint,34,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The range's replicas hold different data, and nothing shows which is right.
-	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The last entry of the replica's own log, committed or not.
+	LastTerm      uint64 `protobuf:"varint,61,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,62,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2050,6 +2053,20 @@ func (x *ReplicaInfo) GetDisputed() bool {
 		return x.Disputed
 	}
 	return false
+}
+
+func (x *ReplicaInfo) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 type RoutesRequest struct {
@@ -2430,7 +2447,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xee\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xaa\x04\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2451,7 +2468,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06halted\x182 \x01(\tR\x06halted\x12\x12\n" +
 	"\x04full\x18! \x01(\bR\x04full\x12\x1a\n" +
 	"\bdiverged\x18\" \x01(\bR\bdiverged\x12\x1a\n" +
-	"\bdisputed\x18< \x01(\bR\bdisputed\"M\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\x12\x1b\n" +
+	"\tlast_term\x18= \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18> \x01(\x04R\tlastIndex\"M\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

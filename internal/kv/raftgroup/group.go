@@ -95,6 +95,8 @@ type Group struct {
 
 	// committed is the commit index. It is stored before any message reveals it.
 	committed atomic.Uint64
+	// lastTerm and lastIndex are where the log ends, for operators' commands.
+	lastTerm, lastIndex atomic.Uint64
 	// promised is the term. It is stored before any vote is sent.
 	promised  atomic.Uint64
 	awaited   atomic.Pointer[[]uint64]
@@ -151,6 +153,15 @@ func (g *Group) Term() uint64 { return g.meta.Term }
 
 // Committed is the commit index. It may be called from anywhere.
 func (g *Group) Committed() uint64 { return g.committed.Load() }
+
+// LogEnd may be called from anywhere. It is exact only while the log stands still.
+func (g *Group) LogEnd() (term, index uint64) { return g.lastTerm.Load(), g.lastIndex.Load() }
+
+func (g *Group) setLogEnd(term, index uint64) {
+	if g.lastIndex.Store(index); g.lastTerm.Load() != term {
+		g.lastTerm.Store(term)
+	}
+}
 
 // ConfirmsTerm answers a leader's ReadIndex (R2): it reports whether the replica has so far
 // voted in no term after the given one. It may be called from anywhere.

@@ -58,6 +58,8 @@ func (g *Group) alignLog() {
 	}
 	g.meta.Commit = max(g.meta.Commit, g.applied.Index)
 	g.committed.Store(g.meta.Commit)
+	last := g.lastEntry()
+	g.setLogEnd(last.Term, last.Index)
 	g.raiseTerm(g.applied.Term)
 	g.saveMeta()
 }
@@ -113,7 +115,8 @@ func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It
 // reports whether that may have changed whose words count.
 func (g *Group) noteAppended(entries []*raftpb.Entry) (recounted bool) {
-	first := entries[0].GetIndex()
+	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	g.setLogEnd(last.GetTerm(), last.GetIndex())
 	isRecord := func(c loggedChange) bool { return c.index >= first && c.Record != nil }
 	replaced := slices.ContainsFunc(g.changes, isRecord)
 	g.changes = slices.DeleteFunc(g.changes, func(c loggedChange) bool { return c.index >= first })

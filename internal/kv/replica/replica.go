@@ -181,6 +181,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
 		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted,
 	}
+	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)
 	}

@@ -57,6 +57,8 @@ type Recovery struct {
 type survivor struct {
 	store uint64
 	*seampb.ReplicaInfo
+	// standing is the generation that it is ranked by.
+	standing uint64
 }
 
 // PlanRecovery needs an answer from every store that is neither lost nor gone, since any
@@ -76,6 +78,9 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 	r := &Recovery{canvass: c, bearsOut: c.corroborators(), newest: keys.NewMap[*seampb.Descriptor]()}
 	best := r.rank()
 	for _, span := range r.lostSpans() {
+		if err := r.asked(span); err != nil {
+			return nil, err
+		}
 		for p := range best.Overlapping(span) {
 			loss := Loss{Span: p.Intersect(span), Store: spare}
 			if s := p.Value; s != nil {
@@ -90,6 +95,19 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 	return r, nil
 }
 
+// asked refuses a span with a member that nobody was sent to. The list of nodes is only one
+// node's, which may have been away while that member joined.
+func (r *Recovery) asked(span keys.Span) error {
+	for p := range r.newest.Overlapping(span) {
+		for _, m := range p.Value.GetMembers() {
+			if !slices.ContainsFunc(r.canvass.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == m.Store }) {
+				return fmt.Errorf("range %d has a replica on store %d, which the endpoint has not heard of: try again, or use another", p.Value.Id, m.Store)
+			}
+		}
+	}
+	return nil
+}
+
 // rank finds each key's newest descriptor, and returns its best replica.
 func (r *Recovery) rank() *keys.Map[*survivor] {
 	var all []*survivor
@@ -100,7 +118,7 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 	for _, n := range r.canvass.Nodes {
 		for _, info := range r.canvass.Answers[n.Store].GetReplicas() {
 			if d := info.Route.GetRange(); len(d.GetMembers()) > 0 {
-				all, known = append(all, &survivor{n.Store, info}), append(known, d)
+				all, known = append(all, &survivor{n.Store, info, d.Generation}), append(known, d)
 			}
 		}
 	}
@@ -111,6 +129,14 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 			r.rangeID = max(r.rangeID, d.Id)
 		}
 	}
+	// A replica applies a change only once it hears that it is committed, so one that is a
+	// change of members behind may yet have the longer log.
+	for _, s := range all {
+		d := s.Route.Range
+		if next := r.newest.At(d.Start); next.Id == d.Id && next.Generation == d.Generation+1 && bytes.Equal(next.End, d.End) {
+			s.standing++
+		}
+	}
 	slices.SortFunc(all, func(a, b *survivor) int { return slices.Compare(a.merit(), b.merit()) })
 	best := keys.NewMap[*survivor]()
 	for _, s := range all {
@@ -119,8 +145,8 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 	return best
 }
 
-// merit orders replicas that overlap. Those of one generation are of one range, in which a
-// voter's log may hold acknowledged writes that no learner has. The older member wins a tie.
+// merit orders replicas that overlap. Those of one generation are of one range, and are
+// ranked by their logs as in an election. A voter wins a tie, and then the older member.
 func (s *survivor) merit() []uint64 {
 	d, sound, votes := s.Route.Range, uint64(1), uint64(0)
 	if s.Diverged {
@@ -130,7 +156,7 @@ func (s *survivor) merit() []uint64 {
 	if m != nil && !m.Learner {
 		votes = 1
 	}
-	return []uint64{sound, d.Generation, s.Applied, votes, d.NextReplica - m.GetReplica(), s.store}
+	return []uint64{sound, s.standing, s.LastTerm, s.LastIndex, votes, d.NextReplica - m.GetReplica(), s.store}
 }
 
 func (r *Recovery) lostSpans() (spans []keys.Span) {
