@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -142,16 +141,26 @@ func (ctl *Controller) holdsBack(step placement.Step) bool {
 	return true
 }
 
-// yieldsToOperator ends a dispute once a member's store has been taken away.
+// yieldsToOperator ends a dispute once a member's store has been taken away. One that is
+// leaving may hold the only right replica, so it counts as diverged, and keeps a copy.
 func (ctl *Controller) yieldsToOperator() bool {
-	yields := ctl.state().Disputed && slices.ContainsFunc(ctl.desc().Members, func(m *seampb.Member) bool {
-		s, _ := ctl.env.Cluster().Store(m.Store)
-		return s.Status == placement.Gone || s.Leaving
-	})
-	if yields {
-		ctl.propose(&wire.Change{Generation: ctl.desc().Generation, Dispute: wire.Change_CLOSE})
+	if !ctl.state().Disputed {
+		return false
 	}
-	return yields
+	for _, m := range ctl.desc().Members {
+		change := &wire.Change{Generation: ctl.desc().Generation}
+		switch s, _ := ctl.env.Cluster().Store(m.Store); {
+		case s.Status == placement.Gone:
+			change.Dispute = wire.Change_CLOSE
+		case s.Leaving:
+			change.Diverged = m.Replica
+		default:
+			continue
+		}
+		ctl.propose(change)
+		return true
+	}
+	return false
 }
 
 func (ctl *Controller) takeKept(replica uint64) {

@@ -51,7 +51,7 @@ func (f Folder) Kept() (kept []Kept, err error) {
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if path := f.FS.PathJoin(dir, name); strings.HasSuffix(name, store.DivergedSuffix) {
-			kept = append(kept, Kept{Path: path, Span: f.spanOf(path)})
+			kept = append(kept, Kept{Path: path, Span: f.sourceOf(path).Span()})
 		}
 	}
 	for i := range kept {
@@ -87,25 +87,26 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
-	if !strings.HasSuffix(k.Path, store.DivergedSuffix) &&
-		(f.held(k.Path, ranges[0].Route.Range.Cluster) || f.recoveriesSeen(k.Path) < recoveries) {
+	if isCopy := strings.HasSuffix(k.Path, store.DivergedSuffix); isCopy && inquiry.Recoveries(f.sourceOf(k.Path)) < recoveries ||
+		!isCopy && (f.held(k.Path, ranges[0].Route.Range.Cluster) || f.recoveriesSeen(k.Path) < recoveries) {
 		return errHeld
 	}
 	return f.FS.RemoveAll(k.Path)
 }
 
-// spanOf returns every key if the copy's header cannot be read.
-func (f Folder) spanOf(path string) keys.Span {
+// sourceOf describes the range that a copy was made of. That holds every key, and is older
+// than any other, if the copy's header cannot be read.
+func (f Folder) sourceOf(path string) *seampb.Descriptor {
 	file, err := f.FS.Open(path)
 	if err != nil {
-		return keys.Span{}
+		return new(seampb.Descriptor)
 	}
 	defer file.Close()
 	var header store.DivergedHeader
 	if json.NewDecoder(file).Decode(&header) != nil {
-		return keys.Span{}
+		return new(seampb.Descriptor)
 	}
-	return keys.Span{Start: header.Start, End: header.End}
+	return &seampb.Descriptor{Start: header.Start, End: header.End, Generation: header.Generation}
 }
 
 // measure passes over what it cannot read, as this is a bad disk.

@@ -151,3 +151,20 @@ func TestDisownedStoreIsTheOperatorsToDelete(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
+	for generation, left := range map[string]int{"7": 1, "4294967303": 0} {
+		tiling := inquiry.NewTiling()
+		tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
+			Id: 1, Generation: 1<<32 + 9,
+			Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
+		}}}})
+		f := Folder{vfs.NewMem(), "data/store"}
+		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"generation":"`+generation+`"}`)
+		all, _ := f.Kept()
+		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
+		if all, _ = f.Kept(); len(all) != left {
+			t.Errorf("from generation %s, %v are left: %v", generation, all, err)
+		}
+	}
+}

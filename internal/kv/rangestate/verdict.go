@@ -11,7 +11,8 @@ import "github.com/seamkv/seam/internal/kv/wire"
 //
 // Otherwise the range is disputed. Any replica may be the only right one, so none sends a
 // snapshot or is moved. That lasts until they agree again, or until one of their stores is
-// gone or leaving, which is how an operator says whom to doubt.
+// gone or leaving, which is how an operator says whom to doubt. A leaving one is then named as
+// diverged, so that its data is kept.
 
 // Checkable reports whether a verdict could be given now.
 func (s State) Checkable() bool { return !s.Reshaping() && s.Diverged == 0 }

@@ -25,6 +25,8 @@ type DivergedHeader struct {
 	Start []byte `json:"start"`
 	End   []byte `json:"end"`
 	At    int64  `json:"at,string"`
+	// Generation is the range's.
+	Generation uint64 `json:"generation,string"`
 }
 
 type divergedItem struct {
@@ -50,7 +52,7 @@ func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, a
 	}
 	buffered := bufio.NewWriter(f) // which remembers its first error
 	lines := json.NewEncoder(buffered)
-	_ = lines.Encode(DivergedHeader{desc.Id, desc.Start, desc.End, at})
+	_ = lines.Encode(DivergedHeader{desc.Id, desc.Start, desc.End, at, desc.Generation})
 	err = data.Scan(at, func(item *seampb.Item) bool {
 		return lines.Encode(divergedItem{item.Key, item.Value, item.Modified}) == nil
 	})
