@@ -41,6 +41,8 @@ type Client struct {
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
+	// cluster is that of the first endpoint to describe one.
+	cluster string
 }
 
 // New returns a client that asks endpoints about the cluster. Without a TLS
@@ -159,8 +161,20 @@ func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, er
 // Status describes the cluster as one of the endpoints knows it.
 func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
-		return seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+		resp, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
+}
+
+// recognize makes an endpoint in another cluster count as silent. Its address may have been
+// reused, and that cluster's ranges would confirm that they need none of this one's stores.
+func (c *Client) recognize(cluster string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cluster = cmp.Or(c.cluster, cluster); cluster != c.cluster {
+		return status.Errorf(codes.Unavailable, "the node is in cluster %s, not %s", cluster, c.cluster)
+	}
+	return nil
 }
 
 // Inspect describes the replicas of the node at addr.
@@ -214,7 +228,8 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 
 func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
-		return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
 }
 

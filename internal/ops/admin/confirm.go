@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -101,8 +100,6 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 		hints, err := c.routes(ctx)
 		if err != nil {
 			return nil, err
-		} else if hints.Cluster != status.Cluster {
-			return nil, fmt.Errorf("the endpoints are in different clusters, %s and %s", status.Cluster, hints.Cluster)
 		}
 		canvass.Hints = hints.Routes
 	}
