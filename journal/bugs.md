@@ -573,3 +573,26 @@ from halted to installing. It was found by reading that table against its caller
 Five seeds of a long run made no progress with one node about a second from the others. A leadership transfer gave up after 400 ms, but on a busy range it needs a round trip
 for the follower to acknowledge the whole log. And a slow store gave up only settled ranges, while a neighbor's attempts to merge, each of which timed out, kept one unsettled.
 The timeout now grows with the leader's distance from its nearest peer, and a store that is very slow gives up any range at once.
+## A damaged backup declared its original gone (`TestDamagedCopyAtItsOldAddressSparesTheOriginal`)
+
+A node that set a store aside took its own address for proof that the store was its own. The original had moved, and a damaged backup was started at the old
+address. The healthy original was declared gone and set aside, which two such backups would do to a majority. The node now asks its peers whether the store has run since.
+
+## A node was retired on another cluster's word (`TestCommandsHearOnlyOneCluster`)
+
+Each question of an operator's command went to the first endpoint that answered. When the first one stopped and the second was in another cluster, that cluster's ranges confirmed
+that they had no replica on the node. `seam node remove` marked it gone and said that it could be shut down, though it was one of its ranges' last two. A command now hears one cluster only.
+
+## A passing read error set a sound store aside (`TestPassingErrorOnTheClusterFileSetsNothingAside`)
+
+One `EIO` made `CLUSTER` count as missing. Shared storage could do that to every node at once. The file is now read five times, and again once the store has opened.
+
+## A recovery chose badly (`TestSurvivorIsTheOneWithTheBestLog`, `TestRecoveryWaitsForStoresThatItsEndpointHasNotHeardOf`)
+
+Survivors were ranked by what they had applied, so a learner could win over a voter whose log held later, acknowledged writes. They are now ranked by their logs.
+And members that the endpoint had not heard of were never asked, and counted as lost, so a range with a majority could be rebuilt from its third replica. That is now refused.
+
+## The last copy of a replica was deleted (`TestCopyOutlastsARecoveryOfItsKeys`, `dispute_keeps_a_copy`)
+
+The copy of a diverged replica went as fully replicated even if its range had since been rebuilt, perhaps empty. It now names its generation, and stays.
+And removing a node, for any reason, ended its ranges' disputes and cleared its replicas, though one might be the only right one. Such a replica now keeps a copy first.

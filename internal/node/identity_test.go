@@ -157,3 +157,56 @@ func TestCommandsTellAWipedStoreFromItsSuccessor(t *testing.T) {
 		t.Errorf("a recovery that does not name the old store: %v", err)
 	}
 }
+
+func TestDamagedCopyAtItsOldAddressSparesTheOriginal(t *testing.T) {
+	t.Parallel()
+	var moved bool
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) {
+		if moved {
+			cfg.Listen = "127.0.0.1:0"
+		}
+	}})
+	original, oldAddr, backup := c.Node(0).StoreID(), c.Node(0).Addr(), t.TempDir()
+	c.Stop(0)
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	scribble(t, filepath.Join(backup, "store"))
+	moved = true
+	c.Restart(0)
+	c.WaitHealthy()
+	n, err := node.Start(node.Config{Dir: backup, Listen: oldAddr, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer n.Close()
+	c.WaitStatus("the copy to join as a new store", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(x *seampb.NodeStatus) bool { return x.Store == n.StoreID() })
+	})
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if c.Node(0).StoreID() != original {
+			t.Fatal("the original was set aside")
+		}
+	}
+}
+
+func TestCommandsHearOnlyOneCluster(t *testing.T) {
+	t.Parallel()
+	c, other := testcluster.Start(t, testcluster.Config{}), testcluster.Start(t, testcluster.Config{Nodes: 1})
+	operator := admin.New([]string{c.Node(0).Addr(), other.Node(0).Addr(), c.Node(2).Addr()}, nil)
+	defer operator.Close()
+	status, err := operator.Status(t.Context())
+	must(t, err)
+	if status.Store == other.Node(0).StoreID() {
+		t.Skip("the first endpoint was slow")
+	}
+	leaving, err := admin.Find(status, c.Node(1).Addr())
+	must(t, err)
+	_, err = c.Admin(1).Remove(t.Context(), &seampb.RemoveRequest{Store: leaving.Store})
+	must(t, err)
+	c.Kill(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_ = operator.Retire(ctx, leaving, func(uint32) {})
+	status, err = c.Admin(1).Status(t.Context(), &seampb.StatusRequest{})
+	must(t, err)
+	if now, _ := admin.Find(status, leaving.Addr); now.State == seampb.NodeStatus_GONE {
+		t.Error("a node that its ranges need was retired on another cluster's word")
+	}
+}

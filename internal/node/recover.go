@@ -53,6 +53,10 @@ func refused(err error) bool {
 // open starts an instance, on a new store if the old one cannot be trusted.
 func (n *Node) open() error {
 	in, err := n.startInstance()
+	if _, unbound := errors.AsType[*store.UnboundError](err); unbound {
+		// The store could be read, so the disk works now. It may have been away when CLUSTER was tried.
+		in, err = n.startInstance()
+	}
 	if errors.Is(err, errUnused) {
 		if err = n.discardUnused(); err == nil {
 			in, err = n.startInstance()
@@ -88,8 +92,10 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
-		return err
+	if !n.holdsOldCopy(saved) {
+		if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
+			return err
+		}
 	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
@@ -103,6 +109,14 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		synccounter.Remove(n.cfg.SyncCounterDir, old.id) // if it stays, it is only litter
 	}
 	return nil
+}
+
+// holdsOldCopy asks the peers about a store that would not open. One that has run here was
+// checked as it started.
+func (n *Node) holdsOldCopy(saved *membership.Saved) bool {
+	return n.instance.Load() == nil && saved.Identity() != nil && saved.Store() != 0 && membership.Succeeded(membership.Config{
+		Saved: saved, Endpoint: n.port.Attach(saved.Store(), n.addr), Self: membership.Self{Seeds: n.cfg.Join}, Logger: n.cfg.Logger,
+	})
 }
 
 // supervise replaces each instance that fails, until the node closes or gives up.

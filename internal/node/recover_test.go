@@ -255,3 +255,27 @@ func TestCopyFromWhenTheNodeWasAloneGivesNoOldAnswer(t *testing.T) {
 	}
 	c.WaitHealthy()
 }
+
+func TestPassingErrorOnTheClusterFileSetsNothingAside(t *testing.T) {
+	t.Parallel()
+	var away atomic.Bool // until the store is opened
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if name := filepath.Base(op.Path); name == "state" {
+			away.Store(false)
+		} else if name == "CLUSTER" && away.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.FS = disk
+		}
+	}})
+	old := c.Node(0).StoreID()
+	c.Stop(0)
+	away.Store(true)
+	if c.Restart(0); c.Node(0).StoreID() != old {
+		t.Fatal("a sound store was set aside")
+	}
+}

@@ -21,6 +21,8 @@ const (
 	recordsFile  = "PEERS"
 	fileVersion  = 1
 	keySize      = 32
+	// rereads is how often a read must fail again for a file to count as lost.
+	rereads = 4
 )
 
 var (
@@ -46,7 +48,11 @@ type Saved struct {
 func Load(disk vfs.FS, dir string) (*Saved, error) {
 	id, records := new(Identity), new(Records)
 	for i, m := range []message{id, records} {
-		err := readFile(disk, dir, []string{identityFile, recordsFile}[i], m)
+		name := []string{identityFile, recordsFile}[i]
+		err := readFile(disk, dir, name, m)
+		for try := 0; try < rereads && errors.Is(err, syscall.EIO); try++ {
+			err = readFile(disk, dir, name, m)
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !errors.Is(err, syscall.EIO) {
 			return nil, err
 		}
@@ -61,6 +67,9 @@ func Load(disk vfs.FS, dir string) (*Saved, error) {
 
 // Identity returns that of the folder's cluster, or nil.
 func (s *Saved) Identity() *Identity { return s.identity }
+
+// Store returns the one that the folder last ran, or 0.
+func (s *Saved) Store() uint64 { return s.records.Store }
 
 // Affiliation is what the folder's store must belong to.
 func (s *Saved) Affiliation() store.Affiliation {

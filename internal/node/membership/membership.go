@@ -96,8 +96,8 @@ type Membership struct {
 	neighbors                          map[place]context.CancelFunc
 }
 
-// Start looks for the cluster, or rejoins the one that the folder is in.
-func Start(cfg Config) (*Membership, error) {
+// newMembership returns one that can greet others, and does nothing by itself.
+func newMembership(cfg Config) *Membership {
 	self := place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}
 	cfg.Self.Store, cfg.Self.Addr = self.store, self.addr
 	m := &Membership{
@@ -115,6 +115,12 @@ func Start(cfg Config) (*Membership, error) {
 	}
 	m.view.Store(m.roster.view(time.Now()))
 	cfg.Endpoint.SetGate(gate{m})
+	return m
+}
+
+// Start looks for the cluster, or rejoins the one that the folder is in.
+func Start(cfg Config) (*Membership, error) {
+	m := newMembership(cfg)
 	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
 	if id := cfg.Saved.identity; id != nil {
 		err := m.checkOriginal()

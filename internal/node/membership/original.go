@@ -22,7 +22,7 @@ func (m *Membership) checkOriginal() error {
 	own := m.cfg.Saved.record(m.self.store)
 	addrs := []string{own.GetFacts().GetAddr()}
 	if own.GetTenure().GetIncarnation() != m.cfg.Self.Incarnation {
-		addrs = append(addrs, m.locateStore())
+		addrs = append(addrs, m.askOfStore(func(r *Record) bool { return r.GetFacts() != nil }).GetFacts().GetAddr())
 	} else if addrs[0] == m.self.addr {
 		return nil
 	}
@@ -32,6 +32,16 @@ func (m *Membership) checkOriginal() error {
 		}
 	}
 	return nil
+}
+
+// Succeeded reports whether a peer knows the folder's store to have run from another folder
+// since. Damage to this one then says nothing about the store, whatever its address. The
+// endpoint must be that store's, and is closed.
+func Succeeded(cfg Config) bool {
+	m := newMembership(cfg)
+	defer m.Close()
+	last := cfg.Saved.record(m.self.store).GetTenure()
+	return last != nil && m.askOfStore(func(r *Record) bool { return r.GetTenure() != nil && r.Tenure.supersedes(last) }) != nil
 }
 
 // runsAt is false for an address that leads here, where nothing answers greetings yet.
@@ -45,8 +55,8 @@ func (m *Membership) runsAt(addr string) bool {
 	return err == nil
 }
 
-// locateStore returns the store's address according to the first node that knows one, or "".
-func (m *Membership) locateStore() (found string) {
+// askOfStore returns the first peer's record of the store that is wanted, or nil.
+func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
 	peers := m.cfg.Saved.Peers()
@@ -57,8 +67,8 @@ func (m *Membership) locateStore() (found string) {
 	)
 	for _, addr := range slices.Concat(m.cfg.Self.Seeds, peers[:min(len(peers), locators)]) {
 		wg.Go(func() {
-			if _, w, _ := m.greet(ctx, addr, &Greeting{Locate: true}); w.GetYours().GetFacts() != nil {
-				first.Do(func() { found = w.Yours.Facts.Addr })
+			if _, w, _ := m.greet(ctx, addr, &Greeting{Locate: true}); wanted(w.GetYours()) {
+				first.Do(func() { found = w.Yours })
 				cancel()
 			}
 		})
