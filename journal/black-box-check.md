@@ -166,3 +166,7 @@ once it was corrected: the storm of three nodes, `elastic`, `disk-full-start`, `
 Two drills failed on starved cores, and were not run again. In `disk-one-full` the median write took 0.6 s, and 48 requests timed out. In `zone`, whose
 12 nodes shared the cores with three to five other clusters, it took 12 s, 228,313 requests failed, and ranges were called unavailable. Both need a run on a quiet machine.
 So do the limits on time: in `failover` one freeze took 5.2 s, and in `merge-pause` the longest write took 584 ms during merges and 273 ms between them.
+
+`wide`, with 27 nodes on those cores, failed as well: it was not whole within a minute, and was stopped before its history was judged. Starvation is the likely cause, but was not shown.
+`load` was stopped unfinished, and the overload drills were not run. Every other scenario and drill passed, as did a storm with the fault `damage`. The drills `twitchy`, `spread`,
+`clocks`, `clocks-all`, `one-way`, `grow`, `sleepers` and both `scattered` ran at 500 requests a second. In `scattered` the emptied ranges now take 130 s to merge, as they wait for their history to expire.
