@@ -13,7 +13,8 @@
 //
 // Consecutive "-" lines match whatever their indentation, and "in" begins another
 // substitution. A guard that only backs up another has "spare" and the reason, in
-// the place of "by".
+// the place of "by". Only a test's own process has the mutant, so one that runs the
+// seam program cannot catch it.
 package mutants
 
 import (
