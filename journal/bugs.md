@@ -23,7 +23,7 @@ the descriptor as proof that it committed. The removed voter's grave hands out t
 That was half of it. The removed voter can also hear late, help to elect a leader of the four, and then leave. Raft lets nobody
 tell a leader what is committed, so such a leader starts over as a follower.
 
-### A recovery floor that no log reached (seeds 75, 2372, 2555, 4319, `bug_floor_*`)
+### A recovery floor that no log reached (seeds 75, 2372, 2555, 4319, `bug_reboot_then_*`)
 
 **Symptom.** After an honest power loss on one store and the loss or rollback of another, a range had no leader for ever.
 

@@ -333,9 +333,9 @@ stricter for one that is said not to, since no node may acknowledge any of six w
 | --- | --- |
 | `returning_disks` lost "A votes for B, and forgets it" and "D's promotion is committed" | Right: both watched the old rule's questions, and a restored disk may now vote twice without being counted. `unrecorded_words`, `bug_third_voter_forgotten` and `survey` take their place. `R19 vote-once` and `R19 survey-newer` are caught. |
 | Its two forgotten splits stop B, where they dropped B's messages | Right: with all three up, the restart is recorded. Stricter, as a read and a write must now be refused. |
-| `forgetful_majority_…`, `bug_floor_of_a_lost_store` and `bug_merge_known_only_by_descriptor` print other lines | As strict: whatever was refused still is. The seven mutants that name them are caught. |
+| `forgetful_majority_…`, `bug_reboot_then_a_lost_store` and `bug_merge_known_only_by_descriptor` print other lines | As strict: whatever was refused still is. The seven mutants that name them are caught. |
 | `bug_all_other_voters_gone` | Stricter, in that a read must be refused. It passes without the survey, since one voter of three is no majority; `bug_stale_pair` catches that, as it did before. |
-| `bug_floor_rolled_back` no longer drops acknowledgements | Right (read): the wide quorum needs them, and the appends are dropped as before. |
+| `bug_reboot_then_a_restored_store` no longer drops acknowledgements | Right (read): the wide quorum needs them, and the appends are dropped as before. |
 | `bug_idle_range_forgets_a_follower` drops C's answers to A, not B's to C | Right, since B is no longer asked. It now passes without the guard that it was written for: the entry that records C's restart keeps the leader awake. That guard is listed as spare. |
 | `schedule1` and `schedule6` keep gossip and requests for votes from B | As strict: the transcripts are the same, and their five mutants are caught. |
 | `timestamps_across_splits_and_merges` and `bug_recent_read_ahead_of_the_clock` push the closed timestamp 490 ms ahead, not an hour | Right: the hour was [a bug](clocks.md). Their nine mutants are caught, and the second gets its hour from three wrong clocks. |

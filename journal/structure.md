@@ -73,4 +73,5 @@ Earlier entries of this journal use the words on the left. [The glossary](../doc
 | shred | paced deletion (`pacedelete`) |
 | salvage | `quarantine` |
 | lull | the cache of last writes |
+| standing | `membership.Protocol` |
 | ordeal | lasting fault |

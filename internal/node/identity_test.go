@@ -35,16 +35,9 @@ func TestStoreFromAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
-// restoredFounder grows a cluster from one node to three, stops them all, and starts the
-// first on a copy from when it was alone, with the given --join list.
-func restoredFounder(t *testing.T, join func(c *testcluster.Cluster) []string) *testcluster.Cluster {
-	var seeds atomic.Pointer[[]string]
-	seeds.Store(new([]string))
-	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(i int, cfg *node.Config) {
-		if i == 0 {
-			cfg.Join = *seeds.Load()
-		}
-	}})
+// growPastABackup returns a copy of a lone node's folder in which k is "old". The cluster
+// then has three nodes, and k is "new".
+func growPastABackup(t *testing.T, c *testcluster.Cluster) string {
 	put := func(value string) {
 		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
 		must(t, err)
@@ -58,6 +51,20 @@ func restoredFounder(t *testing.T, join func(c *testcluster.Cluster) []string) *
 	c.Add()
 	c.WaitHealthy()
 	put("new")
+	return backup
+}
+
+// restoredFounder grows a cluster from one node to three, stops them all, and starts the
+// first on a copy from when it was alone, with the given --join list.
+func restoredFounder(t *testing.T, join func(c *testcluster.Cluster) []string) *testcluster.Cluster {
+	var seeds atomic.Pointer[[]string]
+	seeds.Store(new([]string))
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.Join = *seeds.Load()
+		}
+	}})
+	backup := growPastABackup(t, c)
 	seeds.Store(new(join(c)))
 	c.Kill(1)
 	c.Kill(2)

@@ -233,19 +233,7 @@ func TestCopyFromWhenTheNodeWasAloneGivesNoOldAnswer(t *testing.T) {
 			cfg.Join = nil
 		}
 	}})
-	put := func(value string) {
-		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
-		must(t, err)
-	}
-	put("old")
-	c.Kill(0)
-	backup := t.TempDir()
-	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
-	c.Restart(0)
-	c.Add()
-	c.Add()
-	c.WaitHealthy()
-	put("new")
+	backup := growPastABackup(t, c)
 
 	c.Wipe(0)
 	must(t, os.CopyFS(c.Dir(0), os.DirFS(backup)))

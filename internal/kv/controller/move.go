@@ -98,7 +98,8 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 	if step.Action == placement.Remove && !ctl.desc().OnStore(step.Store).Leaving {
 		ctl.moves.failed = append(ctl.moves.failed[max(0, len(ctl.moves.failed)+1-maxFailed):], step.Store)
 	}
-	ctl.logger().Info("changing members", "change", change.Kind.String(), "store", step.Store, "outgoing", step.Outgoing, "reason", step.Reason)
+	ctl.logger().Info("changing members", "change", change.Kind.String(),
+		"store", step.Store, "outgoing", step.Outgoing, "reason", step.Reason)
 	return true
 }
 

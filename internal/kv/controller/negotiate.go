@@ -64,7 +64,8 @@ func (ctl *Controller) unwilling() string {
 }
 
 func (ctl *Controller) eager() bool {
-	return !ctl.replica.SizeStale() && ctl.unwilling() == "" && ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Eager(ctl.env.Settings)
+	return !ctl.replica.SizeStale() && ctl.unwilling() == "" &&
+		ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Eager(ctl.env.Settings)
 }
 
 // seekMerge asks the right neighbor, if the range has reason to.
@@ -74,7 +75,8 @@ func (ctl *Controller) seekMerge() {
 	if eager && (len(ctl.desc().End) == 0 || t.refusal != "") {
 		ctl.inviteLeft()
 	}
-	if wanted := eager || byHand || now < t.invitedUntil && !ctl.replica.SizeStale() && ctl.unwilling() == ""; !wanted || len(ctl.desc().End) == 0 {
+	wanted := eager || byHand || now < t.invitedUntil && !ctl.replica.SizeStale() && ctl.unwilling() == ""
+	if !wanted || len(ctl.desc().End) == 0 {
 		return
 	}
 	if now < t.askAt {
@@ -107,7 +109,10 @@ func (ctl *Controller) paceTime() time.Time { return time.Unix(0, int64(ctl.cloc
 
 func (ctl *Controller) terms(byHand bool) *wire.MergeTerms {
 	size := ctl.size()
-	return &wire.MergeTerms{Route: ctl.replica.Route(), LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand}
+	return &wire.MergeTerms{
+		Route:     ctl.replica.Route(),
+		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand,
+	}
 }
 
 func sizeIn(t *wire.MergeTerms) placement.Size {

@@ -109,7 +109,8 @@ func (s *State) retire(liveSize, ts int64) {
 	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
 }
 
-// Recount takes what a collection counted in the data as it was before, and adds what was written since.
+// Recount takes what a collection counted in the data as it was before, and adds
+// what was written since.
 func (s *State) Recount(t mvcc.Tally, before *State) {
 	if s.Closed > before.Closed {
 		if s.GarbageBytes > before.GarbageBytes {

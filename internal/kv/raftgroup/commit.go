@@ -27,7 +27,10 @@ func (g *Group) LearnCommitted(at *wire.Position) {
 	}
 	const nobody = raft.LocalApplyThread - 1
 	from := cmp.Or(g.lead, nobody)
-	g.stepWire(&wire.Message{Type: uint32(raftpb.MsgApp), From: from, To: g.id, Term: g.meta.Term, Index: at.Index, LogTerm: at.Term, Commit: at.Index})
+	g.stepWire(&wire.Message{
+		Type: uint32(raftpb.MsgApp), From: from, To: g.id, Term: g.meta.Term,
+		Index: at.Index, LogTerm: at.Term, Commit: at.Index,
+	})
 	if from == nobody {
 		_ = g.node.ForgetLeader()
 	}

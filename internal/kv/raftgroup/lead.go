@@ -82,7 +82,9 @@ func (g *Group) trackMembers() {
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != g.id && l.follower(m.Replica) == nil {
-			l.followers = append(l.followers, &follower{acknowledger: acknowledger{replica: m.Replica}, store: m.Store, advancedAt: g.clock.Now()})
+			l.followers = append(l.followers, &follower{
+				acknowledger: acknowledger{replica: m.Replica}, store: m.Store, advancedAt: g.clock.Now(),
+			})
 		}
 	}
 	g.countQuorum()

@@ -41,7 +41,8 @@ func (g *Group) Load(applied rangestate.Position) error {
 	}
 	g.id, g.applied, g.durable, g.reloaded = g.meta.Replica, applied, applied.Index, true
 	if g.id == 0 || applied.Index == 0 || applied.Index+1 < g.log.FirstIndex() {
-		return fmt.Errorf("%w: range %d has applied %d, but its log starts at %d", storeenv.ErrCorrupt, g.rangeID, applied.Index, g.log.FirstIndex())
+		return fmt.Errorf("%w: range %d has applied %d, but its log starts at %d",
+			storeenv.ErrCorrupt, g.rangeID, applied.Index, g.log.FirstIndex())
 	}
 	g.alignLog()
 	entries, err := g.readUnapplied()

@@ -48,7 +48,10 @@ func (g *Group) surveyed(words []quorum.Word) bool {
 		w.Index = 0
 		if w.Incarnation != 0 && !slices.Contains(s.heard, w) {
 			// Earlier incarnations stay: a replica's last word may be older than its store's heartbeat.
-			*s = survey{nonce: g.clock.Rand().Uint64(), generation: generation, heard: append(s.heard, w), since: g.clock.Now(), clear: map[uint64]bool{}}
+			*s = survey{
+				nonce: g.clock.Rand().Uint64(), generation: generation, heard: append(s.heard, w),
+				since: g.clock.Now(), clear: map[uint64]bool{},
+			}
 			g.clock.WakeIn(0)
 		}
 	}
@@ -90,7 +93,8 @@ func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
 		return
 	}
 	s := g.survey
-	if answer.Nonce != s.nonce || answer.Range.GetGeneration() > s.generation || answer.Roster != g.env.Cluster().Roster() || s.clear[store] {
+	if answer.Nonce != s.nonce || answer.Range.GetGeneration() > s.generation ||
+		answer.Roster != g.env.Cluster().Roster() || s.clear[store] {
 		return
 	}
 	s.clear[store] = true

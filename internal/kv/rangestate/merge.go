@@ -40,7 +40,9 @@ func (s State) begin(c *wire.Change, at Position) State {
 		return s
 	}
 	next := s.edit()
-	next.Merge = &wire.OpenMerge{Attempt: &wire.Attempt{Left: s.Range.Id, Index: at.Index, Right: c.Begin.Id, Generation: c.Begin.Generation}}
+	next.Merge = &wire.OpenMerge{Attempt: &wire.Attempt{
+		Left: s.Range.Id, Index: at.Index, Right: c.Begin.Id, Generation: c.Begin.Generation,
+	}}
 	return next
 }
 

@@ -9,6 +9,7 @@
 // Reads gather while a peer has a round to answer. So rounds grow with the load,
 // and a slow peer is not asked about reads that another has confirmed meanwhile.
 // One prompt voter is enough for a read, so the others are asked less often.
+// This file paces the rounds, and count.go decides from their answers.
 package readindex
 
 import (
@@ -19,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -193,12 +193,6 @@ func (c *Confirmer) voter(store uint64) *voter {
 	return v
 }
 
-// outcome is what is left to do once the confirmer is unlocked.
-type outcome struct {
-	questions          []*wire.Batch
-	confirmed, refused []*Read
-}
-
 // ask begins a round for what has gathered, unless it is too soon.
 func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor {
@@ -219,7 +213,8 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
 	v.gathered, v.round, v.askedAt = make([]*Read, 0, len(reads)), c.lastRound, now
-	out.questions = append(out.questions, &wire.Batch{To: v.store, ReadIndexRequest: &wire.ReadIndexRequest{Round: v.round, Claims: claims}})
+	request := &wire.ReadIndexRequest{Round: v.round, Claims: claims}
+	out.questions = append(out.questions, &wire.Batch{To: v.store, ReadIndexRequest: request})
 }
 
 // TakeAnswer takes a peer's answer to a round.
@@ -261,58 +256,6 @@ func (c *Confirmer) askAll(now time.Duration, out *outcome) {
 		if c.ask(v, now, out); now >= v.askedAt+roundTimeout {
 			delete(c.voters, store)
 		}
-	}
-}
-
-// count takes one voter's word on a read, which has no incarnation if it is a refusal.
-// It reports false if the read needed the word, and it did not count.
-func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
-	if read.settled {
-		return true
-	}
-	members := read.View.Members
-	position := members.OnStore(word.Store)
-	full := members.Members[position].Incarnation == word.Incarnation
-	if read.unanswered &^= quorum.At(position); full {
-		read.confirmedBy |= quorum.At(position)
-	}
-	out.settle(read)
-	return full
-}
-
-func (out *outcome) settle(read *Read) {
-	switch members := read.View.Members; {
-	case members.Majority(read.confirmedBy):
-		read.settled, out.confirmed = true, append(out.confirmed, read)
-	case !members.Majority(read.confirmedBy | read.unanswered):
-		read.settled, out.refused = true, append(out.refused, read)
-	}
-}
-
-// giveUp takes one voter's silence on some reads.
-func (out *outcome) giveUp(store uint64, reads []*Read) {
-	for _, read := range reads {
-		out.count(read, raftgroup.Sender{Store: store})
-	}
-}
-
-// carryOut lets go of each response, since a round that nobody answers keeps its reads.
-func (c *Confirmer) carryOut(out *outcome) {
-	for _, b := range out.questions {
-		c.host.Send(b)
-	}
-	for _, read := range out.confirmed {
-		c.release(read)
-		read.Call.Respond(read.Response)
-		read.Reading = replica.Reading{}
-	}
-	for _, read := range out.refused {
-		r := read.Replica
-		c.release(read)
-		c.env.Counters.Refused.Add(1)
-		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
-		read.Reading = replica.Reading{}
-		c.host.CheckLeadership(r)
 	}
 }
 

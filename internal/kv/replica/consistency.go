@@ -32,7 +32,8 @@ func (c *checker) takeAgreement(agreed *wire.Digest) {
 func (c *checker) answerDigest(store uint64, q *wire.Digest) {
 	r := c.replica
 	able := func() bool {
-		return r.state.HasData() && r.View().trusted && r.desc().Generation == q.Generation && r.data.GCThreshold <= q.At && q.At <= r.data.Closed
+		return r.state.HasData() && r.View().trusted && r.desc().Generation == q.Generation &&
+			r.data.GCThreshold <= q.At && q.At <= r.data.Closed
 	}
 	if c.digesting || !able() {
 		return

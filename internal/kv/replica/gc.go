@@ -87,7 +87,8 @@ func (c *collector) start() Job {
 	return &gcJob{
 		View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d,
 		options: mvcc.GCOptions{
-			Closed: d.Closed, GCThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, DatedThreshold: d.DatedThreshold, MaxKeys: gcStepKeys,
+			Closed: d.Closed, GCThreshold: d.GCThreshold,
+			RequestThreshold: d.RequestThreshold, DatedThreshold: d.DatedThreshold, MaxKeys: gcStepKeys,
 		},
 	}
 }

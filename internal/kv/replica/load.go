@@ -56,7 +56,9 @@ func loadInitialized(env *Env, host Host, state *wire.RangeState) (*Replica, err
 	r.setRangeState(rangestate.State{RangeState: state})
 	var progress wire.Progress
 	if err := errors.Join(
-		r.checker.lineage.load(env, r.rangeID), r.spanDeletes.load(env, r.rangeID), env.readRecord(progressRecord, r.rangeID, progress.UnmarshalVT),
+		r.checker.lineage.load(env, r.rangeID),
+		r.spanDeletes.load(env, r.rangeID),
+		env.readRecord(progressRecord, r.rangeID, progress.UnmarshalVT),
 	); err != nil {
 		return nil, err
 	}

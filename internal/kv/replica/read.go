@@ -53,7 +53,10 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if !ok {
 		return Reading{}, true, nil
 	}
-	reading = Reading{Call: c, Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v}
+	reading = Reading{
+		Call:     c,
+		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v,
+	}
 	r.count(v, read, at, now)
 	switch read.Shape {
 	case seampb.Read_GET:

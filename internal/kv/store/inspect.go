@@ -93,7 +93,8 @@ type Stats struct {
 	Wrong, Disputed int
 	// Load is the requests a second at the ranges that the store leads.
 	Load float64
-	// Pressure is how long foreground work waits, and Rested how long background work has yielded to it.
+	// Pressure is how long foreground work waits, and Rested how long background
+	// work has yielded to it.
 	Pressure, Rested time.Duration
 }
 

@@ -136,13 +136,13 @@ func isAbsent(err error) bool {
 
 func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	p := &poll{
-		self: m.self.store, seeds: m.standing.self.Seeds,
+		self: m.self.store, seeds: m.protocol.self.Seeds,
 		present:  map[uint64]string{m.self.store: m.self.addr},
 		answered: map[string]uint64{m.self.addr: m.self.store}, silent: map[string]bool{},
 	}
 	for began := time.Now(); m.identity.Load() == nil; {
 		m.mu.Lock()
-		addrs := m.standing.contacts(time.Now())
+		addrs := m.protocol.contacts(time.Now())
 		m.mu.Unlock()
 		if m.canvass(ctx, addrs, p); p.taken {
 			break
@@ -232,7 +232,7 @@ func (m *Membership) claim(ctx context.Context, store uint64, addr string) *Welc
 	if store == m.self.store || m.identity.Load() != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		return m.standing.Welcome(m.standing.Peer(), g, time.Now())
+		return m.protocol.Welcome(m.protocol.Peer(), g, time.Now())
 	}
 	if _, w, err := m.greet(ctx, addr, g); err == nil {
 		return w

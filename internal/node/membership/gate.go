@@ -2,7 +2,7 @@ package membership
 
 import "github.com/seamkv/seam/internal/net/transport"
 
-// gate has the standing decide on the endpoint's connections.
+// gate has the Protocol decide on the endpoint's connections.
 type gate struct{ m *Membership }
 
 func peerOf(h *transport.Hello) Peer {
@@ -16,7 +16,7 @@ func peerOf(h *transport.Hello) Peer {
 func (g gate) Credentials() []byte {
 	g.m.mu.Lock()
 	defer g.m.mu.Unlock()
-	encoded, _ := g.m.standing.Peer().Credentials.MarshalVT()
+	encoded, _ := g.m.protocol.Peer().Credentials.MarshalVT()
 	return encoded
 }
 
@@ -27,7 +27,7 @@ func (g gate) Admit(h *transport.Hello) error {
 	m, peer := g.m, peerOf(h)
 	m.mu.Lock()
 	before := m.roster.position
-	err := m.standing.Admit(peer)
+	err := m.protocol.Admit(peer)
 	news := m.followUp(before)
 	m.mu.Unlock()
 	if news {
@@ -40,7 +40,7 @@ func (g gate) Admit(h *transport.Hello) error {
 func (g gate) Shuns(store, incarnation, boot uint64) bool {
 	g.m.mu.Lock()
 	defer g.m.mu.Unlock()
-	return g.m.standing.Shuns(store, incarnation, boot)
+	return g.m.protocol.Shuns(store, incarnation, boot)
 }
 
 func (m *Membership) keepReviewed() {
@@ -59,6 +59,6 @@ func (m *Membership) reviewConnections() {
 		peer := peerOf(h)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		return m.standing.Check(peer) == nil
+		return m.protocol.Check(peer) == nil
 	})
 }

@@ -53,14 +53,14 @@ func (m *Membership) adopt(id *Identity, from uint64) (bool, error) {
 // enter starts taking part in a cluster whose identity is on disk.
 func (m *Membership) enter(saved *Identity, from uint64) error {
 	m.mu.Lock()
-	id := m.standing.Prepare(saved, from)
-	for _, r := range m.standing.Records() {
+	id := m.protocol.Prepare(saved, from)
+	for _, r := range m.protocol.Records() {
 		if r.Facts != nil && r.Store != m.self.store {
 			m.cfg.Endpoint.SetAddrOf(r.Store, r.Facts.Addr)
 		}
 	}
 	m.changed(urgent)
-	err := m.standing.Fenced()
+	err := m.protocol.Fenced()
 	m.mu.Unlock()
 	if err != nil {
 		return err
@@ -77,10 +77,10 @@ func (m *Membership) enter(saved *Identity, from uint64) error {
 	}
 	m.detector.Store(d)
 	m.mu.Lock()
-	m.standing.Enter(id)
+	m.protocol.Enter(id)
 	m.cfg.Endpoint.SetCluster(id.Cluster)
 	m.identity.Store(id)
-	m.noteStanding()
+	m.noteMembership()
 	m.mu.Unlock()
 	close(m.joined)
 	m.cfg.Logger.Info("in a cluster", "cluster", id.Cluster)
@@ -100,7 +100,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	peer, w := peerOf(c.Peer), new(Welcome)
 	m.checkOldCopy(peer)
 	m.mu.Lock()
-	m.standing.Address(g, peer, addr)
+	m.protocol.Address(g, peer, addr)
 	m.mu.Unlock()
 	if err := m.saveVital(); err != nil && g.Identity != nil {
 		return Peer{}, nil, err
@@ -121,7 +121,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 	if g.Locate {
 		m.mu.Lock()
-		w := &Welcome{Yours: m.standing.record(peer.Store)}
+		w := &Welcome{Yours: m.protocol.record(peer.Store)}
 		m.mu.Unlock()
 		c.Send(w)
 		return
@@ -129,7 +129,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 	m.checkOldCopy(peer)
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
-	accepted := m.standing.Visit(peer, g, time.Now())
+	accepted := m.protocol.Visit(peer, g, time.Now())
 	m.mu.Unlock()
 	if accepted {
 		m.adopt(g.Identity, peer.Store) // if it fails, the answer says that we are in no cluster
@@ -148,7 +148,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 
 	m.mu.Lock()
-	w := m.standing.Welcome(peer, g, time.Now())
+	w := m.protocol.Welcome(peer, g, time.Now())
 	m.mu.Unlock()
 	w.Wall = time.Now().UnixNano()
 	if m.saveVital() == nil || !w.Identity.complete() {
@@ -161,20 +161,20 @@ func (m *Membership) hearOfSelf(p Peer, own *Record) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	before := m.roster.position
-	m.standing.HearOfSelf(p, own)
+	m.protocol.HearOfSelf(p, own)
 	m.followUp(before)
 }
 
 // checkOldCopy hands the folder over to the real cluster, if a peer shows that there is one.
 func (m *Membership) checkOldCopy(p Peer) {
 	m.mu.Lock()
-	id := m.standing.ProvedOldCopy(p)
+	id := m.protocol.ProvedOldCopy(p)
 	// The lock is held so that no node is let in meanwhile.
 	yielded := id != nil && m.folder().Bind(id) == nil
 	if yielded {
-		m.standing.Yield(p)
+		m.protocol.Yield(p)
 	}
-	apart := id == nil && p.Cluster != "" && p.Cluster == m.ClusterID() && !m.standing.kin(p)
+	apart := id == nil && p.Cluster != "" && p.Cluster == m.ClusterID() && !m.protocol.kin(p)
 	m.mu.Unlock()
 	if apart {
 		m.estranged.Do(func() {
@@ -209,7 +209,7 @@ func (m *Membership) awaitCluster(addr string) {
 func (m *Membership) choose(first Offer, addr string) error {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
-	seeds := m.standing.self.Seeds
+	seeds := m.protocol.self.Seeds
 	offers := make([]Offer, len(seeds))
 	var wg sync.WaitGroup
 	for i, seed := range seeds {
@@ -223,7 +223,7 @@ func (m *Membership) choose(first Offer, addr string) error {
 		})
 	}
 	wg.Wait()
-	chosen, err := m.standing.self.Choose(offers)
+	chosen, err := m.protocol.self.Choose(offers)
 	if err == nil {
 		_, err = m.adopt(chosen.Identity, chosen.From)
 	}
@@ -276,8 +276,8 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	}
 	at := place{peer.Store, peer.Addr}
 	// One that has only now joined, by this greeting, had no credentials to show.
-	welcome := cluster == ours && (peer.Cluster == "" || m.standing.kin(peer)) && m.standing.Fenced() == nil
-	stranger := !m.roster.alive[at] && !m.standing.record(peer.Store).gone()
+	welcome := cluster == ours && (peer.Cluster == "" || m.protocol.kin(peer)) && m.protocol.Fenced() == nil
+	stranger := !m.roster.alive[at] && !m.protocol.record(peer.Store).gone()
 	m.mu.Unlock()
 	if peer.Store == m.self.store {
 		return ""

@@ -47,13 +47,13 @@ func (l *lobby) claim(founder uint64, now time.Time) bool {
 }
 
 // contacts returns the seeds and the recent visitors.
-func (s *Standing) contacts(now time.Time) []string {
+func (s *Protocol) contacts(now time.Time) []string {
 	maps.DeleteFunc(s.lobby.visitors, func(_ string, at time.Time) bool { return now.Sub(at) > greetingTimeout })
 	return slices.Concat(s.self.Seeds, slices.Sorted(maps.Keys(s.lobby.visitors)))
 }
 
 // Address fills in a greeting for the peer that was found at an address.
-func (s *Standing) Address(g *Greeting, p Peer, dialed string) {
+func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 	switch {
 	case s.kin(p):
 		g.Yours = s.record(p.Store)
@@ -70,14 +70,14 @@ func (s *Standing) Address(g *Greeting, p Peer, dialed string) {
 
 // letIn comes before a peer is told the cluster's identity. A founder must remember
 // that it has done so, or its next incarnation would begin another history.
-func (s *Standing) letIn(p Peer) {
+func (s *Protocol) letIn(p Peer) {
 	if len(s.roster.entries) == 1 {
 		s.meetStore(p.Store)
 	}
 }
 
 // Visit notes a greeting, and reports whether the node should join the cluster that it offers.
-func (s *Standing) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
+func (s *Protocol) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
 	if s.identity != nil {
 		return false
 	}
@@ -102,7 +102,7 @@ func (s *Standing) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
 }
 
 // Welcome answers a greeting.
-func (s *Standing) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
+func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 	w := new(Welcome)
 	switch {
 	case s.identity == nil && !g.Wait:

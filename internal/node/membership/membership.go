@@ -6,9 +6,9 @@
 //   - memberlist's SWIM says which stores answer, and nothing else (detector.go).
 //   - News spreads routes and stores' records between a few neighbors (news.go).
 //
-// All of that is hints. The decisions that cannot be undone are Standing's: which
+// All of that is hints. The decisions that cannot be undone are Protocol's: which
 // cluster a node is in, which process speaks for a store, and which stores are gone
-// (standing.go, lobby.go, tenure.go).
+// (protocol.go, lobby.go, tenure.go).
 package membership
 
 import (
@@ -79,8 +79,8 @@ type Membership struct {
 	adopted bool
 
 	mu       sync.Mutex
-	standing *Standing
-	roster   *roster           // the standing's
+	protocol *Protocol
+	roster   *roster           // the protocol's
 	own      *Facts            // as last published
 	pending  urgency           // of the changes that are not in the view yet
 	spread   chan struct{}     // closed when records should go out
@@ -104,11 +104,11 @@ func newMembership(cfg Config) *Membership {
 		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
 		joined: make(chan struct{}), fenced: make(chan error, 1), spread: make(chan struct{}),
 		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
-		standing: NewStanding(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
+		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
 		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
 	}
-	m.roster = m.standing.roster
+	m.roster = m.protocol.roster
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	for _, addr := range cfg.Self.Seeds {
 		m.seeds[addr] = 0
@@ -186,7 +186,7 @@ func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
 		m.hear([]*Record{{Store: other}})
 	}
 	m.mu.Lock()
-	old := m.standing.record(store).Mark
+	old := m.protocol.record(store).Mark
 	m.mu.Unlock()
 	if old.GetKind() != kind {
 		m.hear([]*Record{{Store: store, Mark: &Mark{Kind: kind, Version: after(old.GetVersion())}}})
@@ -203,7 +203,7 @@ func (m *Membership) hear(records []*Record) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range records {
-		change := m.standing.hear(r)
+		change := m.protocol.hear(r)
 		if change == unchanged {
 			continue
 		}
@@ -213,7 +213,7 @@ func (m *Membership) hear(records []*Record) {
 		}
 		if change == urgent {
 			m.spreadRecords()
-			m.noteStanding()
+			m.noteMembership()
 		}
 		if r.Facts.GetAddr() == m.self.addr && r.Facts != m.own {
 			change = urgent // to be contradicted
@@ -228,17 +228,17 @@ func (m *Membership) followUp(position uint64) bool {
 	news := m.roster.position != position
 	if news {
 		m.spreadRecords()
-		m.noteStanding()
+		m.noteMembership()
 		m.changed(urgent)
 	}
 	return news
 }
 
-// noteStanding follows a change to who is in the cluster. The caller holds mu.
-func (m *Membership) noteStanding() {
+// noteMembership follows a change to who is in the cluster. The caller holds mu.
+func (m *Membership) noteMembership() {
 	signal(m.unsaved)
 	signal(m.review)
-	if err := m.standing.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOldCopy) {
+	if err := m.protocol.Fenced(); err != nil && m.identity.Load() != nil && !errors.Is(err, ErrOldCopy) {
 		m.fence.Do(func() { m.fenced <- err })
 	}
 }
@@ -278,20 +278,20 @@ func (m *Membership) save() error { return m.saveIf(func() bool { return true })
 // saveVital returns once the folder holds what others are about to rely on.
 func (m *Membership) saveVital() error {
 	m.mu.Lock()
-	needed := m.standing.MustSave()
+	needed := m.protocol.MustSave()
 	m.mu.Unlock()
 	if !needed {
 		return nil
 	}
-	return m.saveIf(m.standing.MustSave)
+	return m.saveIf(m.protocol.MustSave)
 }
 
 func (m *Membership) saveIf(needed func() bool) error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.mu.Lock()
-	records, saved := m.standing.Unsaved()
-	wanted, vital := records != nil && needed(), m.standing.MustSave()
+	records, saved := m.protocol.Unsaved()
+	wanted, vital := records != nil && needed(), m.protocol.MustSave()
 	m.mu.Unlock()
 	if !wanted {
 		return nil

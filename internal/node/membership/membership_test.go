@@ -181,7 +181,7 @@ func raceFounders(t *testing.T) {
 		eventually(t, "a visitor", func() bool {
 			h.mu.Lock()
 			defer h.mu.Unlock()
-			return len(h.standing.contacts(time.Now())) > 1
+			return len(h.protocol.contacts(time.Now())) > 1
 		})
 	}
 	var founded atomic.Int32

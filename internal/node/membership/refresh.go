@@ -51,7 +51,7 @@ func (m *Membership) Refresh() {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.standing.Notice(routes) {
+	if m.protocol.Notice(routes) {
 		m.pending = urgent
 		signal(m.unsaved)
 	}
@@ -81,7 +81,7 @@ func (m *Membership) publish(now time.Time) {
 
 	m.mu.Lock()
 	own, rival := m.own, m.roster.rival
-	m.standing.locate(facts)
+	m.protocol.locate(facts)
 	pause := time.Duration(len(m.roster.entries)) * usagePause
 	if own != nil && startles(facts.Usage, own.Usage) {
 		pause /= startledSooner

@@ -137,7 +137,7 @@ func (p *process) run(fn func()) {
 		p.dying = true
 		p.giveUp(*err)
 	} else {
-		p.checkStanding()
+		p.checkMembership()
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // With Config.Mistakes a process is told nothing of who is in its cluster. It has an
-// address, a --join list and the files of a real node, and a membership.Standing decides
+// address, a --join list and the files of a real node, and a membership.Protocol decides
 // what it joins, whom it listens to and who is gone. Only the carrying of greetings and
 // news, and the failure detector, are modelled.
 
@@ -28,7 +28,7 @@ const storesFenced = "stores fenced"
 
 // A member is the part of a process that deals with other processes.
 type member struct {
-	*membership.Standing
+	*membership.Protocol
 	self   membership.Self
 	folder membership.Folder
 	store  membership.Store
@@ -42,7 +42,7 @@ func (c *Cluster) time() time.Time { return time.Unix(0, epoch).Add(c.now) }
 
 func (c *Cluster) newMember(self membership.Self, folder membership.Folder, saved *membership.Saved, st membership.Store) *member {
 	m := &member{self: self, folder: folder, store: st, addrs: map[uint64]string{}}
-	m.Standing = membership.NewStanding(self, saved, c.config.Settings.NodeDeadAfter, c.time())
+	m.Protocol = membership.NewProtocol(self, saved, c.config.Settings.NodeDeadAfter, c.time())
 	if id := saved.Identity(); id != nil {
 		m.enter(id, id, 0)
 	}
@@ -204,7 +204,7 @@ func (p *process) nodeOf(store uint64) *Node {
 	return nil
 }
 
-// judge lays what the standing has decided over the rumors of who answers.
+// judge lays what the protocol has decided over the rumors of who answers.
 func (p *process) judge(rumored *placement.Cluster) *placement.Cluster {
 	c, m := p.c, p.member
 	for _, r := range m.Records() {
@@ -274,9 +274,9 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	return nil, err
 }
 
-// checkStanding replaces a store that has been fenced, and restarts a node whose disk
+// checkMembership replaces a store that has been fenced, and restarts a node whose disk
 // has refused one of membership's files.
-func (p *process) checkStanding() {
+func (p *process) checkMembership() {
 	if p.member == nil || p.dying || p.member.Fenced() == nil && p.member.err == nil {
 		return
 	}

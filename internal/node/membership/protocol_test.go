@@ -17,23 +17,23 @@ func identityOf(cluster string) *Identity {
 }
 
 // started returns a process of cluster "c", whose folder held the given records.
-func started(store, incarnation uint64, saved ...*Record) *Standing {
+func started(store, incarnation uint64, saved ...*Record) *Protocol {
 	id := identityOf("c")
 	folder := &Saved{id, &Records{Cluster: "c", Records: append(saved[:len(saved):len(saved)], &Record{Store: 98}, &Record{Store: 99})}}
-	s := NewStanding(Self{Store: store, Incarnation: incarnation, Boot: rand.Uint64() | 1}, folder, time.Minute, time.Time{})
+	s := NewProtocol(Self{Store: store, Incarnation: incarnation, Boot: rand.Uint64() | 1}, folder, time.Minute, time.Time{})
 	s.Enter(s.Prepare(id, 0))
 	return s
 }
 
 // call has a process greet a peer and then connect to it, and reports whether it got in.
-func call(from, to *Standing) bool {
+func call(from, to *Protocol) bool {
 	from.HearOfSelf(to.Peer(), to.Welcome(from.Peer(), new(Greeting), time.Time{}).Yours)
 	return from.Fenced() == nil && to.Admit(from.Peer()) == nil
 }
 
 func TestStoreThatRunsOnceIsNeverShutOut(t *testing.T) {
 	for seed := range uint64(200) {
-		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Standing{started(2, 2), started(3, 3)}
+		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Protocol{started(2, 2), started(3, 3)}
 		folders, incarnation := [][]*Record{nil}, uint64(100)
 		for range 40 {
 			// Its list of peers may be an old one, whether or not the store beside it is.
@@ -54,11 +54,11 @@ func TestStoreThatRunsOnceIsNeverShutOut(t *testing.T) {
 
 func TestOneOfTwoCopiesCountsForGood(t *testing.T) {
 	for seed := range uint64(200) {
-		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Standing{started(2, 2), started(3, 3)}
+		rnd, peers := rand.New(rand.NewPCG(seed, 0)), []*Protocol{started(2, 2), started(3, 3)}
 		original := started(1, 100)
 		folder := original.Records()[:rnd.IntN(2)]
 		// Half the time the copy was made with the machine's memory, and keeps the incarnation.
-		twins := []*Standing{original, started(1, 100+seed%2, folder...)}
+		twins := []*Protocol{original, started(1, 100+seed%2, folder...)}
 		for range 60 {
 			call(twins[rnd.IntN(2)], peers[rnd.IntN(2)])
 			from := rnd.IntN(2)
@@ -126,7 +126,7 @@ func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
 
 func TestPeersOfAnotherClusterAreForgotten(t *testing.T) {
 	saved := &Saved{records: &Records{Cluster: "old", Records: []*Record{facts(7, "x", 1)}}}
-	s := NewStanding(Self{Store: 1, Incarnation: 1, Boot: 1}, saved, time.Minute, time.Time{})
+	s := NewProtocol(Self{Store: 1, Incarnation: 1, Boot: 1}, saved, time.Minute, time.Time{})
 	s.Enter(s.Prepare(identityOf("c"), 2))
 	if _, known := s.View(time.Now()).Member(7); known {
 		t.Error("a store of the old cluster is in the new one's roster")
@@ -149,7 +149,7 @@ func TestEmptyNodeThatIsSought(t *testing.T) {
 		{"it was told another", list("a", "b"), list("a", "b"), "d", false, false},
 	} {
 		now := time.Now()
-		s := NewStanding(Self{Store: 1, Addr: "a", Seeds: c.own, Cluster: c.cluster}, &Saved{records: new(Records)}, time.Minute, now.Add(-noticeTime))
+		s := NewProtocol(Self{Store: 1, Addr: "a", Seeds: c.own, Cluster: c.cluster}, &Saved{records: new(Records)}, time.Minute, now.Add(-noticeTime))
 		joins := s.Visit(Peer{Store: 2, Cluster: "c"}, &Greeting{Identity: identityOf("c"), Seeds: c.theirs, Dialed: "a"}, now)
 		founds, err := s.Welcome(s.Peer(), &Greeting{Claim: true}, now).Grants(false)
 		if joins != c.joins || founds != c.founds {
@@ -160,7 +160,7 @@ func TestEmptyNodeThatIsSought(t *testing.T) {
 
 func TestNoPromiseBeforeOldPeersCouldHaveCalled(t *testing.T) {
 	began := time.Now()
-	s := NewStanding(Self{Store: 1}, &Saved{records: new(Records)}, time.Minute, began)
+	s := NewProtocol(Self{Store: 1}, &Saved{records: new(Records)}, time.Minute, began)
 	for _, age := range []time.Duration{noticeTime - 1, noticeTime} {
 		if got := s.Welcome(Peer{Store: 2}, &Greeting{Claim: true}, began.Add(age)).ClaimGranted; got != (age == noticeTime) {
 			t.Errorf("after %v: %v", age, got)
@@ -190,7 +190,7 @@ func TestOnlyTheFounderBeginsAHistory(t *testing.T) {
 		id := identityOf("c")
 		id.Founder = 1
 		folder := &Saved{id, &Records{Cluster: "c", Store: self, Records: []*Record{{Store: self}}}}
-		s := NewStanding(Self{Store: self, Incarnation: 100, Boot: 1}, folder, time.Minute, time.Time{})
+		s := NewProtocol(Self{Store: self, Incarnation: 100, Boot: 1}, folder, time.Minute, time.Time{})
 		if got := s.Prepare(id, 0).History; got != want {
 			t.Errorf("store %d, which knows no other, is in history %d, not %d", self, got, want)
 		}

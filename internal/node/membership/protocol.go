@@ -41,10 +41,10 @@ type Peer struct {
 	Credentials   *Credentials
 }
 
-// Standing makes every decision about who is in a cluster: which one a node joins, when
+// Protocol makes every decision about who is in a cluster: which one a node joins, when
 // it may found one, and which processes it listens to. It has no clock, network or
 // lock, so the simulator runs it as Membership does.
-type Standing struct {
+type Protocol struct {
 	self     Self
 	saved    *Saved
 	identity *Identity // nil outside a cluster
@@ -56,10 +56,10 @@ type Standing struct {
 	vital uint64
 }
 
-// NewStanding returns that of a process which is in no cluster yet, even if its folder is.
-func NewStanding(self Self, saved *Saved, deadAfter time.Duration, now time.Time) *Standing {
+// NewProtocol returns the state of a process which is in no cluster yet, even if its folder is.
+func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time) *Protocol {
 	self.Seeds = slices.Compact(slices.Sorted(slices.Values(self.Seeds)))
-	return &Standing{
+	return &Protocol{
 		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
 		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
@@ -71,7 +71,7 @@ func NewStanding(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 //
 // A founder that has let nobody in cannot tell whether it is an old copy of one that
 // has. So each of its incarnations is a history of its own, until a second node joins.
-func (s *Standing) Prepare(id *Identity, from uint64) *Identity {
+func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
 		s.Hear(s.saved.records.Records...)
 		s.roster.saved = s.roster.position
@@ -88,27 +88,27 @@ func (s *Standing) Prepare(id *Identity, from uint64) *Identity {
 }
 
 // Enter puts the process in the cluster whose identity has been installed.
-func (s *Standing) Enter(id *Identity) { s.identity, s.vital = id, s.roster.position }
+func (s *Protocol) Enter(id *Identity) { s.identity, s.vital = id, s.roster.position }
 
 // Identity returns that of the process's cluster, or nil.
-func (s *Standing) Identity() *Identity { return s.identity }
+func (s *Protocol) Identity() *Identity { return s.identity }
 
 // Fenced returns why the store may never take part again, or nil.
-func (s *Standing) Fenced() error { return s.fenced }
+func (s *Protocol) Fenced() error { return s.fenced }
 
 // Peer is how the process introduces itself.
-func (s *Standing) Peer() Peer {
+func (s *Protocol) Peer() Peer {
 	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure}}
 }
 
 // Hear takes in records from the process's own cluster.
-func (s *Standing) Hear(records ...*Record) {
+func (s *Protocol) Hear(records ...*Record) {
 	for _, r := range records {
 		s.hear(r)
 	}
 }
 
-func (s *Standing) hear(r *Record) urgency {
+func (s *Protocol) hear(r *Record) urgency {
 	was := s.record(r.Store)
 	change := s.roster.merge(r)
 	now := s.record(r.Store)
@@ -131,27 +131,27 @@ func (s *Standing) hear(r *Record) urgency {
 }
 
 // HearOfSelf takes in what a peer knows of the process's store, if they share a history.
-func (s *Standing) HearOfSelf(p Peer, own *Record) {
+func (s *Protocol) HearOfSelf(p Peer, own *Record) {
 	if s.kin(p) && own.GetStore() == s.self.Store {
 		s.hear(own)
 	}
 }
 
 // locate fills in where the store is.
-func (s *Standing) locate(facts *Facts) {
+func (s *Protocol) locate(facts *Facts) {
 	last := s.record(s.self.Store).Facts
 	facts.Addr, facts.Moved = s.self.Addr, last != nil && (last.Moved || last.Addr != s.self.Addr)
 }
 
 // Publish makes facts the store's own, with a version above any that rivals them.
-func (s *Standing) Publish(facts *Facts, wall int64) {
+func (s *Protocol) Publish(facts *Facts, wall int64) {
 	s.locate(facts)
 	facts.Version = max(s.roster.rival+1, wall)
 	s.hear(&Record{Store: s.self.Store, Facts: facts})
 }
 
 // Notice adds the stores that routes name to the roster, and reports whether any was new.
-func (s *Standing) Notice(routes []*seampb.Route) (news bool) {
+func (s *Protocol) Notice(routes []*seampb.Route) (news bool) {
 	for _, route := range routes {
 		for _, member := range route.Range.Members {
 			news = s.roster.mention(member.Store) || news
@@ -161,13 +161,13 @@ func (s *Standing) Notice(routes []*seampb.Route) (news bool) {
 }
 
 // succeed takes the tenure that follows another.
-func (s *Standing) succeed(last *Tenure) {
+func (s *Protocol) succeed(last *Tenure) {
 	s.tenure = s.tenure.succeed(last)
 	s.roster.merge(&Record{Store: s.self.Store, Tenure: s.tenure})
 }
 
 // record returns what is known of a store, which may be nothing.
-func (s *Standing) record(store uint64) *Record {
+func (s *Protocol) record(store uint64) *Record {
 	if e := s.roster.entries[store]; e != nil {
 		return e.Record
 	}
@@ -175,19 +175,19 @@ func (s *Standing) record(store uint64) *Record {
 }
 
 // meetStore notes that a store is in the cluster, though nothing else is known of it yet.
-func (s *Standing) meetStore(store uint64) {
+func (s *Protocol) meetStore(store uint64) {
 	if store != 0 && s.roster.mention(store) {
 		s.vital = s.roster.position
 	}
 }
 
 // kin reports whether a peer shares the process's cluster and its history.
-func (s *Standing) kin(p Peer) bool {
+func (s *Protocol) kin(p Peer) bool {
 	return s.identity != nil && p.Cluster == s.identity.Cluster && p.Credentials.GetHistory() == s.identity.History
 }
 
 // Admit returns an error unless the two processes may exchange more than greetings.
-func (s *Standing) Admit(p Peer) error {
+func (s *Protocol) Admit(p Peer) error {
 	if tenure := p.Credentials.GetTenure(); s.kin(p) && p.Store != s.self.Store && tenure.accountsFor(s.record(p.Store).Tenure) {
 		s.hear(&Record{Store: p.Store, Tenure: tenure})
 	}
@@ -195,7 +195,7 @@ func (s *Standing) Admit(p Peer) error {
 }
 
 // Check is Admit, but learns nothing from the peer.
-func (s *Standing) Check(p Peer) error {
+func (s *Protocol) Check(p Peer) error {
 	switch known, tenure := s.record(p.Store), p.Credentials.GetTenure(); {
 	case s.fenced != nil:
 		return s.fenced
@@ -213,7 +213,7 @@ func (s *Standing) Check(p Peer) error {
 
 // Shuns reports whether a process is known to have no part any more. It is for one that
 // speaks through a third, which has checked its credentials.
-func (s *Standing) Shuns(store, incarnation, boot uint64) bool {
+func (s *Protocol) Shuns(store, incarnation, boot uint64) bool {
 	known := s.record(store)
 	return known.gone() || known.Tenure.ends(&Tenure{Boot: boot, Incarnation: incarnation})
 }
@@ -221,7 +221,7 @@ func (s *Standing) Shuns(store, incarnation, boot uint64) bool {
 // ProvedOldCopy returns the identity to bind the folder to, if a peer proves it to be an old
 // copy: somebody let that peer into the cluster, and this disk has let in nobody.
 // The caller must then Yield.
-func (s *Standing) ProvedOldCopy(p Peer) *Identity {
+func (s *Protocol) ProvedOldCopy(p Peer) *Identity {
 	if s.identity == nil || p.Cluster != s.identity.Cluster || s.kin(p) || p.Store == s.self.Store || len(s.roster.entries) > 1 {
 		return nil
 	}
@@ -231,18 +231,18 @@ func (s *Standing) ProvedOldCopy(p Peer) *Identity {
 }
 
 // Yield ends the store's part, and leaves the way to the peer for the store that follows it.
-func (s *Standing) Yield(p Peer) {
+func (s *Protocol) Yield(p Peer) {
 	s.hear(&Record{Store: p.Store, Facts: &Facts{Version: 1, Addr: p.Addr}})
 	s.fenced, s.vital = ErrOldCopy, s.roster.position
 }
 
 // MustSave reports whether the folder lacks something that others are about to rely on:
 // that a store is gone, that an incarnation has ended, or that the founder has company.
-func (s *Standing) MustSave() bool { return s.identity != nil && s.roster.saved < s.vital }
+func (s *Protocol) MustSave() bool { return s.identity != nil && s.roster.saved < s.vital }
 
 // Unsaved returns what the folder should hold, and what to call once it does. Outside a
 // cluster there is nothing to save.
-func (s *Standing) Unsaved() (records *Records, saved func()) {
+func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	if s.identity == nil {
 		return nil, nil
 	}
@@ -251,7 +251,7 @@ func (s *Standing) Unsaved() (records *Records, saved func()) {
 }
 
 // Records returns all that is known of the stores, in order of ID.
-func (s *Standing) Records() (records []*Record) {
+func (s *Protocol) Records() (records []*Record) {
 	for _, id := range slices.Sorted(maps.Keys(s.roster.entries)) {
 		records = append(records, s.roster.entries[id].Record)
 	}
@@ -259,7 +259,7 @@ func (s *Standing) Records() (records []*Record) {
 }
 
 // SetAlive takes the failure detector's word about a store at an address.
-func (s *Standing) SetAlive(store uint64, addr string, alive bool) {
+func (s *Protocol) SetAlive(store uint64, addr string, alive bool) {
 	if alive {
 		s.roster.alive[place{store, addr}] = true
 	} else {
@@ -268,4 +268,4 @@ func (s *Standing) SetAlive(store uint64, addr string, alive bool) {
 }
 
 // View judges every store as of now.
-func (s *Standing) View(now time.Time) *View { return s.roster.view(now) }
+func (s *Protocol) View(now time.Time) *View { return s.roster.view(now) }

@@ -1,0 +1,67 @@
+package readindex
+
+import (
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// outcome is what is left to do once the confirmer is unlocked.
+type outcome struct {
+	questions          []*wire.Batch
+	confirmed, refused []*Read
+}
+
+// count takes one voter's word on a read, which has no incarnation if it is a refusal.
+// It reports false if the read needed the word, and it did not count.
+func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
+	if read.settled {
+		return true
+	}
+	members := read.View.Members
+	position := members.OnStore(word.Store)
+	full := members.Members[position].Incarnation == word.Incarnation
+	if read.unanswered &^= quorum.At(position); full {
+		read.confirmedBy |= quorum.At(position)
+	}
+	out.settle(read)
+	return full
+}
+
+func (out *outcome) settle(read *Read) {
+	switch members := read.View.Members; {
+	case members.Majority(read.confirmedBy):
+		read.settled, out.confirmed = true, append(out.confirmed, read)
+	case !members.Majority(read.confirmedBy | read.unanswered):
+		read.settled, out.refused = true, append(out.refused, read)
+	}
+}
+
+// giveUp takes one voter's silence on some reads.
+func (out *outcome) giveUp(store uint64, reads []*Read) {
+	for _, read := range reads {
+		out.count(read, raftgroup.Sender{Store: store})
+	}
+}
+
+// carryOut lets go of each response, since a round that nobody answers keeps its reads.
+func (c *Confirmer) carryOut(out *outcome) {
+	for _, b := range out.questions {
+		c.host.Send(b)
+	}
+	for _, read := range out.confirmed {
+		c.release(read)
+		read.Call.Respond(read.Response)
+		read.Reading = replica.Reading{}
+	}
+	for _, read := range out.refused {
+		r := read.Replica
+		c.release(read)
+		c.env.Counters.Refused.Add(1)
+		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
+		read.Reading = replica.Reading{}
+		c.host.CheckLeadership(r)
+	}
+}
