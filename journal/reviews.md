@@ -101,3 +101,37 @@ Span tombstones, sweeps, vacating a range and the scans' gaps were read against 
   check the leader, which may be wrong, can overwrite a follower that is behind. No copy is kept of that replica, or of the one that leaves.
 - A disputed range is not repaired when one of its nodes dies.
 - Full disks and unreadable blocks were not tried on real processes.
+
+## Identity, recovery and what is kept, a second time
+
+A reviewer who had not written the code read [Steps that cannot be undone](../docs/irreversible-steps.md) against the code again, with the earlier reviews' fixes.
+This review also found ways to lose data, so it is not the clean one that is still needed. Each is fixed, and is in [bugs.md](bugs.md).
+
+| what happened | harm | shown by |
+|---|---|---|
+| A damaged backup, started at its old address, had the healthy original declared gone and set aside. | lost data, if a majority | nodes in one process |
+| `node remove` retired a needed node, on the word of an endpoint in another cluster. | lost data, if the operator obeys | nodes in one process |
+| One passing read error on `CLUSTER` set a sound store aside. | lost data, if a majority | nodes in one process |
+| Removing a node cleared the only right replica of a disputed range, with no copy. | lost data | the simulator |
+| A recovery passed over the survivor with the longest log. | lost data | the planner alone |
+| A recovery would rebuild a range whose majority its endpoint had not heard of. | lost data | the planner alone |
+| The copy of a diverged replica was deleted after its range had been rebuilt. | lost data | the deleting code alone |
+
+**What held, on real processes.** Three recoveries at once, twice, of which one round had spans to rebuild; two removals at once from four nodes; and two drains at once, six times.
+With certificates: three damaged backups at their old addresses, after the fix; and both lost nodes restarting after a recovery, four times, under reads with old routes.
+Relayed batches, clients' check of the cluster, and founding were only read.
+
+**What remains.**
+
+- Two nodes that were only paused when they were named as lost gave a few stale reads as they woke, in both of two runs. The documents now say so.
+- Copies that cannot reach their originals at start-up still oust them later. If all of a range's stores are replaced so, it goes back in time, and the newer data is only in
+  the folders that were set aside. Closing this needs a tenure that waits for a peer's answer.
+- A lone founder still waits for a node that declined to join, and status still hides a wiped store that surveys wait for.
+
+These come from reading alone.
+
+- `--force` reads applied descriptors, which are behind for a moment after a restart.
+- A dispute also ends when a member sets its own store aside, and that folder is later deleted.
+- A recovery prefers any sound replica, however old, to a diverged one, and keeps no copy of the survivors that it passes over.
+- If a rebuilt range is wholly lost and no directory remembers it, the next recovery does not raise the count that protects damaged stores.
+- A folder that an operator names `store.aside` is deleted like the node's own.
