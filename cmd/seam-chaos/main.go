@@ -31,7 +31,7 @@ func main() {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.SetErrPrefix("seam-chaos:")
-	root.AddCommand(runCommand(), scenarioCommand(), drillCommand(), recordCommand(), checkCommand())
+	root.AddCommand(runCommand(), scenarioCommand(), recordCommand(), checkCommand())
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
@@ -101,33 +101,27 @@ func runCommand() *cobra.Command {
 }
 
 func scenarioCommand() *cobra.Command {
-	var small bool
-	cmd := storiesCommand("scenario", "Play fixed stories that measure merges, snapshots and failover", chaos.Scenarios, &small)
-	cmd.Flags().BoolVar(&small, "small", false, "use the sizes that go test does")
-	return cmd
-}
-
-func drillCommand() *cobra.Command {
-	return storiesCommand("drill", "Show a cluster repairing and balancing itself under a ledger's load", chaos.Drills, new(false))
-}
-
-func storiesCommand(name, short string, stories []chaos.Scenario, small *bool) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   name + " [NAME...]",
-		Short: short,
-		Long:  "Play the named " + name + "s on local clusters, or all of them:\n",
+		Use:   "scenario [NAME...]",
+		Short: "Play fixed stories of faults, and measure how the cluster copes",
+		Long:  "Play the named scenarios on local clusters, or all of them:\n",
 		Args:  cobra.OnlyValidArgs,
 	}
-	for _, s := range stories {
-		cmd.Long += fmt.Sprintf("\n  %-18s %s", s.Name, s.About)
+	for _, s := range chaos.Scenarios {
+		cmd.Long += fmt.Sprintf("\n  %-29s %s", s.Name, s.About)
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	p := newLocalPlayer(cmd)
+	small := cmd.Flags().Bool("small", false, "play what go test does: the scenarios that have a small size, at that size")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var errs []error
-		for _, s := range stories {
-			if cmd.Context().Err() == nil && (len(names) == 0 || slices.Contains(names, s.Name)) {
+		for _, s := range chaos.Scenarios {
+			switch named := slices.Contains(names, s.Name); {
+			case cmd.Context().Err() != nil, len(names) > 0 && !named:
+			case !*small || s.Suite == chaos.Quick:
 				errs = append(errs, p.play(cmd.Context(), s.Name, s.Script(!*small)))
+			case named:
+				errs = append(errs, fmt.Errorf("%s has no small size", s.Name))
 			}
 		}
 		return errors.Join(errs...)

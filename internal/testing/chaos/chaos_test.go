@@ -117,14 +117,19 @@ func TestWatchingAClusterThatOthersBreak(t *testing.T) {
 	}
 }
 
-func TestScenarios(t *testing.T) {
+func TestScenarios(t *testing.T) { playSuite(t, Quick) }
+
+func playSuite(t *testing.T, suite Suite) {
 	t.Parallel()
 	for _, s := range Scenarios {
+		if s.Suite != suite {
+			continue
+		}
 		t.Run(s.Name, func(t *testing.T) {
-			if !canPartition() {
+			if suite == Quick && !canPartition() {
 				t.Skip("the proxies cannot tell nodes apart on this system")
 			}
-			play(t, 1, 500, s.Script(false))
+			play(t, 1, 500, s.Script(suite != Quick))
 		})
 	}
 }

@@ -112,7 +112,7 @@ func mergePauseScript(full bool) Script {
 	const keys, limit = 8, 100 * time.Millisecond
 	rounds := sized(full, 200, 10)
 	demands := checker.Demands{Counters: map[string]int64{merges: int64(rounds)}}
-	return Script{nodes: 3, settings: []string{"range.merge-after=1h"}, demands: demands, play: func(r *run) error {
+	return Script{nodes: 3, settings: []string{neverMerge}, demands: demands, play: func(r *run) error {
 		for i := range keys {
 			via := r.anyAPI(i)
 			r.repeat(2*time.Millisecond, func() {

@@ -21,10 +21,6 @@ func wideScript(full bool) Script {
 	demands.Counters = map[string]int64{splits: sized[int64](full, 200, 1)}
 	settings := override(StormSettings, []string{"range.max-bytes=8KiB", "range.min-bytes=2KiB"})
 	return Script{nodes: sized(full, 27, 3), settings: settings, demands: demands, play: func(r *run) error {
-		deck, err := deckOf(names...)
-		if err != nil {
-			return err
-		}
 		r.startWorkload()
 		r.startReshaping()
 		for i := range 4 {
@@ -39,7 +35,7 @@ func wideScript(full bool) Script {
 			op := checker.Op{Client: 804, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Snapshot: true}
 			r.do(r.ctx, r.goClients[0], 2*patience, op)
 		})
-		return r.deal(deck, duration)
+		return r.dealNamed(names, duration)
 	}}
 }
 
@@ -53,10 +49,6 @@ func largeValuesScript(full bool) Script {
 	demands := checker.Demands{Successes: map[string]int{"go put": sized(full, 500, 20)}, Counters: map[string]int64{snapshots: 1}}
 	settings := []string{"log.max-entries=16", "history.keep=" + historyKeep.String(), "node.dead-after=5s"}
 	return Script{nodes: 3, settings: settings, demands: demands, play: func(r *run) error {
-		deck, err := deckOf(names...)
-		if err != nil {
-			return err
-		}
 		rng := r.random(1)
 		r.repeat(time.Second/4, func() {
 			var burst sync.WaitGroup
@@ -76,7 +68,7 @@ func largeValuesScript(full bool) Script {
 				r.background.Go(func() { r.do(r.ctx, via, patience, op) })
 			}
 		})
-		return r.deal(deck, duration)
+		return r.dealNamed(names, duration)
 	}}
 }
 
@@ -89,10 +81,6 @@ func datedScript(full bool) Script {
 	settings := override(StormSettings, []string{"request.keep=2s", "history.keep=2s"})
 	demands := checker.Demands{Successes: map[string]int{"go add": sized(full, 500, 50)}}
 	return Script{nodes: 3, settings: settings, demands: demands, play: func(r *run) error {
-		deck, err := deckOf(names...)
-		if err != nil {
-			return err
-		}
 		var forgotten atomic.Int64
 		for caller := range counters {
 			rng := r.random(uint64(800 + caller))
@@ -115,7 +103,7 @@ func datedScript(full bool) Script {
 				}
 			})
 		}
-		if err := r.deal(deck, duration); err != nil {
+		if err := r.dealNamed(names, duration); err != nil {
 			return err
 		}
 		r.measure("%d repeats came after their IDs were forgotten", forgotten.Load())

@@ -149,6 +149,14 @@ func (r *run) deal(deck []fault, duration time.Duration) error {
 	return nil
 }
 
+func (r *run) dealNamed(names []string, duration time.Duration) error {
+	deck, err := deckOf(names...)
+	if err != nil {
+		return err
+	}
+	return r.deal(deck, duration)
+}
+
 // startReshaping splits, merges and moves leaders by hand, on top of what the
 // cluster does by itself. Any of it may be refused.
 func (r *run) startReshaping() {

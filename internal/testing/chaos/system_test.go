@@ -4,7 +4,6 @@ package chaos
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 )
@@ -18,16 +17,7 @@ func TestLongStorms(t *testing.T) {
 	}
 }
 
-// TestDrills plays a few that need no privileges, and no core to themselves.
-func TestDrills(t *testing.T) {
-	t.Parallel()
-	quick := []string{"rebuild", "scattered-one-down", "rolling", "corrupt"}
-	for _, d := range Drills {
-		if slices.Contains(quick, d.Name) {
-			t.Run(d.Name, func(t *testing.T) { play(t, 1, 500, d.Script(true)) })
-		}
-	}
-}
+func TestLongScenarios(t *testing.T) { playSuite(t, System) }
 
 func TestStormWithABadDisk(t *testing.T) {
 	playStorm(t, 4, 800, 3, 90*time.Second, damageName, damageName, damageName, "kill", "pause", "partition")

@@ -56,11 +56,11 @@ func starved(script Script, loops int) Script {
 	return script
 }
 
-// overloadDrill finds the peak with closed loops, and then offers three times that,
+// overloadScript finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
-func overloadDrill(viaEtcd bool) Script {
-	return crampedDrill(viaEtcd, func(r *run, cfg ledger.Config) error {
+func overloadScript(viaEtcd bool) Script {
+	return crampedScript(viaEtcd, func(r *run, cfg ledger.Config) error {
 		var peak throughput
 		for _, cfg.Concurrency = range peakCallers {
 			report, err := r.runLedger(cfg)
@@ -83,12 +83,12 @@ func overloadDrill(viaEtcd bool) Script {
 	})
 }
 
-// crowdDrill is milder: a closed loop of many patient callers. A virtual core can lose
+// crowdScript is milder: a closed loop of many patient callers. A virtual core can lose
 // nearly half of its speed for many seconds, so crowds alternate with measurements of
 // the peak, which come first and last, and each is judged by those beside it.
-func crowdDrill() Script {
+func crowdScript() Script {
 	const rounds = 3
-	return crampedDrill(true, func(r *run, cfg ledger.Config) (failed error) {
+	return crampedScript(true, func(r *run, cfg ledger.Config) (failed error) {
 		crowd := cfg
 		crowd.Concurrency, crowd.Duration, crowd.Timeout = 8192, floodTime, 10*time.Second
 		var crowds []*ledger.Report
@@ -142,8 +142,8 @@ func (r *run) judgeEachCrowd(crowds []*ledger.Report, peaks [][]*ledger.Report) 
 	return errors.Join(failed, expect(share(crowds[0], 0) >= usefulShare, "the first crowd fell below 70%% of the first peak"))
 }
 
-// crampedDrill gives play a closed loop of the ledger, with which to find the peak.
-func crampedDrill(viaEtcd bool, play func(*run, ledger.Config) error) Script {
+// crampedScript gives play a closed loop of the ledger, with which to find the peak.
+func crampedScript(viaEtcd bool, play func(*run, ledger.Config) error) Script {
 	return Script{nodes: 3, direct: true, cramped: true, settings: overloadSettings, play: func(r *run) error {
 		if r.ledgerViaEtcd = viaEtcd; viaEtcd {
 			// etcd's client has a goroutine for each call. Collecting often among so many
@@ -228,9 +228,9 @@ func etcdThrongs(r *run, value []byte) []throng {
 	}
 }
 
-// largeDrill has far more callers of large values than node.memory has room for.
+// largeScript has far more callers of large values than node.memory has room for.
 // Any call may be refused, but some of each kind must be served.
-func largeDrill(throngs func(*run, []byte) []throng) Script {
+func largeScript(throngs func(*run, []byte) []throng) Script {
 	return Script{nodes: 3, direct: true, settings: overloadSettings, play: func(r *run) (err error) {
 		value, resident := make([]byte, 1<<20), r.watchMemory()
 		for i, random := 0, r.random(0); i < len(value); i++ {

@@ -12,7 +12,7 @@ import (
 // failoverLimit is how soon writes must resume after a fault that nobody announced.
 const failoverLimit = 5 * time.Second
 
-func rollingDrill() Script {
+func rollingScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{"range.merge-after=2s", "range.min-bytes=8KiB"}, play: func(r *run) error {
 		return r.underLedger(withArchival(r.ledgerOf(200), 2*time.Minute), func(t *traffic) error {
 			for _, n := range slices.Repeat(r.cluster.Nodes(), 2) {
@@ -32,8 +32,8 @@ func rollingDrill() Script {
 	}}
 }
 
-// sleepersDrill counts elections, which failoverScript only times.
-func sleepersDrill() Script {
+// sleepersScript counts elections, which failoverScript only times.
+func sleepersScript() Script {
 	const n = 4000
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		if err := r.carve(n, 100); err != nil {
@@ -85,7 +85,7 @@ func (r *run) comeBack(t *traffic, victim *local.Node, mend func() error) error 
 	return errors.Join(err, expect(doubts() == 0 && won() <= ranges/50+5, "the return disturbed the leaders"))
 }
 
-func oneWayDrill() Script {
+func oneWayScript() Script {
 	return Script{nodes: 3, settings: []string{neverMerge}, play: func(r *run) error {
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
 			cut := func(victim *local.Node, how string, hit func(from, to int) bool) error {
@@ -100,9 +100,9 @@ func oneWayDrill() Script {
 	}}
 }
 
-// zoneDrill cuts off one zone of three. That costs a range its majority only if it is
+// zoneScript cuts off one zone of three. That costs a range its majority only if it is
 // caught in a move, with two of four voters there.
-func zoneDrill() Script {
+func zoneScript() Script {
 	const zones = 3
 	return Script{nodes: 12, zones: zones, machines: 12, settings: []string{neverMerge}, play: func(r *run) error {
 		var away, rest []*local.Node
@@ -117,7 +117,7 @@ func zoneDrill() Script {
 			return len(slices.DeleteFunc(slices.Clone(away), func(n *local.Node) bool { return !slices.Contains(rg.Replicas, n.Addr) }))
 		}
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
-			err := errors.Join(r.awaitBalance(), await(r.ctx, drillLimit, r.everyRange(func(rg placed) error {
+			err := errors.Join(r.awaitBalance(), await(r.ctx, rearrangeLimit, r.everyRange(func(rg placed) error {
 				return expect(len(rg.Replicas) == zones && inside(rg) == 1, "range %+v is not once in the zone", rg)
 			})))
 			for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 14 * time.Second} {
@@ -160,45 +160,64 @@ func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) (int, er
 	return slices.Max(most), err
 }
 
-const hour = time.Hour
-
-var (
-	// The cluster's clock stays where it is while one machine's does.
-	someClocks = [][3]time.Duration{{hour}, {}, {0, -hour}, {hour, -hour}, {}, {-hour, -hour}, {}, {hour, hour}, {}}
-	allClocks  = [][3]time.Duration{{-hour, -hour, -hour}, {}, {hour, hour, hour}, {}}
-)
-
-// clockDrill also requires that the jumps refuse hardly a follower read.
-func clockDrill(jumps [][3]time.Duration) Script {
-	settings := []string{"range.merge-after=2s", "range.min-bytes=8KiB"}
-	return Script{nodes: 3, direct: true, build: buildWithSkew, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
-		var played *traffic
-		err := r.underLedger(withArchival(r.ledgerOf(30), 2*time.Minute), func(t *traffic) error {
-			played = t
-			r.startWorkload()
-			for _, skews := range jumps {
-				began := r.now()
-				err := inParallel(len(skews), 1, func(i int) error { return setSkew(r.cluster.Node(i), skews[i]) })
-				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), r.seesSkews(skews)); err != nil {
-					return err
-				}
-				r.measure("clocks off by %v: %s", skews, t.since(began))
-			}
-			return nil
-		})
-		if err != nil {
+// failoverScript takes each node away in turn from a cluster whose ranges are
+// asleep. A killed process's connections are reset, while a frozen one is
+// silent, as a machine is that has lost its power.
+func failoverScript(full bool) Script {
+	n := sized(full, 2000, 30)
+	return Script{nodes: 3, settings: []string{neverMerge}, play: func(r *run) error {
+		if err := r.carve(n, 100); err != nil {
 			return err
 		}
-		return expect(played.report.FollowerReadsAnswered >= 0.99, "more than 1%% of the follower reads were refused")
+		for round := range sized(full, 6, 2) {
+			sleep(r.ctx, sized(full, 10*time.Second, time.Second))
+			victim, how := r.cluster.Node(round%3), "killed"
+			if round%2 == 0 {
+				r.kill(victim)
+			} else {
+				how = "frozen"
+				victim.Pause()
+			}
+			began := r.now()
+			if err := r.writeAll(n); err != nil {
+				return err
+			}
+			r.measure("%v %s: all %d ranges had taken a write after %v (limit %v); %s",
+				victim, how, n, rounded(r.now()-began), failoverLimit, latencies(r.since(began)))
+			if err := errors.Join(r.heal(), r.awaitWhole()); err != nil {
+				return err
+			}
+		}
+		return nil
 	}}
 }
 
-// seesSkews makes sure that the fault is real, by the dates on the nodes' HTTP responses.
-func (r *run) seesSkews(skews [3]time.Duration) error {
-	return inParallel(len(skews), 1, func(i int) error {
-		ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
-		defer cancel()
-		date, err := r.meters[i].date(ctx)
-		return errors.Join(err, expect((time.Until(date)-skews[i]).Abs() < time.Minute, "node %d says that it is %v", i+1, date))
-	})
+// rebootInTurnScript reboots each machine the moment that the last one is ready, while
+// ranges split, merge and move. The others must serve for as long as it is down.
+func rebootInTurnScript(full bool) Script {
+	nodes := sized(full, 4, 3)
+	demands := workloadDemands(1)
+	demands.Counters = map[string]int64{splits: 1}
+	return Script{nodes: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
+		r.startWorkload()
+		r.startReshaping()
+		s := strike{run: r}
+		for turn := range sized(full, 8, 1) * nodes {
+			n, next := r.cluster.Node(turn%nodes), (turn+1)%nodes
+			r.kill(n)
+			inParallel(lanes, lanes, func(lane int) error {
+				s.demandService(r.etcd[next], lane, 700+lane)
+				return nil
+			})
+			err := inOrder(
+				func() error { return r.reboot(n) },
+				func() error { return r.start(n) },
+				func() error { return await(r.ctx, recoveryLimit, n.WaitReady) },
+			)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -64,7 +63,7 @@ func (r *run) dropBallast(n *local.Node) error {
 	return os.Remove(filepath.Join(n.Dir, "ballast"))
 }
 
-func hungDiskDrill() Script {
+func hungDiskScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
 		if err := r.mountDisk(victim, 2048); err != nil {
@@ -82,9 +81,9 @@ func hungDiskDrill() Script {
 	}}
 }
 
-// oneFullDiskDrill fills one disk of three with the cluster's own writes, and
+// oneFullDiskScript fills one disk of three with the cluster's own writes, and
 // then adds a node, to which its replicas can go.
-func oneFullDiskDrill() Script {
+func oneFullDiskScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
 		if err := r.mountDisk(victim, 512); err != nil {
@@ -103,7 +102,7 @@ func oneFullDiskDrill() Script {
 				expect(led == 0, "the full node still leads"), expect(r.metric(victim, "seam_store_up") == 1, "the full node is down"))
 			began = r.now()
 			_, added := r.cluster.Add(r.ctx)
-			err = errors.Join(err, added, await(r.ctx, drillLimit, r.whole))
+			err = errors.Join(err, added, await(r.ctx, rearrangeLimit, r.whole))
 			r.measure("%v after a fourth node joined the cluster was whole; replicas %v; %s",
 				rounded(r.now()-began), r.metrics(r.cluster.Nodes(), replicaGauge), t.since(began))
 			return err
@@ -111,7 +110,7 @@ func oneFullDiskDrill() Script {
 	}}
 }
 
-func allFullDisksDrill() Script {
+func allFullDisksScript() Script {
 	const n = 50
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		nodes := r.cluster.Nodes()
@@ -121,69 +120,63 @@ func allFullDisksDrill() Script {
 		if err := errors.Join(each(func(n *local.Node) error { return r.mountDisk(n, 512) }), r.carve(n, 100)); err != nil {
 			return err
 		}
-		t, err := r.startLedger(r.ledgerOf(20))
-		if err != nil {
-			return err
-		}
-		recovery := func() error {
-			began := r.now()
-			err := errors.Join(each(r.dropBallast), r.writeAll(n))
-			r.measure("every range took a write %v after space returned", rounded(r.now()-began))
-			return errors.Join(err, r.awaitWhole())
-		}
-		err = inOrder(
-			func() error { return each(func(n *local.Node) error { return r.ballast(n, 50<<20) }) },
-			func() error { return await(r.ctx, settleLimit, r.reaches(nodes, diskFull, len(nodes))) },
-			func() error { return r.expectNoPuts(n, 3*time.Second) },
-			func() error {
-				_, deleted := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.DeleteSpan, Key: r.bulkKey(0), End: r.bulkKey(n / 2)})
-				_, read := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Scan, Key: r.bulkKey(0), End: r.bulkKey(n)})
-				return errors.Join(deleted, read)
-			},
-			recovery,
-			func() error { return each(func(n *local.Node) error { return r.ballast(n, 0) }) },
-			func() error { return sleep(r.ctx, 2*time.Second) },
-			func() error { return r.expectNoPuts(n, 10*time.Second) },
-			recovery,
-		)
-		t.stop()
-		return errors.Join(err, t.wait())
+		return r.duringLedger(r.ledgerOf(20), func(*traffic) error {
+			recovery := func() error {
+				began := r.now()
+				err := errors.Join(each(r.dropBallast), r.writeAll(n))
+				r.measure("every range took a write %v after space returned", rounded(r.now()-began))
+				return errors.Join(err, r.awaitWhole())
+			}
+			return inOrder(
+				func() error { return each(func(n *local.Node) error { return r.ballast(n, 50<<20) }) },
+				func() error { return await(r.ctx, settleLimit, r.reaches(nodes, diskFull, len(nodes))) },
+				func() error { return r.expectNoPuts(n, 3*time.Second) },
+				func() error {
+					_, deleted := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.DeleteSpan, Key: r.bulkKey(0), End: r.bulkKey(n / 2)})
+					_, read := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Scan, Key: r.bulkKey(0), End: r.bulkKey(n)})
+					return errors.Join(deleted, read)
+				},
+				recovery,
+				func() error { return each(func(n *local.Node) error { return r.ballast(n, 0) }) },
+				func() error { return sleep(r.ctx, 2*time.Second) },
+				func() error { return r.expectNoPuts(n, 10*time.Second) },
+				recovery,
+			)
+		})
 	}}
 }
 
-// neededDiskDrill fills, under load, the disk of a node without which there is no majority.
-func neededDiskDrill() Script {
+// neededDiskScript fills, under load, the disk of a node without which there is no majority.
+func neededDiskScript() Script {
 	const n = 50
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge, "node.dead-after=5s"}, play: func(r *run) error {
 		full, dead := r.cluster.Node(0), r.cluster.Node(1)
 		if err := errors.Join(r.mountDisk(full, 512), r.carve(n, 100)); err != nil {
 			return err
 		}
-		t, err := r.startLedger(r.ledgerOf(20))
-		if err != nil {
-			return err
-		}
-		r.kill(dead)
-		err = errors.Join(r.writeAll(n), r.ballast(full, 24<<20), sleep(r.ctx, 3*time.Second))
-		began := r.now()
-		inParallel(n, n, func(i int) error {
-			for _, kind := range []checker.Kind{checker.Delete, checker.Get} {
-				r.do(r.ctx, r.goClients[0], progressLimit, checker.Op{Client: 800 + i, Kind: kind, Key: r.bulkKey(i), Required: true})
-			}
-			return nil
+		return r.duringLedger(r.ledgerOf(20), func(t *traffic) error {
+			r.kill(dead)
+			err := errors.Join(r.writeAll(n), r.ballast(full, 24<<20), sleep(r.ctx, 3*time.Second))
+			began := r.now()
+			inParallel(n, n, func(i int) error {
+				for _, kind := range []checker.Kind{checker.Delete, checker.Get} {
+					r.do(r.ctx, r.goClients[0], progressLimit, checker.Op{Client: 800 + i, Kind: kind, Key: r.bulkKey(i), Required: true})
+				}
+				return nil
+			})
+			r.measure("%d ranges took a delete and a current read in %v", n, rounded(r.now()-began))
+			began = r.now()
+			_, added := r.cluster.Add(r.ctx)
+			err = errors.Join(err, added, r.writeAll(n))
+			r.measure("they took a put %v after a fourth node began to join", rounded(r.now()-began))
+			t.stop()
+			return errors.Join(err, expect(r.metric(full, reopens) == 0, "the full store failed"), r.dropBallast(full), r.start(dead))
 		})
-		r.measure("%d ranges took a delete and a current read in %v", n, rounded(r.now()-began))
-		began = r.now()
-		_, added := r.cluster.Add(r.ctx)
-		err = errors.Join(err, added, r.writeAll(n))
-		r.measure("they took a put %v after a fourth node began to join", rounded(r.now()-began))
-		t.stop()
-		return errors.Join(err, expect(r.metric(full, reopens) == 0, "the full store failed"), r.dropBallast(full), r.start(dead), t.wait())
 	}}
 }
 
-// fullStartDrill starts a node whose disk has no room to flush what it recovers.
-func fullStartDrill() Script {
+// fullStartScript starts a node whose disk has no room to flush what it recovers.
+func fullStartScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
 		if err := r.mountDisk(victim, 512); err != nil {
@@ -238,31 +231,27 @@ func (r *run) expectNoPuts(n int, vigil time.Duration) error {
 	return err
 }
 
-// fsyncDrill fails every fsync of a node without which there is no majority.
-func fsyncDrill() Script {
+// fsyncScript fails every fsync of a node without which there is no majority.
+func fsyncScript() Script {
 	const n = 20
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		if err := r.carve(n, 100); err != nil {
 			return err
 		}
-		t, err := r.startLedger(r.ledgerOf(20))
-		if err != nil {
-			return err
-		}
-		victim := r.cluster.Node(0)
-		r.kill(r.cluster.Node(2))
-		mend, err := r.failSyncs(victim)
-		if err != nil {
-			return err
-		}
-		err = r.expectNoPuts(n, 8*time.Second)
-		mend()
-		began := r.now()
-		err = errors.Join(err, r.writeAll(n))
-		r.measure("every range took a write %v after fsync worked again; the store was reopened %d times", rounded(r.now()-began), r.metric(victim, reopens))
-		err = errors.Join(err, expect(r.metric(victim, reopens) > 0, "the store did not notice"), r.heal())
-		t.stop()
-		return errors.Join(err, t.wait())
+		return r.duringLedger(r.ledgerOf(20), func(*traffic) error {
+			victim := r.cluster.Node(0)
+			r.kill(r.cluster.Node(2))
+			mend, err := r.failSyncs(victim)
+			if err != nil {
+				return err
+			}
+			err = r.expectNoPuts(n, 8*time.Second)
+			mend()
+			began := r.now()
+			err = errors.Join(err, r.writeAll(n))
+			r.measure("every range took a write %v after fsync worked again; the store was reopened %d times", rounded(r.now()-began), r.metric(victim, reopens))
+			return errors.Join(err, expect(r.metric(victim, reopens) > 0, "the store did not notice"), r.heal())
+		})
 	}}
 }
 
@@ -285,8 +274,8 @@ func (r *run) failSyncs(n *local.Node) (mend func(), err error) {
 	}, err
 }
 
-// corruptDrill damages a different node each time, once the last is whole again.
-func corruptDrill() Script {
+// corruptScript damages a different node each time, once the last is whole again.
+func corruptScript() Script {
 	const n = 4000
 	settings := []string{neverMerge, "range.check-every=5s", "node.memory=256MiB"}
 	return Script{nodes: 3, settings: settings, play: func(r *run) error {
@@ -326,12 +315,6 @@ func (r *run) damageFiles(n *local.Node, pattern string) error {
 	whole, err := r.timed(r.rebuilt)
 	r.measure("damage to %s was found after %v, and the store was rebuilt in %v more", pattern, found, whole)
 	return err
-}
-
-// rebuilt is the condition that all three nodes hold every range, and agree.
-func (r *run) rebuilt(ctx context.Context) error {
-	each := r.metrics(r.cluster.Nodes(), replicaGauge)
-	return errors.Join(expect(slices.Min(each) == slices.Max(each), "the nodes hold %v replicas", each), r.shunned()(ctx), r.whole(ctx))
 }
 
 // damageSnapshots wipes a node, and for a time garbles some bytes on their way to it.

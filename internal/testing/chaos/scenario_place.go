@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 
-const neverMerge = "range.merge-after=1h"
-
-// spreadDrill has eight nodes on four machines in two zones.
-func spreadDrill() Script {
+// spreadScript has eight nodes on four machines in two zones.
+func spreadScript() Script {
 	const zones, machines = 2, 4
 	return Script{nodes: 8, zones: zones, machines: machines, direct: true, settings: []string{neverMerge, "node.dead-after=5s"}, play: func(r *run) error {
 		nodes := r.cluster.Nodes()
@@ -28,7 +27,7 @@ func spreadDrill() Script {
 			return expect(len(inZones) == zones && len(onMachines) >= 3, "range %+v is in %d zones, on %d machines", rg, len(inZones), len(onMachines))
 		})
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
-			if err := errors.Join(r.awaitBalance(), await(r.ctx, drillLimit, spread)); err != nil {
+			if err := errors.Join(r.awaitBalance(), await(r.ctx, rearrangeLimit, spread)); err != nil {
 				return err
 			}
 			r.measure("every range is in both zones and on three machines; replicas %v", r.metrics(nodes, replicaGauge))
@@ -41,7 +40,7 @@ func spreadDrill() Script {
 	}}
 }
 
-func rebuildDrill() Script {
+func rebuildScript() Script {
 	const deadAfter = 15 * time.Second
 	return Script{nodes: 5, direct: true, settings: []string{neverMerge, fmt.Sprint("node.dead-after=", deadAfter)}, play: func(r *run) error {
 		return r.underLedger(r.ledgerOf(200), func(t *traffic) error {
@@ -64,9 +63,9 @@ func rebuildDrill() Script {
 	}}
 }
 
-// twitchyDrill kills the second node as soon as the first is back, so that some
+// twitchyScript kills the second node as soon as the first is back, so that some
 // of its replicas are learners, halfway through a repair or a move.
-func twitchyDrill() Script {
+func twitchyScript() Script {
 	settings := []string{"node.dead-after=1s", "range.merge-after=2s", "range.min-bytes=8KiB"}
 	return Script{nodes: 5, direct: true, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
 		return r.underLedger(withArchival(r.ledgerOf(60), 3*time.Minute), func(t *traffic) error {
@@ -88,7 +87,7 @@ func twitchyDrill() Script {
 	}}
 }
 
-func growDrill() Script {
+func growScript() Script {
 	return Script{nodes: 3, zones: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		return r.underLedger(r.ledgerOf(400), func(t *traffic) error {
 			if err := r.awaitBalance(); err != nil {
@@ -134,7 +133,7 @@ func (r *run) stayStill(t *traffic) error {
 
 func (r *run) shrink(t *traffic, keep int) error {
 	began, leaving := r.now(), r.cluster.Nodes()[keep:]
-	ctx, cancel := context.WithTimeout(r.ctx, drillLimit)
+	ctx, cancel := context.WithTimeout(r.ctx, rearrangeLimit)
 	defer cancel()
 	err := inParallel(len(leaving), len(leaving), func(i int) error {
 		out, err := r.cluster.Run(ctx, "node", "remove", leaving[i].Addr)
@@ -147,8 +146,8 @@ func (r *run) shrink(t *traffic, keep int) error {
 	return errors.Join(err, r.shunned(leaving...)(ctx))
 }
 
-// scatteredDrill empties a run of ranges that balancing has spread over nine stores.
-func scatteredDrill(oneDown bool) Script {
+// scatteredScript empties a run of ranges that balancing has spread over nine stores.
+func scatteredScript(oneDown bool) Script {
 	const n = 400
 	settings := []string{"range.max-bytes=1MiB", "range.min-bytes=8KiB", "range.merge-after=1s", "node.dead-after=1h"}
 	return Script{nodes: 9, direct: true, settings: settings, play: func(r *run) error {
@@ -212,8 +211,8 @@ func (r *run) mergeStrangers(n int) error {
 	return nil
 }
 
-// heatDrill has ranges so small that only their load keeps them apart.
-func heatDrill() Script {
+// heatScript has ranges so small that only their load keeps them apart.
+func heatScript() Script {
 	const mergeAfter = 3 * time.Second
 	settings := []string{"range.split-load=400", "range.cold-load=20", "range.min-bytes=16MiB", fmt.Sprint("range.merge-after=", mergeAfter)}
 	return Script{nodes: 3, direct: true, settings: settings, play: func(r *run) error {
@@ -241,4 +240,53 @@ func heatDrill() Script {
 
 func others(nodes []*local.Node, n *local.Node) []*local.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(other *local.Node) bool { return other == n })
+}
+
+func loadScript(full bool) Script {
+	keys, least := sized(full, 1_000_000, 10_000), sized(full, 200, 20)
+	demands := workloadDemands(1)
+	demands.Counters = map[string]int64{splits: int64(least / 2)}
+	settings := []string{"range.max-bytes=" + sized(full, "512KiB", "64KiB"), "range.min-bytes=8KiB"}
+	return Script{nodes: 5, settings: settings, demands: demands, play: func(r *run) error {
+		r.startWorkload()
+		var done atomic.Int64
+		var filled error
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			filled = r.fill(keys, 150, &done)
+		}()
+		defer func() { <-finished }()
+		s := strike{r, r.random(0), slices.Clone(r.cluster.Nodes()), sized(full, 3*time.Second, time.Second)}
+		steps := []func() error{
+			func() error { return s.outage(1, false) },
+			func() error { return s.pause(1) },
+			func() error { return s.outage(len(s.nodes), false) },
+		}
+		for i, step := range steps {
+			for done.Load() < int64((i+1)*keys/(len(steps)+1)) {
+				select {
+				case <-finished:
+					if filled != nil {
+						return filled
+					}
+				case <-time.After(10 * time.Millisecond):
+				}
+			}
+			s.nodes = append(s.nodes[1:], s.nodes[0])
+			if err := step(); err != nil {
+				return err
+			}
+		}
+		<-finished
+		r.measure("%d keys written in %v, faults included", done.Load(), rounded(r.now()))
+		return errors.Join(filled, await(r.ctx, settleLimit, func(ctx context.Context) error {
+			n, err := r.bulkRanges(ctx, keys)
+			if err != nil || n < least {
+				return errors.Join(err, fmt.Errorf("the keys split into %d ranges, and should into %d", n, least))
+			}
+			r.measure("they fill %d ranges", n)
+			return nil
+		}))
+	}}
 }

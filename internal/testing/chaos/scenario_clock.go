@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -50,4 +51,47 @@ func clockStorm() Script {
 		}
 		return nil
 	}}
+}
+
+const hour = time.Hour
+
+var (
+	// The cluster's clock stays where it is while one machine's does.
+	someClocks = [][3]time.Duration{{hour}, {}, {0, -hour}, {hour, -hour}, {}, {-hour, -hour}, {}, {hour, hour}, {}}
+	allClocks  = [][3]time.Duration{{-hour, -hour, -hour}, {}, {hour, hour, hour}, {}}
+)
+
+// clockScript also requires that the jumps refuse hardly a follower read.
+func clockScript(jumps [][3]time.Duration) Script {
+	settings := []string{"range.merge-after=2s", "range.min-bytes=8KiB"}
+	return Script{nodes: 3, direct: true, build: buildWithSkew, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
+		var played *traffic
+		err := r.underLedger(withArchival(r.ledgerOf(30), 2*time.Minute), func(t *traffic) error {
+			played = t
+			r.startWorkload()
+			for _, skews := range jumps {
+				began := r.now()
+				err := inParallel(len(skews), 1, func(i int) error { return setSkew(r.cluster.Node(i), skews[i]) })
+				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), r.seesSkews(skews)); err != nil {
+					return err
+				}
+				r.measure("clocks off by %v: %s", skews, t.since(began))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return expect(played.report.FollowerReadsAnswered >= 0.99, "more than 1%% of the follower reads were refused")
+	}}
+}
+
+// seesSkews makes sure that the fault is real, by the dates on the nodes' HTTP responses.
+func (r *run) seesSkews(skews [3]time.Duration) error {
+	return inParallel(len(skews), 1, func(i int) error {
+		ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
+		defer cancel()
+		date, err := r.meters[i].date(ctx)
+		return errors.Join(err, expect((time.Until(date)-skews[i]).Abs() < time.Minute, "node %d says that it is %v", i+1, date))
+	})
 }
