@@ -19,7 +19,7 @@ test:
 test-race:
 	$(GOTEST) -race -short ./...
 
-# The tests behind the build tag "system": long storms and drills, and those with
+# The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
 SYSTEM_FILES = $(shell grep -rl --include='*_test.go' '^//go:build system' .)
 SYSTEM_TESTS = $(shell grep -ho '^func Test[[:alnum:]]*' $(SYSTEM_FILES) | cut -c6- | paste -sd'|' -)
@@ -28,7 +28,7 @@ test-system:
 	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system -run '^($(SYSTEM_TESTS))$$' $(sort $(dir $(SYSTEM_FILES)))
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
-# make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS=scenario.
+# make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS='scenario grow'.
 CHAOS ?= run
 chaos: build
 	go build -o bin/seam-chaos ./cmd/seam-chaos

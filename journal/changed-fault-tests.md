@@ -426,3 +426,86 @@ These were read too.
 | scenario `elastic`, which is new | Its first form required a current count of all keys through every member at once, within 30 s of each change. With five members that failed, on a starved machine, while single keys were served. The documents allow such a scan to be refused, and [it is slow there](black-box-check.md#wide-scans-in-a-storm). It now requires a snapshot count, which every leader must confirm, and writes and current reads in every lane through every member. The end of every run still requires the current count through each node. |
 | drill `disk-full-start` | It now makes a second link to each of the store's files before it fills the disk. It had failed twice with "the store opened": the log is now opened first, and deleted 9 MiB of old segments in a trial by hand, so the disk was no longer full. That is better than waiting, but the drill is about a node that has no room. No limit, seed or workload changed. |
 | scenarios `fold` and `fold-one-down`, at full size | `range.max-bytes` is 16 MiB, where it was 1 MiB. They keep 18 MB of history for 30 minutes, and require it to end in one range within 10. A range may now store only [twice `range.max-bytes`](archival.md), so with one node down the merging stopped at about 14 ranges, rightly. The number of ranges, the data, the time limit and the demands are unchanged. |
+
+## When drills became scenarios
+
+There were 15 scenarios and 33 drills. They shared a runner, but had a list, a command and a test each, and told the restart and forgetful
+stories twice. There is now one list of 50 scenarios: those 48, and two cases that each load had lacked. `seam-chaos drill` is gone.
+No seed, rate, limit or setting changed, and `.ci/run` plays what it did, and one small case more.
+
+### The stories that were joined
+
+Each is written once, in `scenario_outage.go`, and played under each load in a run of its own. Both loads at once would have been a third workload, and the
+checker's writes would have counted towards the 2,000 that the ledger must have at stake. All have three nodes behind proxies and `range.merge-after=1h`.
+
+| | Under the checker's load (`recorded`) | Under the ledger (`withLedger`) |
+| --- | --- | --- |
+| Probed ranges | 200, or 8 when small | 20, beside the ledger's 50 |
+| A forgetful majority must refuse for | 30 s, or 5 s when small | 15 s |
+| "Commits" means | a write to each probed range | 2,000 more writes |
+| The end | the runner's: serving in 30 s, whole in a minute | rebuilt within 5 minutes, 2,000 more writes, no wrong answer, and then the runner's |
+
+The ledger's ending was not given to the checker's load, since its five minutes would have come before the runner's clock starts, and loosened that limit.
+
+| Before | Now | Difference |
+| --- | --- | --- |
+| scenario `restart` | `restart` | One more write to each probed range, between the return of A and the reboot of all. |
+| drill `restart` | `restart-ledger` | None. |
+| scenarios `forgetful`, `forgetful-reboot` | the same names | Each probed range is written twice while C is cut off, not once. |
+| scenario `forgetful-wiped` (with a reboot) | `forgetful-wiped-reboot` | The same. |
+| drills `forgetful`, `forgetful-reboot`, `forgetful-wiped` (without a reboot) | the same names and `-ledger` | None, but a step that fails now ends the story before the next. |
+| | `forgetful-wiped` | New: an empty disk without a reboot, under the checker's load. |
+| | `forgetful-wiped-reboot-ledger` | New: an empty disk and a reboot, under the ledger. |
+| drill `undecided` | `undecided` | None. It uses `withLedger`, and still requires 10 s of refusal. |
+
+### The stories that stayed as they were
+
+Their functions were renamed and moved. `disk-all-full`, `disk-needed` and `fsync` now start and end the ledger through `duringLedger`, and `wide`,
+`large-values` and `dated-ids` look up their faults after their callers start. `TestDrills` is `TestLongScenarios`.
+
+Below, a pair such as 200/8 is the full size and the small one. *Checker* is the recorded workload, with a demand for successes of every class.
+*Ledger n* is the ledger on n ranges, in which no request may fail unless it has a †. *Storm* settings are `StormSettings`, and *still* is
+`range.merge-after=1h`. Nodes are behind proxies unless they are *direct*. Every run ends with all the checks; a wait for the cluster to rearrange itself has 5 minutes.
+
+| Name | Was a | Suite | Cluster and settings | Load | Story, limits and demands |
+| --- | --- | --- | --- | --- | --- |
+| `load` | scenario | Quick | 5; ranges of 512/64 KiB | checker; 1,000,000/10,000 keys | Kill, pause, kill all. At least 200/20 ranges, and half as many splits. |
+| `snapshot` | scenario | Quick | 3; 8 log entries; 4 MiB/256 KiB | checker; 200,000/3,000 keys | A node returns by at least one snapshot, and serves when another dies. |
+| `fold`, `fold-one-down` | scenario | Quick | 3; 16/1 MiB; merge after 1 s; 8 entries; history 30 min | checker; 2,000/60 ranges | At most one is left in 10/1 min; 90% merges. With one down: half as many subsumptions, and it answers reads as it returns. |
+| `merge-pause` | scenario | Quick | 3; still | 8 writers | 200/10 merges, and no write fails. The pause is measured against 100 ms. |
+| `failover` | scenario | Quick | 3; still | 2,000/30 idle ranges | 6/2 kills and freezes in turn; every range takes a write. The time is measured against 5 s. |
+| `reboot-in-turn` | scenario | Quick | 4/3; storm | checker; reshaping | 8/1 rounds. Every lane serves while a node is down; ready in 30 s; a split. |
+| `wide` | scenario | Quick | 27/3; storm at 8 KiB | checker; reshaping; wide counts | 10/1 faults for 2/0 min; 50/1 counts through each API; 200/1 splits. |
+| `large-values` | scenario | Quick | 3; 16 entries; history 10 s; dead after 5 s | bursts at 1 MB values | 7/2 faults for 1/0 min; 500/20 puts; a snapshot. |
+| `elastic` | scenario | Quick | 1, 7/4, 3, 7/4; storm | checker; reshaping | A fault in each change; all serve in 30 s after each; a split, a merge, 7/4 snapshots, a harmed packet. |
+| `dated-ids` | scenario | Quick | 3; storm; IDs and history 2 s | repeated adds | 7/2 faults for 60/15 s; 500/50 adds; at full size an ID is forgotten. |
+| `spread` | drill | Manual | 8 direct, 4 machines, 2 zones; still; dead after 5 s | ledger 100 | Each range is in both zones and on three machines, before and after a machine dies. |
+| `rebuild` | drill | System | 5 direct; still; dead after 15 s | ledger 200 | Rebuilt, but not before 15 s; balanced after the return. |
+| `twitchy` | drill | Manual | 5 direct; dead after 1 s; merge after 2 s | ledger 60, archiving; checker | Each node dies, is replaced and returns. |
+| `grow` | drill | Manual | 3, 12, 3 direct; 3 zones; still | ledger 400 | Balanced; at most a twentieth moves in 30 s; nine are removed at once. |
+| `scattered`, `scattered-one-down` | drill | Manual, System | 9 direct; 1 MiB; merge after 1 s; dead after 1 h | ledger 20; 400 ranges | Up to 20 merges by hand across stores; at most one emptied range is left. |
+| `heat` | drill | Manual | 3 direct; split at 400 ops/s; merge after 3 s | ledger 1, at 4,000 ops/s | At least 8 splits; at most 3 merges through a dip; then all merge. |
+| `rolling` | drill | System | 3 direct; merge after 2 s | ledger 200, archiving | SIGTERM to each node, twice; clean exits. |
+| `sleepers` | drill | Manual | 3 direct; still | ledger 10; 4,000 idle ranges | A kill and a freeze: leaders in 5 s, 1.25 elections each; a return causes no failover. |
+| `one-way` | drill | Manual | 3; still | ledger 100 | The same demands, for a node that cannot send and one that cannot receive. |
+| `zone` | drill | Manual | 12, 3 zones; still | ledger 100 | Cut for 3, 8 and 14 s; no range with a majority is called unavailable. |
+| `returns` | drill | Manual | 3 direct; still | ledger 100 | Wiped, restored, restored and rebooted, each 2,000 writes behind; the restored two serve alone. |
+| `overload`, `overload-starved`, `overload-etcd` | drill | Manual | 3 direct on one core, with 0, 12 and 12 busy loops; still; 512 MiB | ledger 24 †, at three times the peak for 20 s | 70% of the peak and of its writes; within memory; no failover; the driver lags under 250 ms. |
+| `overload-etcd-crowd` | drill | Manual | the same, without loops | ledger 24 †, 8,192 callers, three times | The same, and each crowd against the peaks beside it. |
+| `overload-large`, `overload-large-etcd` | drill | Manual | 3 direct; still; 512 MiB | up to 2,048 callers of 1 MiB, 8 s for each kind | Some of each kind are served; within memory. |
+| `disk-hung` | drill | Manual | 3 direct; still | ledger 100 | The demands of `sleepers`, for a frozen file system. |
+| `disk-one-full` | drill | Manual | 3, then 4, direct; still; one disk of 512 MiB | ledger 50; 500 MB | The full node stays up and leads nothing; whole with a fourth. |
+| `disk-all-full` | drill | Manual | 3 direct; still; disks of 512 MiB | ledger 20 †; 50 ranges | No put for 3 s and 10 s; deletes and reads when nearly full; recovers twice. |
+| `disk-needed` | drill | Manual | 3, then 4, direct; still; dead after 5 s | ledger 20 †; 50 ranges | Deletes and reads within 20 s; puts with a fourth; the store never fails. |
+| `disk-full-start` | drill | Manual | 3 direct; still | ledger 20 | Idle for 20 s; stops in 5 s; opens when there is room; not set aside. |
+| `fsync` | drill | Manual | 3 direct, one dead; still | ledger 20 †; 20 ranges | No put for 8 s; the store reopens and serves. |
+| `corrupt` | drill | System | 3; still; checks every 5 s; 256 MiB | ledger 20; 4,000 keys | Log, table, snapshot, entry and replica: each is found, and nothing garbled on the wire is stored. |
+| `clocks`, `clocks-all` | drill | Manual | 3 direct; merge after 2 s | ledger 30, archiving; checker | 9 and 4 jumps of an hour; 99% of follower reads are answered. |
+| `clocks-storm` | drill | Manual | 3; storm; IDs 45 s | checker; reshaping | 2 min with a clock three years off; no write is over 2 s ahead. |
+
+Some look alike, and were left apart because each would lose something in the other's cluster. `failover` has no traffic to wake its ranges, and `sleepers` needs a balanced
+cluster to count elections. `fold` has every range on the same stores, and `scattered` has not. `elastic` strikes during each change, and in `grow` no request may fail.
+`reboot-in-turn` kills, and `rolling` asks.
+
+The benchmark keeps its own launcher. It also starts etcd and older builds, pins them, and accounts for their CPU and memory, so it shares only about 30 lines' worth with
+`internal/ops/local`. Its module also builds etcd, and importing Seam's would move etcd from gRPC 1.83.2 to 1.86.0, which changes what Seam is measured against.
