@@ -135,3 +135,14 @@ These come from reading alone.
 - A recovery prefers any sound replica, however old, to a diverged one, and keeps no copy of the survivors that it passes over.
 - If a rebuilt range is wholly lost and no directory remembers it, the next recovery does not raise the count that protects damaged stores.
 - A folder that an operator names `store.aside` is deleted like the node's own.
+## Cutting the replica into parts
+
+Seeds gave equal traces before and after the cut, but a seed has one thread and meets no strange entries. So a reviewer who had not made the cut
+read the old code against the new, function by function. Two differences mattered, and both are fixed.
+
+- A split crashed the store if its right half had already halted. [bugs.md](bugs.md) has it.
+- Each replica allocated once more in every round that applied entries. A write on three stores took 238 allocations where it had taken 235, and takes 235
+  again. A current read took 46 throughout. Both counts include the test's own network.
+
+The reading also covered which goroutine touches each field that moved, the leader's state after a term ends, installing, and rebuilding a range from
+its survivor. The short tests of `internal/kv` passed under the race detector.
