@@ -24,3 +24,15 @@ out with no effect on it. They have small tests that stop a reader inside the ga
 
 **Other seeds.** A transcript that depends on chance would change with any tuning. Run on 100 seeds, four scripts did, and were
 mended to force what they had left to luck.
+
+**Tests go blind.** After a day of changes to the core, all 276 mutants were run together for the first time. Three no longer compiled, and four
+survived tests that still passed. A second run, a few commits later, had one more survivor.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `R17 hold` | A second reason to hold the log had been added, and covered for the first. | There is a mutant for each reason and one for both, and a script with the logs over their budget. |
+| `members commit` | Voters now change through a joint configuration, and the entry after it carried the commit index. | A script that withholds that entry. |
+| two of `operator` | Their tests ran the `seam` program, which is built without the mutant. | A test in one process. |
+| `operator leaving-takes-no-learner` | An election came to end within the script's 5 ms, and the new leader removed the learner before it was looked for. | A script that holds the election back. |
+
+The old scripts were left as they were. None of the survivors was a bug in Seam, and `make test` showed none of them: run all the mutants after any large change.
