@@ -1,6 +1,6 @@
 #!/bin/bash
 # For SECONDS, keeps one of the servers that servers.sh started here lagging: each
-# in turn hands off its leaders, is paused for PAUSE seconds, and catches up.
+# in turn transfers its leaderships, is paused for PAUSE seconds, and catches up.
 #
 #   lag.sh LOGS HOST COUNT PAUSE SECONDS
 set -u

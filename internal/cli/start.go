@@ -22,7 +22,7 @@ func newStart() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "start",
 		Short: "Run a node",
-		Long: `Run a node until it is interrupted, when it hands off its leaders and exits.
+		Long: `Run a node until it is interrupted, when it transfers its leaderships and exits.
 
 A node always starts with the same command line, whether its data folder is
 current, old or empty. It never forms a cluster by itself: run "seam init" once.

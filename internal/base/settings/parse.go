@@ -28,7 +28,7 @@ func (s *Settings) Definitions() []Definition {
 		{"range.merge-after", "how long a range must have been small and cold, or split by hand, before it merges", duration{&s.RangeMergeAfter, 0}},
 		{"range.split-load", "a range with more requests a second than this splits", count{&s.RangeSplitLoad, 1}},
 		{"range.cold-load", "a range that peaks below this many requests a second is cold", count{&s.RangeColdLoad, 1}},
-		{"range.check-every", "the mean time between comparisons of a range's replicas", duration{&s.RangeCheckEvery, time.Second}},
+		{"range.check-every", "the mean time between consistency checks of a range's replicas", duration{&s.RangeCheckEvery, time.Second}},
 		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
