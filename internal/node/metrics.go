@@ -99,7 +99,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("stuck_followers_total", "Followers that could not take a merge from the log.", st.StuckFollowers)
 	s.counter("elections_total", "Elections won here, leadership transfers included.", st.Elections)
 	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
-	s.counter("comparisons_total", "Times that a range's replicas compared their data, counted by the leader.", st.ConsistencyChecks)
+	s.counter("comparisons_total", "Consistency checks of a range's replicas, counted by the leader.", st.ConsistencyChecks)
 	s.counter("disagreements_total", "Consistency checks, and merges, that found a difference between replicas.", st.Disagreements)
 	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Diverged)
 	s.gauge("replicas_wrong", "Diverged replicas on this store that are not yet replaced.", float64(st.Wrong))

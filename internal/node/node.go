@@ -175,7 +175,7 @@ func (n *Node) StoreID() uint64 {
 // Failed delivers the error that made the node give up. It must still be closed.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// Stop hands off leaders, finishes the requests in flight, and closes the node.
+// Stop transfers its leaderships, finishes the requests in flight, and closes the node.
 // It takes a few seconds at most, and less if ctx ends.
 func (n *Node) Stop(ctx context.Context) error {
 	n.cfg.Logger.Info("handing off leaders before stopping")

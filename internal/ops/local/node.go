@@ -120,7 +120,7 @@ func (n *Node) Kill() {
 	}
 }
 
-// Stop asks the process to hand off its leaders and exit, and kills it if the
+// Stop asks the process to transfer its leaderships and exit, and kills it if the
 // context ends first. Any exit but a clean one is an error.
 func (n *Node) Stop(ctx context.Context) error {
 	p := n.running()

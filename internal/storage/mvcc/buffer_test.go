@@ -11,26 +11,26 @@ import (
 
 func neverRuns(func()) {}
 
-// A sweep or a clearing goes straight to Pebble, and must not overtake what is buffered.
+// Garbage collection or a clearing goes straight to Pebble, and must not overtake what is buffered.
 func TestCrashKeepsDeletionsInOrderWithBufferedCommits(t *testing.T) {
 	fs, rnd := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 3))
 	e := must(Open(fs, "db", Options{MemTableBytes: 256 << 10, Go: neverRuns}))
 	defer e.Close()
 	b, states := e.NewBatch(), []string{"[]"}
-	var horizon int64
+	var threshold int64
 	for ts := int64(1); ts <= 300; ts++ {
 		kind := rnd.IntN(20)
 		if kind < 2 {
-			horizon = ts
+			threshold = ts
 		}
 		if kind == 0 {
 			check(t, b.Clear(span("k000003", "k000006")))
 		}
 		b.Put(numbered("k", rnd.IntN(10)), Version{Timestamp: ts, Created: ts, Count: 1})
-		b.SetMeta([]byte("at"), fmt.Append(nil, horizon, ts))
+		b.SetMeta([]byte("at"), fmt.Append(nil, threshold, ts))
 		check(t, b.Commit())
 		if kind == 1 {
-			collect(t, e, everything, Tombstones{}, GCOptions{Closed: ts, GCThreshold: horizon})
+			collect(t, e, everything, Tombstones{}, GCOptions{Closed: ts, GCThreshold: threshold})
 		}
 		if states = append(states, contents(t, e, everything)); kind > 2 {
 			continue

@@ -28,20 +28,20 @@ type racedKeys struct {
 
 func newRacedKeys(e *Engine, prefix string) *racedKeys {
 	r := &racedKeys{e: e, prefix: prefix}
-	r.view.Store(&racedView{horizon: 1, states: make([][12]string, 1)})
+	r.view.Store(&racedView{threshold: 1, states: make([][12]string, 1)})
 	return r
 }
 
 func (r *racedKeys) span() keys.Span { return span(r.prefix, r.prefix+"~") }
 
-// racedView is what readers may ask for. states[i] is every key's value at horizon+i.
+// racedView is what readers may ask for. states[i] is every key's value at threshold+i.
 type racedView struct {
-	horizon    int64
+	threshold  int64
 	states     [][12]string
 	tombstones Tombstones
 }
 
-func (v racedView) last() int64 { return v.horizon + int64(len(v.states)) - 1 }
+func (v racedView) last() int64 { return v.threshold + int64(len(v.states)) - 1 }
 
 // write commits a few puts, deletes and span deletes, and then publishes them.
 func (r *racedKeys) write(t *testing.T, rnd *rand.Rand) {
@@ -69,20 +69,20 @@ func (r *racedKeys) write(t *testing.T, rnd *rand.Rand) {
 	r.view.Store(&v)
 }
 
-// sweep raises the horizon, and collects while the writer goes on.
-func (r *racedKeys) sweep(t *testing.T, rnd *rand.Rand) {
+// collectGarbage raises the GC threshold, and collects while the writer goes on.
+func (r *racedKeys) collectGarbage(t *testing.T, rnd *rand.Rand) {
 	v := *r.view.Load()
 	gone := rnd.IntN(len(v.states))
-	v.horizon, v.states = v.horizon+int64(gone), v.states[gone:]
+	v.threshold, v.states = v.threshold+int64(gone), v.states[gone:]
 	r.gate.Lock()
 	r.view.Store(&v)
 	r.gate.Unlock()
 	pinned := must(r.e.Pin(r.span(), v.tombstones))
 	defer pinned.Close()
-	var sweeper sync.WaitGroup
-	sweeper.Go(func() {
+	var collector sync.WaitGroup
+	collector.Go(func() {
 		for done := false; !done; {
-			g, over, err := pinned.FindGarbage(GCOptions{Closed: v.last(), GCThreshold: v.horizon, MaxKeys: 3})
+			g, over, err := pinned.FindGarbage(GCOptions{Closed: v.last(), GCThreshold: v.threshold, MaxKeys: 3})
 			if err = errors.Join(err, r.e.Collect(g)); err != nil {
 				panic(err)
 			}
@@ -92,15 +92,15 @@ func (r *racedKeys) sweep(t *testing.T, rnd *rand.Rand) {
 	for range 3 {
 		r.write(t, rnd)
 	}
-	sweeper.Wait()
-	swept := *r.view.Load()
-	swept.tombstones = swept.tombstones.DropThrough(v.horizon)
-	r.view.Store(&swept)
+	collector.Wait()
+	collected := *r.view.Load()
+	collected.tombstones = collected.tombstones.DropThrough(v.threshold)
+	r.view.Store(&collected)
 }
 
 // replace puts a later state in place of all, by an install or by a clear.
 func (r *racedKeys) replace(t *testing.T, rnd *rand.Rand) {
-	v := racedView{horizon: r.view.Load().last() + 10, states: make([][12]string, 1)}
+	v := racedView{threshold: r.view.Load().last() + 10, states: make([][12]string, 1)}
 	r.gate.Lock()
 	defer r.gate.Unlock()
 	defer r.view.Store(&v)
@@ -113,8 +113,8 @@ func (r *racedKeys) replace(t *testing.T, rnd *rand.Rand) {
 	defer from.Close()
 	b, size := from.NewBatch(), rnd.IntN(2)*5000 // large ones are ingested
 	for i := rnd.IntN(3); i < len(v.states[0]); i += 2 {
-		v.states[0][i] = fmt.Sprint(v.horizon, strings.Repeat("i", size*(i/10)*2))
-		b.Put(numbered(r.prefix, i), Version{Timestamp: v.horizon, Created: v.horizon, Count: 1, Value: []byte(v.states[0][i])})
+		v.states[0][i] = fmt.Sprint(v.threshold, strings.Repeat("i", size*(i/10)*2))
+		b.Put(numbered(r.prefix, i), Version{Timestamp: v.threshold, Created: v.threshold, Count: 1, Value: []byte(v.states[0][i])})
 	}
 	check(t, b.Commit())
 	pinned := must(from.Pin(everything, Tombstones{}))
@@ -127,8 +127,8 @@ func (r *racedKeys) read(t *testing.T) {
 	defer r.gate.RUnlock()
 	v := r.view.Load()
 	at, i := len(v.states)-1-rand.IntN(len(v.states))*rand.IntN(2), rand.IntN(len(v.states[0]))
-	if got := must(r.e.Get(numbered(r.prefix, i), v.horizon+int64(at), v.tombstones)).GetValue(); string(got) != v.states[at][i] {
-		t.Errorf("key %d at %d: got %.20q, want %.20q", i, v.horizon+int64(at), got, v.states[at][i])
+	if got := must(r.e.Get(numbered(r.prefix, i), v.threshold+int64(at), v.tombstones)).GetValue(); string(got) != v.states[at][i] {
+		t.Errorf("key %d at %d: got %.20q, want %.20q", i, v.threshold+int64(at), got, v.states[at][i])
 	}
 }
 
@@ -142,12 +142,12 @@ func (r *racedKeys) scan(t *testing.T) {
 	runtime.Gosched()
 	at := rand.IntN(len(v.states))
 	var got [12]string
-	err := pinned.Scan(v.horizon+int64(at), func(item *seampb.Item) bool {
+	err := pinned.Scan(v.threshold+int64(at), func(item *seampb.Item) bool {
 		got[must(strconv.Atoi(string(item.Key[len(r.prefix):])))] = string(item.Value)
 		return true
 	})
 	if err != nil || got != v.states[at] {
-		t.Errorf("%s at %d: got %.20q (%v), want %.20q", r.prefix, v.horizon+int64(at), got, err, v.states[at])
+		t.Errorf("%s at %d: got %.20q (%v), want %.20q", r.prefix, v.threshold+int64(at), got, err, v.states[at])
 	}
 }
 
@@ -173,7 +173,7 @@ func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 			case kind > 40:
 				r.e.Tidy()
 			case kind < 10:
-				r.sweep(t, rnd)
+				r.collectGarbage(t, rnd)
 			default:
 				r.write(t, rnd)
 			}
@@ -212,7 +212,7 @@ func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 				case kind == 0:
 					r.replace(t, rnd)
 				case kind < 6:
-					r.sweep(t, rnd)
+					r.collectGarbage(t, rnd)
 				default:
 					r.write(t, rnd)
 				}

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// busyLife opens an engine, and writes, installs and compacts until something fails.
-func busyLife(disk vfs.FS, vouched *atomic.Uint64, chunks [][]byte, rnd *rand.Rand) error {
+// busyRun opens an engine, and writes, installs and compacts until something fails.
+func busyRun(disk vfs.FS, vouched *atomic.Uint64, chunks [][]byte, rnd *rand.Rand) error {
 	e, err := Open(disk, "db", Options{MemTableBytes: 64 << 10, Vouched: vouched.Load()})
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func TestCrashAfterCrashIsNeverTakenForDamage(t *testing.T) {
 	chunks := exportAll(t, sender(t, sizes["large"]), 64<<10)
 	for seed := range uint64(8) {
 		rnd, disk, vouched := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), uint64(0)
-		for life := range 12 {
+		for run := range 12 {
 			var ops atomic.Int32
 			var durable atomic.Uint64
 			var crash sync.Once
@@ -64,14 +64,14 @@ func TestCrashAfterCrashIsNeverTakenForDamage(t *testing.T) {
 			running, at := disk, 1+rnd.Int32N(1<<(5+rnd.IntN(4)))
 			cfg := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rnd.IntN(3), RNG: rand.New(rand.NewPCG(seed, 1))}
 			cut := func() { vouched, disk = durable.Load(), running.CrashClone(cfg) }
-			err := busyLife(errorfs.Wrap(running, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			err := busyRun(errorfs.Wrap(running, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && ops.Add(1) == at {
 					crash.Do(cut)
 				}
 				return nil
 			})), &durable, chunks, rnd)
 			if crash.Do(cut); err != nil {
-				t.Errorf("seed %d, life %d: %v", seed, life, err)
+				t.Errorf("seed %d, run %d: %v", seed, run, err)
 				break
 			}
 		}
@@ -104,7 +104,7 @@ func TestRefusalIsNeverTakenForDamage(t *testing.T) {
 			var first atomic.Value
 			durable.Store(vouched)
 			disk := whole.CrashClone(vfs.CrashCloneCfg{})
-			err := busyLife(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			err := busyRun(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind != errorfs.OpOpen && op.Kind != errorfs.OpCreate && op.Kind != errorfs.OpOpenDir && op.Kind != errorfs.OpList {
 					return nil
 				}
@@ -120,7 +120,7 @@ func TestRefusalIsNeverTakenForDamage(t *testing.T) {
 			if errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) {
 				t.Errorf("%v failed, and the engine said %v", first.Load(), err)
 			}
-			if err := busyLife(disk, &durable, chunks, rand.New(rand.NewPCG(2, 0))); err != nil {
+			if err := busyRun(disk, &durable, chunks, rand.New(rand.NewPCG(2, 0))); err != nil {
 				t.Errorf("%v failed, and then the next run said %v", first.Load(), err)
 			}
 		}

@@ -163,7 +163,7 @@ func (i *Import) Discard() {
 
 func (i *Import) metaPath() string { return i.path + ".meta" }
 
-// remove fails the engine if it cannot, since only a start sweeps up what is left (R13).
+// remove fails the engine if it cannot, since only a start deletes what is left (R13).
 func (e *Engine) remove(path string) {
 	if err := e.disk.RemoveAll(path); err != nil {
 		_ = e.failure.Set(fmt.Errorf("removing a staged file: %w", err))

@@ -54,14 +54,14 @@ var awkwardKeys = func() (all []string) {
 // world drives an engine and a model with the same random operations.
 type world struct {
 	*testing.T
-	rnd           *rand.Rand
-	fs            vfs.FS
-	e             *Engine
-	b             *Batch
-	model         model
-	tombstones    Tombstones
-	last, horizon int64
-	pending       []func()
+	rnd             *rand.Rand
+	fs              vfs.FS
+	e               *Engine
+	b               *Batch
+	model           model
+	tombstones      Tombstones
+	last, threshold int64
+	pending         []func()
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {
@@ -75,12 +75,12 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 			w := &world{T: t, rnd: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), model: model{}}
 			w.open()
 			defer func() { check(t, w.e.Close()) }()
-			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.sweep, w.reinstall, w.splitAndJoin, w.disturb, w.disturb, w.catchUp, w.tidy}
+			steps := []func(){w.write, w.write, w.write, w.write, w.write, w.read, w.read, w.collectGarbage, w.reinstall, w.splitAndJoin, w.disturb, w.disturb, w.catchUp, w.tidy}
 			for range 164 {
 				steps[w.rnd.IntN(len(steps))]()
 			}
-			w.horizon = w.last
-			w.sweep()
+			w.threshold = w.last
+			w.collectGarbage()
 		})
 	}
 }
@@ -114,7 +114,7 @@ func (w *world) span() keys.Span {
 	return span(bounds[0], bounds[1])
 }
 
-func (w *world) readable() int64 { return w.horizon + w.rnd.Int64N(w.last-w.horizon+1) }
+func (w *world) readable() int64 { return w.threshold + w.rnd.Int64N(w.last-w.threshold+1) }
 
 // write commits a batch, and checks that it reads its own writes.
 func (w *world) write() {
@@ -140,8 +140,8 @@ func (w *world) write() {
 		}
 		w.b.Put([]byte(key), v)
 		w.model[key] = append(w.model[key], v)
-		if old := w.model[key][w.rnd.IntN(len(w.model[key]))]; old.Nonce != 0 && old.Timestamp > w.horizon {
-			equal(w, must(w.b.FindNonce([]byte(key), old.Nonce, w.horizon)), old.Timestamp)
+		if old := w.model[key][w.rnd.IntN(len(w.model[key]))]; old.Nonce != 0 && old.Timestamp > w.threshold {
+			equal(w, must(w.b.FindNonce([]byte(key), old.Nonce, w.threshold)), old.Timestamp)
 			equal(w, must(w.b.FindNonce([]byte(key), old.Nonce, old.Timestamp)), 0)
 		}
 	}
@@ -165,7 +165,7 @@ func (w *world) deleteSpan(s keys.Span) {
 }
 
 func (w *world) read() {
-	for _, at := range []int64{w.horizon, w.readable(), w.last} {
+	for _, at := range []int64{w.threshold, w.readable(), w.last} {
 		for _, key := range awkwardKeys {
 			equal(w, describe(nil, must(w.e.Get([]byte(key), at, w.tombstones))), describe(nil, w.model.get(key, at).Item()))
 		}
@@ -177,10 +177,10 @@ func (w *world) read() {
 	}
 }
 
-// sweep checks every prefix of a pass, while writes go on.
-func (w *world) sweep() {
-	w.horizon = w.readable()
-	opts := GCOptions{Closed: w.last, GCThreshold: w.horizon}
+// collectGarbage checks every prefix of a pass, while writes go on.
+func (w *world) collectGarbage() {
+	w.threshold = w.readable()
+	opts := GCOptions{Closed: w.last, GCThreshold: w.threshold}
 	_, liveBytes := w.model.scan(everything, w.last)
 	v := must(w.e.Pin(everything, w.tombstones))
 	defer v.Close()
@@ -215,10 +215,10 @@ func (w *world) sweep() {
 	}
 }
 
-func (w *world) countGarbage(horizon int64) int {
+func (w *world) countGarbage(threshold int64) int {
 	v := must(w.e.Pin(everything, w.tombstones))
 	defer v.Close()
-	g, _, err := v.FindGarbage(GCOptions{Closed: w.last, GCThreshold: horizon})
+	g, _, err := v.FindGarbage(GCOptions{Closed: w.last, GCThreshold: threshold})
 	check(w, err)
 	return g.Len()
 }

@@ -29,7 +29,7 @@ func (r *run) insist(ctx context.Context, via api, op checker.Op) (done *checker
 		if done != nil && op.Value != "" {
 			op.Value = r.newLabel(len(expand(op.Value)))
 		}
-		if done = r.do(ctx, via, 5*patience, op); done.Err != "" {
+		if done = r.do(ctx, via, 5*requestTimeout, op); done.Err != "" {
 			return errors.New(done.String())
 		}
 		return nil
@@ -119,13 +119,13 @@ func (r *run) readBack(ctx context.Context) error {
 		var page *checker.Op
 		err := await(ctx, settleLimit, func(ctx context.Context) error {
 			op := checker.Op{Kind: checker.Scan, Key: start, End: r.prefix + "~", Limit: pageRows, Final: true}
-			if page = r.do(ctx, r.etcd[0], 5*patience, op); page.Err != "" {
+			if page = r.do(ctx, r.etcd[0], 5*requestTimeout, op); page.Err != "" {
 				return errors.New(page.String())
 			}
 			op.At, op.Local = page.TS, true
 			return inParallel(len(r.etcd), atOnce, func(i int) error {
 				return await(ctx, historyKeep/2, func(ctx context.Context) error {
-					if done := r.do(ctx, r.etcd[i], 5*patience, op); done.Err != "" {
+					if done := r.do(ctx, r.etcd[i], 5*requestTimeout, op); done.Err != "" {
 						return errors.New(done.String())
 					}
 					return nil

@@ -162,7 +162,7 @@ func previous(kvs ...*mvccpb.KeyValue) *checker.Row {
 
 // count makes a current read of every range, and counts the keys under a prefix. It is not recorded.
 func (e *etcdAPI) count(ctx context.Context, prefix string) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*patience)
+	ctx, cancel := context.WithTimeout(ctx, 5*requestTimeout)
 	defer cancel()
 	_, err := e.kv.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if err == nil && prefix != "" { // despite the limit, each range's leader must be confirmed

@@ -19,7 +19,7 @@ func (r *run) fill(n, size int, done *atomic.Int64) error {
 	const stride = 7919 // a prime, to spread the writes over the span
 	return inParallel(n, min(n/8+1, 256), func(i int) error {
 		op := checker.Op{Client: 500, Kind: checker.Put, Key: r.bulkKey(i * stride % n), Value: r.newLabel(size)}
-		if r.do(r.ctx, r.anyAPI(i), patience, op).Outcome != checker.OK {
+		if r.do(r.ctx, r.anyAPI(i), requestTimeout, op).Outcome != checker.OK {
 			op.Value = r.newLabel(size)
 			if _, err := r.insist(r.ctx, r.goClients[0], op); err != nil {
 				return err

@@ -24,10 +24,10 @@ var canPartition = sync.OnceValue(func() bool {
 	return err == nil && slices.Contains(socketsOf(os.Getpid()), socket)
 })
 
-// census says which node held each socket. Taking one reads every node's open
+// socketOwners says which node held each socket. Taking one reads every node's open
 // files, so all the streams that were accepted before it began share it:
 // otherwise a burst of connections would slow the proxies into causing more.
-type census struct {
+type socketOwners struct {
 	mu     sync.Mutex
 	began  time.Time
 	owners map[uint32]int
@@ -36,7 +36,7 @@ type census struct {
 // identify returns the node at the other end of an accepted connection, or
 // outside. The caller is not known if it has already closed its socket.
 func (n *network) identify(conn net.Conn, accepted time.Time) (index int, known bool) {
-	c := &n.census
+	c := &n.socketOwners
 	c.mu.Lock()
 	if !c.began.After(accepted) {
 		c.began, c.owners = time.Now(), map[uint32]int{}

@@ -15,12 +15,12 @@ const rearrangeLimit = 5 * time.Minute
 
 // Metrics that scripts watch.
 const (
-	elections    = "seam_elections_total"
-	failovers    = "seam_failovers_total"
-	leadersGauge = "seam_leaders"
-	replicaGauge = "seam_replicas"
-	outvotes     = "seam_replicas_outvoted_total"
-	rebuilds     = "seam_store_rebuilds_total"
+	elections     = "seam_elections_total"
+	failovers     = "seam_failovers_total"
+	leadersGauge  = "seam_leaders"
+	replicaGauge  = "seam_replicas"
+	divergedCount = "seam_replicas_outvoted_total"
+	rebuilds      = "seam_store_rebuilds_total"
 )
 
 // metric returns one of a running node's samples, or 0 if it does not answer.

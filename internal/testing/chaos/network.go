@@ -46,8 +46,8 @@ type network struct {
 	ctx   context.Context
 	close context.CancelFunc
 	// harmed counts the packets that were held, delayed or lost.
-	harmed atomic.Int64
-	census census
+	harmed       atomic.Int64
+	socketOwners socketOwners
 
 	mu      sync.Mutex
 	proxies []*proxy

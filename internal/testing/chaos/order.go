@@ -20,7 +20,7 @@ func (w *workload) startOrderProbe(vias []api) {
 		first, last := w.laneKey(lane, "a", 0), w.laneKey(lane, "z", 0)
 		do := func(client int, op checker.Op) {
 			op.Client = client
-			w.do(w.ctx, via, patience, op)
+			w.do(w.ctx, via, requestTimeout, op)
 		}
 		// A read ahead of the clock gives the first key's range later timestamps than
 		// the last's. Then both are written in turn while the lane is scanned.

@@ -40,7 +40,7 @@ func clockStorm() Script {
 		puts := 0
 		r.repeat(time.Second/10, func() {
 			puts++
-			op := r.do(r.ctx, r.anyAPI(puts), patience, checker.Op{Client: 800, Kind: checker.Put, Key: r.bulkKey(puts), Value: r.newLabel(0)})
+			op := r.do(r.ctx, r.anyAPI(puts), requestTimeout, checker.Op{Client: 800, Kind: checker.Put, Key: r.bulkKey(puts), Value: r.newLabel(0)})
 			furthest.Store(max(furthest.Load(), op.TS-time.Now().UnixNano()))
 		})
 		if err := r.deal(deck, 2*time.Minute); err != nil {

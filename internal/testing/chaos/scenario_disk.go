@@ -199,10 +199,10 @@ func fullStartScript() Script {
 			err := errors.Join(expect(r.metric(victim, diskFull) == 1, "the node does not say that its disk is full"),
 				expect(r.metric(victim, "seam_store_up") == 0, "the store opened"), expect(busy < int(vigil.Seconds())/10, "the node is busy"))
 			r.measure("in %v without room it took under %d s of CPU, and has %d MiB", vigil, busy+1, r.metric(victim, "process_resident_memory_bytes")>>20)
-			patience, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+			stopping, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 			defer cancel()
 			began := r.now()
-			err = errors.Join(err, victim.Stop(patience))
+			err = errors.Join(err, victim.Stop(stopping))
 			r.measure("it exited %v after SIGTERM", rounded(r.now()-began))
 			err = errors.Join(err, r.start(victim), sleep(r.ctx, 10*time.Second), r.dropBallast(victim))
 			up, opened := r.timed(r.reaches([]*local.Node{victim}, "seam_store_up", 1))
@@ -326,8 +326,8 @@ func (r *run) damageSnapshots(n *local.Node, bytes string) error {
 	r.network.set(nil)
 	whole, rebuilt := r.timed(r.rebuilt)
 	r.measure("%d frames were refused while snapshots were garbled, and the node was whole %v afterwards", refused, whole)
-	// One that was installed would also keep the node from being whole, until it was outvoted.
-	installed := !incomplete || r.total(r.cluster.Nodes(), outvotes) > 0
+	// One that was installed would also keep the node from being whole, until a consistency check found it.
+	installed := !incomplete || r.total(r.cluster.Nodes(), divergedCount) > 0
 	return errors.Join(err, rebuilt, expect(refused > 0, "no frame was refused"), expect(!installed, "a garbled snapshot was installed"))
 }
 
@@ -349,7 +349,7 @@ func (r *run) garbleValue(n *local.Node, key int, mask string) error {
 func (r *run) damageEntry(n *local.Node, key int) error {
 	err := errors.Join(r.garbleValue(n, key, oneBit), r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	_, whole := r.timed(r.rebuilt)
-	refused, stored := r.metric(n, badFrames), r.total(r.cluster.Nodes(), outvotes) > 0
+	refused, stored := r.metric(n, badFrames), r.total(r.cluster.Nodes(), divergedCount) > 0
 	r.measure("%d frames were refused while a log entry was garbled", refused)
 	return errors.Join(err, whole, expect(refused > 0, "no frame was refused"), expect(!stored, "a garbled entry was stored"))
 }
@@ -358,9 +358,9 @@ func (r *run) damageEntry(n *local.Node, key int) error {
 // bad memory might before it was taken. The follower stores it under good checksums.
 func (r *run) damageReplica(n *local.Node, key int) error {
 	err := r.garbleValue(n, key, blindSpot)
-	found, outvoted := r.timed(r.reaches(r.cluster.Nodes(), outvotes, 1))
-	err = errors.Join(err, outvoted, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
+	found, notFound := r.timed(r.reaches(r.cluster.Nodes(), divergedCount, 1))
+	err = errors.Join(err, notFound, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	whole, rebuilt := r.timed(r.rebuilt)
-	r.measure("a replica with one wrong value was outvoted after %v, and rebuilt in %v more", found, whole)
+	r.measure("a replica with one wrong value was found to have diverged after %v, and rebuilt in %v more", found, whole)
 	return errors.Join(err, rebuilt)
 }

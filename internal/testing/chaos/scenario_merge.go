@@ -81,7 +81,7 @@ func (r *run) returnUnderReads(node, n int, full int64) error {
 				if op.Recent = rng.IntN(4) == 0; !op.Recent {
 					op.At, op.Local = full, true
 				}
-				r.do(r.ctx, r.etcd[node], patience, op)
+				r.do(r.ctx, r.etcd[node], requestTimeout, op)
 			}
 		})
 	}
@@ -116,7 +116,7 @@ func mergePauseScript(full bool) Script {
 		for i := range keys {
 			via := r.anyAPI(i)
 			r.repeat(2*time.Millisecond, func() {
-				r.do(r.ctx, via, 5*patience, checker.Op{Client: i, Kind: checker.Put, Key: r.bulkKey(i), Value: r.newLabel(150)})
+				r.do(r.ctx, via, 5*requestTimeout, checker.Op{Client: i, Kind: checker.Put, Key: r.bulkKey(i), Value: r.newLabel(150)})
 			})
 		}
 		var windows [][2]time.Duration

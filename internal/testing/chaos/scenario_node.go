@@ -25,7 +25,7 @@ func rollingScript() Script {
 				if err := errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.cluster.WaitReplicated(r.ctx), sleep(r.ctx, 2*time.Second)); err != nil {
 					return err
 				}
-				r.measure("%v handed off %d leaders and exited in %v; %s", n, led, took, t.since(began))
+				r.measure("%v transferred %d leaderships and exited in %v; %s", n, led, took, t.since(began))
 			}
 			return nil
 		})
@@ -161,7 +161,7 @@ func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) (int, er
 }
 
 // failoverScript takes each node away in turn from a cluster whose ranges are
-// asleep. A killed process's connections are reset, while a frozen one is
+// quiescent. A killed process's connections are reset, while a frozen one is
 // silent, as a machine is that has lost its power.
 func failoverScript(full bool) Script {
 	n := sized(full, 2000, 30)

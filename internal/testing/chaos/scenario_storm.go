@@ -27,13 +27,13 @@ func wideScript(full bool) Script {
 			caller := i
 			r.repeat(time.Second/2, func() {
 				op := checker.Op{Client: 800 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true}
-				r.do(r.ctx, r.anyAPI(caller), 2*patience, op)
+				r.do(r.ctx, r.anyAPI(caller), 2*requestTimeout, op)
 				caller += 2
 			})
 		}
 		r.repeat(time.Second/2, func() { // only snapshot scans are relayed from first to last
 			op := checker.Op{Client: 804, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Snapshot: true}
-			r.do(r.ctx, r.goClients[0], 2*patience, op)
+			r.do(r.ctx, r.goClients[0], 2*requestTimeout, op)
 		})
 		return r.dealNamed(names, duration)
 	}}
@@ -60,12 +60,12 @@ func largeValuesScript(full bool) Script {
 				case i%3 == 1:
 					op.Kind, op.Key = checker.Put, fmt.Sprint(op.Key, "/", i/3)
 				}
-				burst.Go(func() { r.do(r.ctx, r.goClients[0], patience, op) })
+				burst.Go(func() { r.do(r.ctx, r.goClients[0], requestTimeout, op) })
 			}
 			burst.Wait()
 			for i, via := range r.etcd {
 				op := checker.Op{Client: 900 + i, Kind: checker.Scan, Key: r.bulkKey(0), End: r.bulkKey(large), Recent: true}
-				r.background.Go(func() { r.do(r.ctx, via, patience, op) })
+				r.background.Go(func() { r.do(r.ctx, via, requestTimeout, op) })
 			}
 		})
 		return r.dealNamed(names, duration)
@@ -90,15 +90,15 @@ func datedScript(full bool) Script {
 				via := r.goClients[rng.IntN(len(r.goClients))]
 				op := checker.Op{Client: 800 + caller, Kind: checker.Add, Key: r.bulkKey(made/addsEach*counters + caller), Delta: rng.Int64N(1 << 50)}
 				op.RequestID, op.Date = fmt.Sprint("dated-", r.serial.Add(1)), via.Now()
-				if made++; r.do(r.ctx, via, patience, op).Outcome == checker.OK {
+				if made++; r.do(r.ctx, via, requestTimeout, op).Outcome == checker.OK {
 					answered = append(answered, op)
 				}
 				if len(answered) == 0 {
 					return
 				}
 				// An unknown outcome that comes before the caller gives up is the cluster's word.
-				again := r.do(r.ctx, via, patience, answered[rng.IntN(len(answered))])
-				if again.Outcome == checker.Unknown && again.Return-again.Call < patience/2 {
+				again := r.do(r.ctx, via, requestTimeout, answered[rng.IntN(len(answered))])
+				if again.Outcome == checker.Unknown && again.Return-again.Call < requestTimeout/2 {
 					forgotten.Add(1)
 				}
 			})

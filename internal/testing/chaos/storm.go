@@ -163,7 +163,7 @@ func (r *run) startReshaping() {
 	for i, c := range r.goClients {
 		w := &worker{workload: r.workload, Rand: r.random(uint64(10 + i))}
 		r.repeat(200*time.Millisecond, func() {
-			ctx, cancel := context.WithTimeout(r.playing, patience)
+			ctx, cancel := context.WithTimeout(r.playing, requestTimeout)
 			defer cancel()
 			switch key, n := []byte(w.anyKey()), w.IntN(10); {
 			case n < 5:

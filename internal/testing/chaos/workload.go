@@ -32,7 +32,7 @@ const (
 
 	goWorkers          = 12
 	etcdWorkersPerNode = 4
-	patience           = 2 * time.Second
+	requestTimeout     = 2 * time.Second
 )
 
 // workload is a ledger's kinds of traffic, through both APIs, on few keys.
@@ -104,7 +104,7 @@ func (w *worker) step() {
 // send does an operation. A few give up almost at once, so that outcomes are
 // lost in calm times too; not deletes, as each of those would excuse an absence.
 func (w *worker) send(op checker.Op) *checker.Op {
-	timeout := patience
+	timeout := requestTimeout
 	if w.IntN(100) == 0 && op.Kind != checker.Delete && op.Kind != checker.DeleteSpan {
 		timeout = time.Duration(w.Int64N(int64(3 * time.Millisecond)))
 	}
@@ -289,8 +289,8 @@ func (r *run) swamp(clients int, d time.Duration) {
 		wg.Go(func() {
 			key := fmt.Sprintf("%sswamp/%05d", r.prefix, i)
 			for n := 0; n < opsEach && r.now() < end; n += 2 {
-				r.do(r.ctx, via, patience, checker.Op{Client: 1000 + i, Kind: checker.Put, Key: key, Value: r.newLabel(0)})
-				r.do(r.ctx, via, patience, checker.Op{Client: 1000 + i, Kind: checker.Get, Key: key})
+				r.do(r.ctx, via, requestTimeout, checker.Op{Client: 1000 + i, Kind: checker.Put, Key: key, Value: r.newLabel(0)})
+				r.do(r.ctx, via, requestTimeout, checker.Op{Client: 1000 + i, Kind: checker.Get, Key: key})
 			}
 		})
 	}
