@@ -37,7 +37,24 @@ share no range exchange no heartbeats. It runs at seven eighths of real time, so
 - A store that has lost its peers keeps the time that it had, and does not fall back on its own clock.
 - A store that shares ranges with fewer than two others exchanges heartbeats with two all the same, since its callers take the time from it.
 - A founder has no peers yet, so `seam init` compares clocks itself.
-- History ages by the monotonic clock across a leap, and none goes until a store has been up for `history.keep`, or ten minutes.
+- History ages by the monotonic clock across a leap of the vote, and none goes until a store has been up for `history.keep`, or ten minutes.
+
+## A monotonic clock that is wrong
+
+The first design trusted every monotonic clock. In a test of three stores, one that leapt 720 hours put all three 630 hours ahead, and one that ran a quarter
+too fast gained them 56 s in ten minutes. Checking a machine's two clocks against each other would not do, since a broken oscillator moves both.
+Its word reached the others in three ways, and each is closed:
+
+| The way | Now |
+| --- | --- |
+| Between votes the time, and the peers' last readings, ran on the monotonic clock. | They run for at most a second after a vote. A real pause is made good by the next vote, which is held as soon as a peer's reading has moved. |
+| The floor always ran, and the highest was believed. | It stands at the committed timestamp, which is a fact, unless that is over 2 s ahead of the vote. One clock cannot put it so far. |
+| Beside a single peer, a machine's wall clock and its time so far were two votes of three. | The outcome is at most half a second past what some peer thinks. |
+
+A vote on the floor was the other option. But one store may be the only one to know of a range that is ahead, and must then be believed.
+
+`TestNoMonotonicClockMovesTheClustersTime` has two or three stores, and a clock that leaps 720 hours, or runs a quarter too fast or twice as fast, with or without its
+wall clock. Callers raise ranges to the limit throughout. In twenty minutes no store that could commit is over 1.1 s off.
 
 ## What finds it
 
@@ -58,6 +75,6 @@ One seed in four has [a wrong clock](../docs/testing.md#a-wrong-clock). These ar
   It loses no request ID by that, and no history before `history.keep` (or ten minutes) is up, but reads at the old timestamps are refused as too old unless they are `confirmed`.
 - While only two nodes that have just started can talk and one is slow, the cluster's clock is behind by up to the time for which they were down or idle.
 - A node that restarts forgets whom it doubted.
-- A clock that runs fast without ever jumping is followed while only two can talk.
-- The floor runs on each store's monotonic clock, and the highest is believed. In a test of three stores, one monotonic clock that leapt 720 hours put all three 630 hours ahead,
-  and one that ran a quarter too fast gained them 56 s in ten minutes. A tenth too fast did nothing. Closing this needs a vote on the floor, and a check of the two clocks against each other at every proposal.
+- While the cluster is ahead of the wall clocks for another reason, a monotonic clock that is over a seventh too fast keeps it there.
+- A monotonic leap still inflates the ages that a leader logs for request IDs. The second guard, that the cluster's clock must show them to be as old, is then the only one.
+- The simulator's monotonic clocks leap, but never run at the wrong rate. Only the unit test has that.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,35 +21,62 @@ const (
 	doubtLasts = 10 * time.Minute
 	// floorStep is the least that the floor is raised by, so that workers seldom write to it.
 	floorStep = int64(5 * time.Millisecond)
+	// longestGap is the most time that counts between one vote and the next.
+	longestGap = time.Second
+	// floorRunsFrom is further ahead of the vote than one wrong clock can put the floor.
+	floorRunsFrom = int64(2 * time.Second)
 )
 
 // Source is the machine's clocks.
 type Source interface {
 	// Wall is in Unix nanoseconds, and may jump.
 	Wall() int64
-	// Mono is positive and never goes back.
+	// Mono is positive and never goes back. It may leap forwards, or run at the wrong rate.
 	Mono() time.Duration
+}
+
+// stopwatch is the monotonic clock, less whatever passed beyond longestGap after a vote.
+// A leap looks just like a pause, so only the next vote can say whether the time has passed.
+type stopwatch struct {
+	skipped, stopsAt atomic.Int64
+}
+
+func (s *stopwatch) at(mono time.Duration) time.Duration {
+	stopsAt := s.stopsAt.Load() // before skipped, which wind stores first
+	return time.Duration(min(int64(mono)-s.skipped.Load(), stopsAt))
+}
+
+// wind lets it run for another longestGap, and returns its reading.
+func (s *stopwatch) wind(mono time.Duration) time.Duration {
+	elapsed := s.at(mono)
+	s.skipped.Store(int64(mono - elapsed))
+	s.stopsAt.Store(int64(elapsed + longestGap))
+	return elapsed
 }
 
 // clock is the cluster's clock, as one store sees it. A timestamp cannot be taken
 // back, so the clock errs on the early side, and is the later of two things:
 //
-//   - The vote: the monotonic clock plus an offset that the machines' wall clocks
+//   - The vote: the stopwatch plus an offset that the machines' wall clocks
 //     vote on. It goes forwards only on the word of two, unless there is only one.
 //   - The floor: the latest committed timestamp that any store has seen, less Margin.
 //     It matters only if the vote was once wrong. Ranges that were left in the future
-//     then go on as ever, until the wall clocks have caught up with them.
+//     then go on as ever, until the wall clocks have caught up with them. At other
+//     times it stands still, so no store's monotonic clock can carry it forwards.
 type clock struct {
 	source Source
-	// offset is the vote less the monotonic clock, and floor the floor less slowed.
-	offset, floor atomic.Int64
+	watch  stopwatch
+	// offset is the vote less the stopwatch.
+	offset atomic.Int64
+	// floor is what the floor was last raised to, and running is that less slowed.
+	floor, running atomic.Int64
 	// highest is the offset of the latest wall clock that may be right.
 	highest atomic.Int64
 	// accompanied is set once a peer has been heard.
 	accompanied atomic.Bool
 
-	// As of the last vote, lead is the clock less the monotonic one, lowest the least
-	// that lead has been, and leaptAt the monotonic time of its last leap forwards, or 0.
+	// As of the last vote, lead is the clock less the stopwatch, lowest the least
+	// that lead has been, and leaptAt the stopwatch at its last leap forwards, or 0.
 	lead, lowest, leaptAt atomic.Int64
 	began                 time.Duration
 
@@ -58,7 +86,7 @@ type clock struct {
 }
 
 // slowed is the pace of the floor, which lets the wall clocks gain on it.
-func slowed(mono time.Duration) int64 { return int64(mono - mono/8) }
+func slowed(elapsed time.Duration) int64 { return int64(elapsed - elapsed/8) }
 
 // steadiness watches one machine's wall clock against its monotonic one.
 type steadiness struct {
@@ -73,7 +101,7 @@ func (s *steadiness) note(lead int64, now time.Duration) {
 	s.lead = lead
 }
 
-// A vote is what one machine thinks of the time, less our monotonic clock.
+// A vote is what one machine thinks of the time, less our stopwatch.
 type vote struct {
 	wall    int64
 	doubted bool
@@ -86,32 +114,44 @@ func apart(a, b int64) int64 { return max(a-b, b-a) }
 
 func (c *clock) start(source Source) {
 	c.source, c.began = source, source.Mono()
-	own := c.own()
+	c.watch.stopsAt.Store(int64(c.began + longestGap))
+	own := source.Wall() - int64(c.began)
 	for _, offset := range []*atomic.Int64{&c.offset, &c.highest, &c.lead, &c.lowest} {
 		offset.Store(own)
 	}
-	c.floor.Store(-slowed(c.began))
+	c.running.Store(-slowed(c.began))
 	c.steady.lead = own
 }
 
-func (c *clock) own() int64 { return c.source.Wall() - int64(c.source.Mono()) }
+func (c *clock) elapsed() time.Duration { return c.watch.at(c.source.Mono()) }
 
-func (c *clock) floorAt(mono time.Duration) int64 { return slowed(mono) + c.floor.Load() }
-
-func (c *clock) at(mono time.Duration) int64 {
-	return max(int64(mono)+c.offset.Load(), c.floorAt(mono))
+func (c *clock) floorAt(elapsed time.Duration) int64 {
+	floor := c.floor.Load()
+	if floor > int64(elapsed)+c.offset.Load()+floorRunsFrom {
+		return max(floor, slowed(elapsed)+c.running.Load())
+	}
+	return floor
 }
 
-func (c *clock) raiseFloor(to int64, mono time.Duration) {
-	for to -= slowed(mono); ; {
-		if old := c.floor.Load(); to < old+floorStep || c.floor.CompareAndSwap(old, to) {
-			return
-		}
+func (c *clock) at(elapsed time.Duration) int64 {
+	return max(int64(elapsed)+c.offset.Load(), c.floorAt(elapsed))
+}
+
+func (c *clock) raiseFloor(to int64, elapsed time.Duration) {
+	if to >= c.floor.Load()+floorStep {
+		raise(&c.running, to-slowed(elapsed))
+		raise(&c.floor, to)
+	}
+}
+
+func raise(v *atomic.Int64, to int64) {
+	for old := v.Load(); old < to && !v.CompareAndSwap(old, to); {
+		old = v.Load()
 	}
 }
 
 // Now is the cluster's clock, in Unix nanoseconds.
-func (t *Table) Now() int64 { return t.clock.at(t.clock.source.Mono()) }
+func (t *Table) Now() int64 { return t.clock.at(t.clock.elapsed()) }
 
 // Limit is the latest time to which a range may be raised. A machine that has only
 // its own clock cannot tell a jump from a correction, and lets a reader side with it.
@@ -125,34 +165,34 @@ func (t *Table) Limit() int64 {
 // Latest is the latest that the true time may be. It is Now, unless clocks disagree
 // and none can be outvoted.
 func (t *Table) Latest() int64 {
-	mono := t.clock.source.Mono()
-	return max(t.clock.at(mono), int64(mono)+t.clock.highest.Load())
+	elapsed := t.clock.elapsed()
+	return max(t.clock.at(elapsed), int64(elapsed)+t.clock.highest.Load())
 }
 
 // Committed tells the clock of a timestamp that a range has reached, and returns Now.
 func (t *Table) Committed(timestamp int64) int64 {
-	mono := t.clock.source.Mono()
-	t.clock.raiseFloor(timestamp-Margin, mono)
-	return t.clock.at(mono)
+	elapsed := t.clock.elapsed()
+	t.clock.raiseFloor(timestamp-Margin, elapsed)
+	return t.clock.at(elapsed)
 }
 
 // Floor returns the clock if its floor holds it ahead of the wall clocks, and otherwise
 // 0. Gossip takes it to RaiseFloor, on the stores that heartbeats do not reach.
 func (t *Table) Floor() int64 {
-	mono := t.clock.source.Mono()
-	if floor := t.clock.floorAt(mono); floor > int64(mono)+t.clock.offset.Load()+tolerance {
+	elapsed := t.clock.elapsed()
+	if floor := t.clock.floorAt(elapsed); floor > int64(elapsed)+t.clock.offset.Load()+tolerance {
 		return floor
 	}
 	return 0
 }
 
 // RaiseFloor takes what Floor returned on another store, however long ago.
-func (t *Table) RaiseFloor(to int64) { t.clock.raiseFloor(to, t.clock.source.Mono()) }
+func (t *Table) RaiseFloor(to int64) { t.clock.raiseFloor(to, t.clock.elapsed()) }
 
 // Ago is no later than what Now was so long ago, so nothing ages by a jump.
 func (t *Table) Ago(d time.Duration) int64 {
 	c := &t.clock
-	then, lead := int64(c.source.Mono()-d), c.lead.Load()
+	then, lead := int64(c.elapsed()-d), c.lead.Load()
 	if leapt := c.leaptAt.Load(); leapt != 0 && then <= leapt {
 		lead = c.lowest.Load()
 	}
@@ -163,7 +203,7 @@ func (t *Table) Ago(d time.Duration) int64 {
 // The clock may have leapt while the store was down, so starting counts as a leap,
 // though for no longer than any jump is doubted.
 func (t *Table) Expired(keep time.Duration) int64 {
-	if t.clock.source.Mono()-t.clock.began < min(keep, doubtLasts) {
+	if t.clock.elapsed()-t.clock.began < min(keep, doubtLasts) {
 		return 0
 	}
 	return t.Ago(keep)
@@ -171,8 +211,9 @@ func (t *Table) Expired(keep time.Duration) int64 {
 
 // agree moves the clock to what the peers that answer think, and its own machine.
 func (c *clock) agree(peers []vote, now time.Duration) {
-	own, offset := c.own(), c.offset.Load()
-	c.steady.note(own, now)
+	wall, elapsed := c.source.Wall(), c.watch.wind(now)
+	own, offset := wall-int64(elapsed), c.offset.Load()
+	c.steady.note(wall-int64(now), now)
 	doubted := now < c.steady.doubtedUntil
 	if len(peers) > 0 {
 		c.accompanied.Store(true)
@@ -187,7 +228,7 @@ func (c *clock) agree(peers []vote, now time.Duration) {
 			offset = own
 		}
 	case c.settled:
-		offset = median(votes, own, offset)
+		offset = min(median(votes, own, offset), seconded(peers))
 	default:
 		offset, c.settled = firstMedian(votes)
 	}
@@ -204,9 +245,9 @@ func (c *clock) agree(peers []vote, now time.Duration) {
 	}
 	c.highest.Store(highest)
 
-	lead := c.at(now) - int64(now)
+	lead := c.at(elapsed) - int64(elapsed)
 	if lead-c.lead.Load() > jump {
-		c.leaptAt.Store(int64(now))
+		c.leaptAt.Store(int64(elapsed))
 	}
 	c.lowest.Store(min(c.lowest.Load(), lead))
 	c.lead.Store(lead)
@@ -228,6 +269,20 @@ func median(votes []vote, own, sofar int64) int64 {
 	}
 	slices.Sort(offsets)
 	return offsets[len(offsets)/2]
+}
+
+// seconded is the latest time that some other machine bears out. The time so far is only
+// this machine's word, so without it a clock that runs fast would outvote a single peer.
+// Peers that have just started have no say.
+func seconded(peers []vote) int64 {
+	latest, settled := int64(math.MinInt64), false
+	for _, v := range peers {
+		latest, settled = max(latest, v.wall, v.agreed), settled || v.settled
+	}
+	if !settled {
+		return math.MaxInt64
+	}
+	return latest + Margin
 }
 
 // firstMedian is the vote when there is no time so far to go by. The earlier clock

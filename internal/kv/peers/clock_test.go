@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -173,5 +174,52 @@ func TestNothingExpiresByAStart(t *testing.T) {
 	}
 	if w.run(time.Second); s.Expired(time.Minute) != s.Now()-int64(time.Minute) {
 		t.Error("history does not expire")
+	}
+}
+
+// A broken oscillator moves the wall clock too. Something else may keep setting that right.
+func TestNoMonotonicClockMovesTheClustersTime(t *testing.T) {
+	for name, fault := range map[string]struct{ leap, gain, cutOff time.Duration }{
+		"leap":             {leap: month},
+		"a quarter fast":   {gain: Interval / 4},
+		"twice as fast":    {gain: Interval},
+		"fast and cut off": {gain: Interval / 4, cutOff: time.Minute},
+	} {
+		for _, stores := range []int{2, 3} {
+			for _, wallToo := range []time.Duration{0, 1} {
+				t.Run(fmt.Sprint(name, stores, wallToo != 0), func(t *testing.T) {
+					w := newWorld(make([]time.Duration, stores)...)
+					bad := w.stores[0]
+					gain := func(d time.Duration) { bad.gained, bad.skew = bad.gained+d, bad.skew+d*wallToo }
+					bad.Committed(bad.Now())
+					gain(fault.leap)
+					w.lost = func(b *wire.Batch) bool { return w.now < fault.cutOff && (b.From == 1 || b.To == 1) }
+					for ; w.now < 2*doubtLasts; w.run(Interval) {
+						for _, s := range w.stores {
+							if s == bad && s.Health(2) == Silent {
+								continue // it can commit nothing
+							}
+							if ahead := time.Duration(s.Now()) - noon - w.now; ahead.Abs() > longestGap+Interval {
+								t.Fatalf("after %v, store %d is %v ahead", w.now, s.self, ahead)
+							}
+							if expired := s.Expired(time.Minute); expired > int64(noon+w.now-time.Minute+2*longestGap) {
+								t.Fatalf("after %v, store %d expires history that is %v old", w.now, s.self, noon+w.now-time.Duration(expired))
+							}
+							s.Committed(s.Limit())
+						}
+						gain(fault.gain)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestPauseCountsOnceItIsVotedOn(t *testing.T) {
+	for stores := 1; stores <= 3; stores++ {
+		w := newWorld(make([]time.Duration, stores)...)
+		w.now += time.Hour
+		w.run(3 * Interval)
+		w.expectClocks(t, 0)
 	}
 }

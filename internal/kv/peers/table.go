@@ -184,9 +184,10 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
-	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(now)
+	elapsed := t.clock.watch.at(now)
+	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(elapsed)
 	if b.ClockSettled = t.clock.settled; b.ClockSettled {
-		b.ClockCorrection = (int64(now) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
+		b.ClockCorrection = (int64(elapsed) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
 	}
 	p.describePath(b)
 	if !b.Bulk {
@@ -227,7 +228,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
 	}
-	before := p.health
+	before, wallBefore, elapsed := p.health, p.vote.wall, t.clock.watch.at(now)
 	if echo > p.echo && before != Silent && now >= t.graceUntil {
 		p.delay.raise((now - p.echo - usualEcho) / 2) // it has two legs
 	}
@@ -237,7 +238,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.heard = b.Sent
 		if !t.overdue(p, now) {
 			p.health, p.lagging = Healthy, b.Lagging
-			wall := b.Wall - int64(now)
+			wall := b.Wall - int64(elapsed)
 			p.vote = vote{wall: wall, agreed: wall + b.ClockCorrection*int64(time.Millisecond), settled: b.ClockSettled}
 			p.steady.note(b.Wall-b.Sent, now)
 			if b.Sick {
@@ -248,8 +249,8 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 			}
 		}
 	}
-	t.clock.raiseFloor(b.ClockFloor, now)
-	if before == Silent && p.health != Silent && !t.clock.settled {
+	t.clock.raiseFloor(b.ClockFloor, elapsed)
+	if p.health != Silent && (before == Silent || apart(p.vote.wall, wallBefore) > jump) {
 		t.voteOnClock(t.sorted(), now) // before the peer can help to commit anything
 	}
 	if p.health != before || restarted {

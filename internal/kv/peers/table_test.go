@@ -18,8 +18,10 @@ type world struct {
 
 type store struct {
 	*Table
-	w            *world
-	born, skew   time.Duration
+	w          *world
+	born, skew time.Duration
+	// gained is how far its monotonic clock has got ahead.
+	gained       time.Duration
 	sick, paused bool
 	changes      []Change
 }
@@ -27,7 +29,7 @@ type store struct {
 const noon = 1000 * time.Hour
 
 func (s *store) Wall() int64         { return int64(noon + s.w.now + s.skew) }
-func (s *store) Mono() time.Duration { return s.w.now - s.born + 1 }
+func (s *store) Mono() time.Duration { return s.w.now - s.born + s.gained + 1 }
 
 // newWorld numbers its stores from 1, and lets them meet.
 func newWorld(skews ...time.Duration) *world {

@@ -11,7 +11,7 @@ import (
 )
 
 // In a run with Config.WrongClock, one node's wall clock is wrong by up to years, either
-// way: it jumps, and it is set anew at each start. The others are right. Callers are
+// way: it jumps, and it is set anew at each start. Its monotonic clock leaps. The others are right. Callers are
 // wrong too, about the time and about where they got it, and request IDs expire.
 const (
 	year = 8760 * time.Hour
@@ -25,6 +25,8 @@ type wrongClock struct {
 	// mayBeAlone is set if the node may have had a range to itself. Nothing can then
 	// tell that its clock is wrong, so ranges may be left in the future.
 	mayBeAlone bool
+	// rnd draws the faults of its monotonic clock.
+	rnd *rand.Rand
 }
 
 // withWrongClock changes a random configuration.
@@ -49,6 +51,14 @@ func (c *Cluster) chooseWrongClock() {
 		founder.Skew = c.wrongBy()
 		founder.Start()
 	}
+	c.clock.rnd = rand.New(rand.NewPCG(c.config.Seed, 3))
+}
+
+// leap moves a running node's monotonic clock forwards: with its wall clock, if that is
+// ahead, as a broken oscillator would.
+func (c *Cluster) leap(n *Node) {
+	n.process.leapt += n.Skew.Abs()
+	c.Logf("%s: its monotonic clock leaps by %v", n.Name, n.Skew.Abs())
 }
 
 // resetClock is for a node that is about to start.

@@ -181,6 +181,9 @@ func (s *storm) fullDisk(n *Node) func() {
 func (s *storm) clockJump(n *Node) func() {
 	if wrong := s.c.clock.node; wrong != nil {
 		wrong.Skew = s.c.wrongBy()
+		if wrong.process != nil && s.c.clock.rnd.IntN(2) == 0 {
+			s.c.leap(wrong)
+		}
 		return func() { wrong.Skew = 0 }
 	}
 	n.Skew = pick[time.Duration](s.c, 1, -1) * s.c.between(10*time.Millisecond, time.Hour)

@@ -28,6 +28,9 @@ var otherWork = Work{Loop: -1}
 
 // A process is one start of a store, and that store's Runtime and Network.
 type process struct {
+	// leapt is how far its monotonic clock has got ahead.
+	leapt time.Duration
+
 	c     *Cluster
 	node  *Node
 	disk  *disk.Disk
@@ -189,7 +192,7 @@ func (p *process) stop() {
 
 func (p *process) Wall() int64 { return epoch + int64(p.c.now+p.node.Skew) }
 
-func (p *process) Mono() time.Duration { return p.c.now - p.born + time.Microsecond }
+func (p *process) Mono() time.Duration { return p.c.now - p.born + p.leapt + time.Microsecond }
 
 func (p *process) Fail(err error) { p.failure.CompareAndSwap(nil, &err) }
 
