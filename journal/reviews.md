@@ -66,8 +66,10 @@ Versions had to show each write once, and span deletes had to count their keys. 
 | Three nodes, 70 s, one clock reset every few seconds by up to ten years | 243 | 29,982 | 340 | none, and no revision was ahead of the true time |
 | Two nodes, 60 s, the same | 296 | 27,675 | 269 | none, and none was over 0.7 s ahead |
 
-**What remains.** [A monotonic clock is trusted](clocks.md#what-remains). Where a fence lasts more than about 15 ms, as on these three busy cores, its range rests for a second, so
-each of the four readers finished about one scan a second. Halting was read, and not attacked on real processes.
+**Found, and fixed later.** [A monotonic clock was trusted](clocks.md#a-monotonic-clock-that-is-wrong). And where a fence lasted more than about 15 ms, as on these three busy cores,
+its range [rested for a second](scans.md#on-a-slow-machine), so each of the four readers finished about one scan a second.
+
+**What remains.** Halting was read, and not attacked on real processes.
 
 ## Damaged disks, what is kept, and the engine's changes for archival
 

@@ -70,6 +70,29 @@ keyspace, by `seam scan` and `etcdctl` in turn, all succeeded (28 of 28), most i
 That run was before the seals were spread out. In two later ones it was 76 and 51 ms, and again no scan failed. The slowest took 8 s, while loading split
 1,800 ranges; apart from loading, the first attempt succeeded in all seven scans that were traced.
 
+## On a slow machine
+
+A range rests from fences for a hundred times whatever its writers waited beyond 5 ms, up to a second, which keeps long waits out of their 99th percentile.
+But a fence cannot be briefer than a commit. On starved cores every scan cost the full second, to protect a limit that the writers missed anyway.
+
+So each leader now notes how long its slower commits take. Up to 4 ms nothing changes. At n times that, a wait n times as long is tolerable, and the rest for a longer
+one falls with the cube of n. It is never shorter than the wait, so writers have at least half the time. A fence also holds for at least four such commits.
+
+These are runs of `scripts/scanload` for 4 s each, on a shared machine, in milliseconds. The starved ones have three nodes, the callers and some busy loops on one core,
+and 500 writes a second. The others have three cores and 2,000, and were run twice before the change. No scan or write failed.
+
+| Machine, ranges, scanners | Scans before | After | Scan p99 before | After | Write p99 before | After | With no scans |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| starved by 3 loops, 16, 4 | 25 | 306 | 1,067 | 138 | 32 | 40 | 31 to 43 |
+| starved by 6 loops, 50, 4 | 23 | 80 | 1,095 | 286 | 63 | 95 | 33 to 41 |
+| in memory, 8, 4 | 1,746 and 2,879 | 1,576 | 18 and 11 | 22 | 8.1 and 5.0 | 9.0 | 3.0 to 3.4 |
+| in memory, 100, 1 | 141 and 177 | 160 | 38 and 190 | 38 | 8.4 and 8.2 | 7.7 | 2.5 to 4.2 |
+| on disk, 8, 4 | 1,869 and 1,092 | 1,157 | 17 and 53 | 82 | 7.6 and 11.3 | 11.5 | 3.7 to 5.1 |
+
+Starved writers pay for it: with 50 ranges their median went from 12 to 41 ms. On three cores the difference is within that between runs, and with four scanners on
+disk the writers are about at their limit either way. The first try only raised the tolerable wait to two commits. That gave 127 scans in the first row, with a p99 of 830 ms,
+since the one range that waited a little longer still set everyone's rest.
+
 ## What went wrong on the way
 
 - **A merge looked like a write.** It takes the larger `last`, so one half's seal would always fail, and a wide scan could not finish

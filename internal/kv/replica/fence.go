@@ -18,7 +18,35 @@ const (
 	restFactor    = 100
 	restCredit    = 250 * time.Millisecond
 	maxRest       = time.Second
+
+	// Those figures are for a range whose commits take up to promptCommit.
+	promptCommit = 4 * time.Millisecond
+	// A fence must outlast the slowest commit in its scan's span, and then a round trip.
+	commitsPerHold = 4
+	// A slow commit is forgotten by one part in commitFade with each that follows it.
+	commitFade = 32
 )
+
+// commitTime is about how long the slower of a range's recent entries took, from being
+// proposed to being applied. Its writers are used to such waits, and no fence can be much briefer.
+type commitTime time.Duration
+
+func (c *commitTime) note(took time.Duration) {
+	*c = max(*c-*c/commitFade, commitTime(min(took, maxHold/commitsPerHold)))
+}
+
+// hold lengthens what a fence asks for, or on a slow machine the first attempts would all run out.
+func (c commitTime) hold(asked time.Duration) time.Duration {
+	return max(asked, commitsPerHold*time.Duration(c))
+}
+
+// price is the rest that a wait costs. Where commits are slow, a longer wait is tolerable,
+// and the excess soon costs next to nothing: no rest would keep such writers within their limits.
+func (c commitTime) price(waited time.Duration) time.Duration {
+	slowness := max(float64(c)/float64(promptCommit), 1)
+	excess := max(float64(waited)/slowness-float64(tolerableWait), 0)
+	return time.Duration(restFactor * excess / (slowness * slowness))
+}
 
 // fences keep a leader's writes out of its log while scans fix their timestamps. They
 // are not replicated, and no answer depends on them: one that lifts early, or is lost
@@ -59,7 +87,7 @@ func (f *fences) rest(now time.Duration) time.Duration { return max(f.restUntil-
 
 // holdUntil is asked when writes are waiting. It returns the time until which they
 // must, or 0 to let them go.
-func (f *fences) holdUntil(now time.Duration) (until time.Duration) {
+func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Duration) {
 	if len(f.list) == 0 && f.blockedAt == 0 {
 		return 0
 	}
@@ -73,7 +101,7 @@ func (f *fences) holdUntil(now time.Duration) (until time.Duration) {
 		return until
 	}
 	waited := now - f.blockedAt
-	f.paidUntil = min(max(f.paidUntil, now-restCredit)+restFactor*max(waited-tolerableWait, 0), now+maxRest)
+	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
 	f.list, f.blockedAt = f.list[:0], 0
 	return 0

@@ -25,6 +25,7 @@ type requests struct {
 	// writes wait for the end of the round, and proposed ones for their entry to be applied.
 	writes   []Call
 	proposed []proposal
+	commits  commitTime
 	// Applying leaves answers and retries, which wait for the batch to be committed.
 	// The log has shown the retries to have changed nothing.
 	answers []answers

@@ -51,7 +51,7 @@ func (q *requests) handleFence(c Call) {
 	fix := c.Request.Read.Fix
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
-	case !q.replica.leading.fences.put(fix.Fence, c.since, time.Duration(fix.Hold), q.replica.host.Now()):
+	case !q.replica.leading.fences.put(fix.Fence, c.since, q.commits.hold(time.Duration(fix.Hold)), q.replica.host.Now()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
@@ -95,7 +95,7 @@ func (q *requests) fenced() bool {
 		f.sealParked = false
 		q.unpark()
 	}
-	until := f.holdUntil(r.host.Now())
+	until := f.holdUntil(r.host.Now(), q.commits)
 	if until != 0 {
 		r.clock.WakeAt(until)
 	}

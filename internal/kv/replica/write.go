@@ -124,6 +124,7 @@ func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 		q.proposed[0] = proposal{}
 		q.proposed = q.proposed[1:]
 		if p.Position == at {
+			q.commits.note(q.replica.host.Now() - p.at)
 			return p
 		}
 		q.retries = append(q.retries, p.calls...)

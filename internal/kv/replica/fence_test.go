@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRestIsInProportionToCommits(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ commit, waited, rest time.Duration }{
+		{1 * ms, 3 * ms, 3 * ms},
+		{1 * ms, 10 * ms, 250 * ms},
+		{4 * ms, 30 * ms, maxRest},
+		{20 * ms, 60 * ms, 60 * ms},
+		{100 * ms, 400 * ms, 400 * ms},
+	} {
+		var f fences
+		var commits commitTime
+		commits.note(time.Minute) // an election, long ago
+		for range 1000 {
+			commits.note(c.commit)
+		}
+		now := time.Hour
+		f.put(1, now, maxHold, now)
+		f.holdUntil(now, commits)
+		now += c.waited
+		if f.lift(1); f.holdUntil(now, commits) != 0 || f.rest(now) != c.rest {
+			t.Errorf("with commits of %v, a wait of %v costs a rest of %v; want %v", c.commit, c.waited, f.rest(now), c.rest)
+		}
+	}
+}
