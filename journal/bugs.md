@@ -596,3 +596,17 @@ And members that the endpoint had not heard of were never asked, and counted as 
 
 The copy of a diverged replica went as fully replicated even if its range had since been rebuilt, perhaps empty. It now names its generation, and stays.
 And removing a node, for any reason, ended its ranges' disputes and cleared its replicas, though one might be the only right one. Such a replica now keeps a copy first.
+
+## One monotonic clock moved the cluster's time (`TestNoMonotonicClockMovesTheClustersTime`)
+
+The floor under the cluster's clock ran on every store's monotonic clock, and the highest was believed. [clocks.md](clocks.md#a-monotonic-clock-that-is-wrong) has the fix.
+
+## A store told others that it had left, and not who succeeded it (`TestStoreTellsNobodyThatItHasLeftWithoutItsSuccessors`)
+
+A greeting tells a store its own record alone, and it passed that on. Stale voters that heard only this could survey without asking the range's new members.
+Several commands [had the same gap](changed-fault-tests.md#when-a-survey-was-found-to-depend-on-the-order-of-news).
+
+## The loser of two inits was told to rejoin (`TestRivalFounderWaitsForTheClusterThatIsBeingFounded`)
+
+For a moment between hearing of the winner's new cluster and joining it, a node told the loser that some cluster was looking for it. So `TestRacingFoundersMakeOneCluster` failed
+now and then, with "may belong to a cluster already". A node that has promised itself to one founder now has the others wait, unless it was sought before that promise.

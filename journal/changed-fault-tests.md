@@ -418,6 +418,30 @@ These were read too.
 | --- | --- |
 | the simulator's gossip | A node that hears that a store is gone also hears of the stores that existed when it was declared so. Each fact used to arrive by its own chance, and the scripts `survey` and `bug_stale_pair` passed by luck: the first forked its range with 8 seeds of 60. Real news is one message with all that its receiver lacks. The one real path that could part the two facts [was closed](bugs.md). No script, seed or limit changed. |
 
+A second reader's verdict: **the change is right, but the real code did not yet do what it assumes.** News does: a message has every record that has changed since
+the last, and is taken in, saved and turned into a view as a whole. But "the one real path" was one of six.
+
+| How a node first hears that a store has left | As found | Now |
+| --- | --- | --- |
+| `node remove` tells three other nodes | It named the stores in a status from before the ranges confirmed. | It also names every member of the confirmed ranges. |
+| `node remove` tells the leaving node, before those three | It named none, and that node spreads the news. | The same request. |
+| The leaving node retires by itself | It noted none. | It notes every member of the confirmed ranges. |
+| `node remove --force`, `range recover` | They named none, and might tell another node than the one whose list was checked. | They name every store in that list. |
+| A greeting tells a store its own record, alone | It passed that on to nodes that were out of date too. | It ignores a retirement there, and sends no news once it is gone. |
+| A node sets its store aside, and declares it gone | It passes on its saved list. | Unchanged. |
+
+`TestStoreTellsNobodyThatItHasLeftWithoutItsSuccessors` reproduces the fifth. The first four were found by reading, and only the receiving end has a test.
+The sixth lacks a successor only if the folder is an old copy, which with a second such disk is [beyond any rule](recovery-model.md#what-cannot-be-had), or if the successor joined in
+the last moments before the damage: the list is saved within about 0.2 s of a change, and nothing waits for that.
+The simulator also assumes a little more than is so. It brings all the stores that existed, where the real code brings those known to whoever decided. For the first four
+those include a majority of every range, which is all that a survey needs.
+
+## When monotonic clocks were first made wrong
+
+| test | change |
+| --- | --- |
+| the simulator's seeds with a wrong clock | Half of that clock's jumps also move the node's monotonic clock forwards. The choice has a random source of its own. It is one more fault, and no check or limit changed. |
+
 ## When the outside check met clusters that change size
 
 | test | change |

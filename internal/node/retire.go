@@ -28,7 +28,7 @@ func (in *instance) retire() {
 	if err != nil || inquiry.MayRetire(in.id, tiling) != nil || !leaving() || in.store.Stats().Replicas > 0 {
 		return
 	}
-	if err := in.members().Mark(in.id, membership.Mark_RETIRED); err != nil {
+	if err := in.members().Mark(in.id, membership.Mark_RETIRED, tiling.Stores()...); err != nil {
 		in.n.cfg.Logger.Warn("cannot record the end of this node's removal", "err", err)
 		return
 	}

@@ -33,18 +33,26 @@ type lobby struct {
 	visitors  map[string]time.Time
 	claimant  uint64
 	claimedAt time.Time
+	// unsought is set if no cluster had come looking when the claim was made.
+	unsought bool
 	// suitor is a cluster that knows all the node's seeds as its own, and when it last called.
 	suitor   string
 	suitedAt time.Time
 }
 
 func (l *lobby) claim(founder uint64, now time.Time) bool {
-	if now.Sub(l.opened) < noticeTime || l.claimant != 0 && l.claimant != founder && now.Sub(l.claimedAt) < claimTerm {
+	if now.Sub(l.opened) < noticeTime || l.boundToOther(founder, now) {
 		return false
 	}
-	l.claimant, l.claimedAt = founder, now
+	l.claimant, l.claimedAt, l.unsought = founder, now, !l.sought(now)
 	return true
 }
+
+func (l *lobby) boundToOther(founder uint64, now time.Time) bool {
+	return l.claimant != 0 && l.claimant != founder && now.Sub(l.claimedAt) < claimTerm
+}
+
+func (l *lobby) sought(now time.Time) bool { return now.Sub(l.suitedAt) < claimTerm }
 
 // contacts returns the seeds and the recent visitors.
 func (s *Protocol) contacts(now time.Time) []string {
@@ -107,7 +115,9 @@ func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 	switch {
 	case s.identity == nil && !g.Wait:
 		w.Contacts, w.SoughtBy = s.contacts(now), s.self.Cluster
-		if now.Sub(s.lobby.suitedAt) < claimTerm {
+		// A cluster that calls after a claim is likely the claimant's own. A rival founder is
+		// refused its claim anyway, and by waiting will learn which it is.
+		if s.lobby.sought(now) && !(s.lobby.unsought && s.lobby.boundToOther(p.Store, now)) {
 			w.SoughtBy = s.lobby.suitor
 		}
 		w.ClaimGranted = g.Claim && s.lobby.claim(p.Store, now)

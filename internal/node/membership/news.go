@@ -130,7 +130,7 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		news.Routes, at.Routes = m.cfg.Directory.Changes(at.Routes, routesPerMessage)
 		m.mu.Lock()
 		moreRecords := m.spread
-		news.Records, at.Records = m.roster.changes(at.Records), m.roster.position
+		news.Records, at.Records = m.protocol.News(at.Records), m.roster.position
 		news.Alive = m.aliveHash
 		m.mu.Unlock()
 

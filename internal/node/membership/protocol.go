@@ -131,10 +131,16 @@ func (s *Protocol) hear(r *Record) urgency {
 }
 
 // HearOfSelf takes in what a peer knows of the process's store, if they share a history.
+// A retirement is left for the news to bring, with the store's successors: the store
+// would pass it on without them.
 func (s *Protocol) HearOfSelf(p Peer, own *Record) {
-	if s.kin(p) && own.GetStore() == s.self.Store {
-		s.hear(own)
+	if !s.kin(p) || own.GetStore() != s.self.Store {
+		return
 	}
+	if own.Mark.GetKind() == Mark_RETIRED {
+		own = &Record{Store: own.Store, Facts: own.Facts, Tenure: own.Tenure}
+	}
+	s.hear(own)
 }
 
 // locate fills in where the store is.
@@ -248,6 +254,15 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	}
 	position := s.roster.position
 	return &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store}, func() { s.roster.saved = position }
+}
+
+// News returns the records that have changed since a position. A store that is fenced has
+// none: it may have heard that it is gone from a greeting, which names no successors.
+func (s *Protocol) News(since uint64) []*Record {
+	if s.fenced == nil { // still a member
+		return s.roster.changes(since)
+	}
+	return nil
 }
 
 // Records returns all that is known of the stores, in order of ID.

@@ -196,3 +196,32 @@ func TestOnlyTheFounderBeginsAHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreTellsNobodyThatItHasLeftWithoutItsSuccessors(t *testing.T) {
+	const leaver, successor = 1, 4
+	for _, kind := range []Mark_Kind{Mark_RETIRED, Mark_GONE} {
+		left, informed, stale := started(leaver, 1), started(2, 2), started(3, 3)
+		informed.Hear(&Record{Store: leaver, Mark: &Mark{Kind: kind}}, &Record{Store: successor})
+		call(left, informed)
+		stale.Hear(left.News(0)...)
+		if stale.record(leaver).Mark != nil && stale.roster.entries[successor] == nil {
+			t.Errorf("a node has heard that a store is %v, and not of its successor", kind)
+		}
+	}
+}
+
+func TestRivalFounderWaitsForTheClusterThatIsBeingFounded(t *testing.T) {
+	seeds, winner, rival := []string{"a"}, Peer{Store: 1}, Peer{Store: 2}
+	offer, now := &Greeting{Identity: identityOf("c"), Addrs: seeds}, time.Now()
+	for _, soughtFirst := range []bool{false, true} {
+		s := NewProtocol(Self{Store: 3, Seeds: seeds}, new(Saved), time.Minute, now.Add(-noticeTime))
+		if soughtFirst {
+			s.Visit(Peer{Store: 4, Cluster: "c"}, offer, now)
+		}
+		s.Welcome(winner, &Greeting{Claim: true}, now)
+		s.Visit(Peer{Store: 4, Cluster: "c"}, offer, now)
+		if granted, err := s.Welcome(rival, &Greeting{Claim: true}, now).Grants(false); granted || (err != nil) != soughtFirst {
+			t.Errorf("sought before the claim: %v; the rival got %v, %v", soughtFirst, granted, err)
+		}
+	}
+}

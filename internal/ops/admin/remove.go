@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -165,10 +166,11 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	if now := c.inspectNode(ctx, node, brief); now.GetStore() != answer.GetStore() {
 		return false, errors.New("the node has just restarted")
 	}
-	if err := c.mark(ctx, node, &seampb.RemoveRequest{Retire: true}); err != nil {
+	req := &seampb.RemoveRequest{Store: node.Store, Retire: true, Known: append(known(status), tiling.Stores()...)}
+	if err := c.mark(ctx, node, req); err != nil {
 		return Code(err) == codes.FailedPrecondition, err
 	}
-	if err := c.spreadRetirement(ctx, status, node.Store); err != nil {
+	if err := c.spreadRetirement(ctx, status, req); err != nil {
 		return false, err
 	}
 	if other := answer.GetStore(); other != 0 && other != node.Store {
@@ -177,15 +179,21 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	return true, nil
 }
 
+// known returns every store in a status. The node that records a removal may not have heard
+// of those on whose word it was decided, and must not hear of it without them (R19).
+func known(status *seampb.StatusResponse) (stores []uint64) {
+	for _, n := range slices.Concat(status.Nodes, status.Departed) {
+		stores = append(stores, n.Store)
+	}
+	return stores
+}
+
 // spreadRetirement has other nodes record it too. The retired one may be shut down before
 // it has told any, and if the news were lost, surveys would wait for it.
-func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, store uint64) (failure error) {
-	req, told := &seampb.RemoveRequest{Store: store, Retire: true}, 0
+func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, req *seampb.RemoveRequest) (failure error) {
+	told := 0
 	for _, n := range status.Nodes {
-		req.Known = append(req.Known, n.Store)
-	}
-	for _, n := range status.Nodes {
-		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == store {
+		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == req.Store {
 			continue
 		}
 		if err := c.markAt(ctx, n.Addr, req); err != nil {
@@ -203,39 +211,39 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		return nil
 	}
 	// The first round tells nobody, so that a refusal gets in no other operator's way.
-	for _, writeOff := range []uint64{0, node.Store} {
-		if err := c.mayDeclareGone(ctx, node.Store, writeOff); err != nil {
-			return err
-		}
+	if _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {
+		return err
 	}
-	status, err := c.Status(ctx)
+	status, err := c.mayDeclareGone(ctx, node.Store, node.Store)
 	if err != nil {
 		return err
 	}
-	return c.markGone(ctx, Addr(status, status.Store), node.Store)
+	return c.markGone(ctx, Addr(status, status.Store), node.Store, status)
 }
 
-// mayDeclareGone asks a few times, since a store may answer in the midst of a split.
-func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) error {
+// mayDeclareGone asks a few times, since a store may answer in the midst of a split. It
+// returns the status that lists the nodes which it asked.
+func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*seampb.StatusResponse, error) {
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
 		status, err := c.Status(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{WriteOff: writeOff})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err = inquiry.MayDeclareGone(store, canvass); err == nil || time.Since(began) > silentWithin {
-			return err
+			return status, err
 		}
 	}
 }
 
 // markGone gives the node at addr time to notice that a store has stopped.
-func (c *Client) markGone(ctx context.Context, addr string, store uint64) error {
+func (c *Client) markGone(ctx context.Context, addr string, store uint64, status *seampb.StatusResponse) error {
+	req := &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)}
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
-		err := c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true})
+		err := c.markAt(ctx, addr, req)
 		if Code(err) != codes.FailedPrecondition || time.Since(began) > missedWithin {
 			return err
 		}

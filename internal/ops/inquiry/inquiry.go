@@ -43,6 +43,17 @@ func (t *Tiling) Take(response *seampb.Response) {
 // Gaps returns the parts of a span that no range has confirmed yet.
 func (t *Tiling) Gaps(span keys.Span) []keys.Span { return t.table.Gaps(span) }
 
+// Stores returns those that the ranges name.
+func (t *Tiling) Stores() (stores []uint64) {
+	for _, route := range t.table.Span(keys.Span{}, 0) {
+		for _, m := range route.Range.Members {
+			stores = append(stores, m.Store)
+		}
+	}
+	slices.Sort(stores)
+	return slices.Compact(stores)
+}
+
 // Ranges returns the leaders' accounts of the ranges that hold a span, unless there is a gap.
 func (t *Tiling) Ranges(span keys.Span) (ranges []*seampb.ReplicaInfo, _ error) {
 	if gaps := t.Gaps(span); len(gaps) > 0 {
