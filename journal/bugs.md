@@ -610,3 +610,8 @@ Several commands [had the same gap](changed-fault-tests.md#when-a-survey-was-fou
 
 For a moment between hearing of the winner's new cluster and joining it, a node told the loser that some cluster was looking for it. So `TestRacingFoundersMakeOneCluster` failed
 now and then, with "may belong to a cluster already". A node that has promised itself to one founder now has the others wait, unless it was sought before that promise.
+## A rebooted node was ready though it lacked a replica (`ready_without_a_right_half`)
+
+It asked only the replicas that it had. A snapshot had carried one past a split, so it was a voter of a right half that it did not hold, and that had not recorded its restart.
+The next node's reboot then stopped that range. The simulator found it in one of 800 seeds, once a lasting fault rebooted nodes in turn and left the last one down.
+A store now accounts for every key that it held when it started.

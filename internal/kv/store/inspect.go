@@ -80,8 +80,8 @@ type Stats struct {
 
 	StagedBytes, LogBytes int64
 	Replicas, Leaders     int
-	// Unrecorded replicas are voters that have yet to apply the record of this
-	// incarnation. Waiting ones cannot go on without some store that is silent (R19).
+	// Unrecorded replicas are voters that have yet to apply the record of this incarnation,
+	// or even to be made. Waiting ones cannot go on without some store that is silent (R19).
 	Unrecorded, Waiting int
 	// Halted replicas have met an entry that they cannot apply.
 	Halted int
@@ -137,6 +137,7 @@ func (s *Store) Stats() Stats {
 			stats.Load += r.Load()
 		}
 	}
+	stats.Unrecorded = max(stats.Unrecorded, s.unrecorded.count(s.recordedAt))
 	return stats
 }
 

@@ -43,6 +43,8 @@ type Store struct {
 	control *control
 	index   index
 
+	unrecorded unrecordedSpans
+
 	confirmer *readindex.Confirmer
 	scans     scanQueue
 	syncer    syncer
@@ -178,6 +180,9 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
 			}
 			s.index.assign(nil, holding{Span: v.Span(), Value: r})
+			if v.Unrecorded {
+				s.unrecorded.spans = append(s.unrecorded.spans, v.Span())
+			}
 		}
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)

@@ -52,6 +52,24 @@ var lastingFaults = []struct {
 		o.a.Crash(Kill)
 		o.fill(o.b)
 	}},
+	{"dead node after reboots", func(c *Cluster, o *lastingFault) {
+		for _, n := range []*Node{o.b, o.c, o.a}[:1+c.rnd.IntN(3)] {
+			c.reboot(n)
+		}
+		o.away = o.a
+		o.a.Crash(PowerLoss)
+	}},
+}
+
+// reboot returns at the first moment that the node is ready, which is when a rolling
+// restart would go on to the next.
+func (c *Cluster) reboot(n *Node) {
+	n.Crash(PowerLoss)
+	c.RunFor(c.between(10*time.Millisecond, 4*time.Second))
+	n.Start()
+	if !c.RunUntil(progressLimit, func() bool { return n.Store() != nil && n.Store().Unrecorded() == 0 }) {
+		c.Failf("%s does not become ready\n%s", n.Name, c.Status())
+	}
 }
 
 func (o *lastingFault) fill(nodes ...*Node) {
