@@ -232,6 +232,17 @@ func TestFollowerReadsLeaveALateNode(t *testing.T) {
 	}
 }
 
+func TestRoutesMayBeForgottenWhileACallWaitsOnALateNode(t *testing.T) {
+	f := newFake(t, 3)
+	c := f.warm(Config{})
+	f.nodes[0].freeze()
+	f.locked(func() { f.elect("k", 2) })
+	time.AfterFunc(checkEvery, c.ForgetRoutes)
+	if _, err := c.Get(testContext(t), key); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestDrainingNodeIsAvoided(t *testing.T) {
 	f := newFake(t, 3)
 	f.nodes[0].draining.Store(true)

@@ -88,8 +88,8 @@ func (k *call) isMovable() bool {
 	case k.target.addr != "":
 		return false
 	case k.target.leader:
-		now := k.c.routes.Lookup(k.route.Range.Start)
-		return now.Leader != 0 && now.Leader != k.route.Leader
+		leader := k.c.routes.Lookup(k.route.Range.Start).GetLeader() // the routes may have been forgotten
+		return leader != 0 && leader != k.route.Leader
 	}
 	return k.failures == 0 && k.req.Read.GetShape() == seampb.Read_GET
 }
