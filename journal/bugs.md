@@ -615,3 +615,12 @@ now and then, with "may belong to a cluster already". A node that has promised i
 It asked only the replicas that it had. A snapshot had carried one past a split, so it was a voter of a right half that it did not hold, and that had not recorded its restart.
 The next node's reboot then stopped that range. The simulator found it in one of 800 seeds, once a lasting fault rebooted nodes in turn and left the last one down.
 A store now accounts for every key that it held when it started.
+
+## `remove --force` declared a majority gone (`remove_needs_proof`)
+
+A node was asked just after its restart, before it had replayed its log. Its replica still showed it as the only voter, so both of the other two were declared gone,
+and the range was lost. Two seeds of 84,500 found it. A replica now reports the changes of members that it has logged and not applied, and vouches for nothing while it is two behind.
+
+## A node crashed after it had set its store aside (`TestRoutesMayBeForgottenWhileACallWaitsOnALateNode`)
+
+It made its own client forget all routes. A call that was waiting on a late node then looked up its route again, and took for granted that there was one. `TestStormOfMistakes` found it.

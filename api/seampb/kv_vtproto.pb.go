@@ -470,6 +470,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Disputed = m.Disputed
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
+	r.LoggedMemberChanges = m.LoggedMemberChanges
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1238,6 +1239,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
+		return false
+	}
+	if this.LoggedMemberChanges != that.LoggedMemberChanges {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2590,6 +2594,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoggedMemberChanges != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedMemberChanges))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
@@ -3498,6 +3509,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.LoggedMemberChanges != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedMemberChanges))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7133,6 +7147,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedMemberChanges", wireType)
+			}
+			m.LoggedMemberChanges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedMemberChanges |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11159,6 +11192,25 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedMemberChanges", wireType)
+			}
+			m.LoggedMemberChanges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedMemberChanges |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -113,6 +113,16 @@ func (g *Group) LoggedChanges() iter.Seq[*wire.Change] {
 // HasLoggedChanges reports whether LoggedChanges would yield any.
 func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
 
+// LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
+func (g *Group) LoggedMemberChanges() (n uint32) {
+	for _, c := range g.changes {
+		if c.GetMembers() != nil {
+			n++
+		}
+	}
+	return n
+}
+
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It
 // reports whether that may have changed whose words count.
 func (g *Group) noteAppended(entries []*raftpb.Entry) (recounted bool) {

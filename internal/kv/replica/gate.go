@@ -42,6 +42,8 @@ type View struct {
 	Members *quorum.Config
 	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).
 	Unrecorded bool
+	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
+	LoggedMemberChanges uint32
 	// Halted says why the replica has stopped, if it has.
 	Halted string
 
@@ -124,7 +126,7 @@ func (r *Replica) newView() *View {
 		v.fresh = min(v.Closed, now)
 	}
 	v.Members, v.Halted = r.raft.Members(), r.raft.Halted()
-	v.Unrecorded = r.raft.Unrecorded()
+	v.Unrecorded, v.LoggedMemberChanges = r.raft.Unrecorded(), r.raft.LoggedMemberChanges()
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
 		v.trusted = r.raft.Recorded() && !r.diverged()

@@ -182,6 +182,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted,
 	}
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
+	info.LoggedMemberChanges = v.LoggedMemberChanges
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)
 	}

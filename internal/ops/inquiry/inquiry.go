@@ -8,6 +8,7 @@ package inquiry
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -131,7 +132,8 @@ func (c *Canvass) newest() *directory.Table {
 
 // corroborators returns a test for the members whose answers bear a descriptor out: those that
 // have its replica, or an older one of its first key. A store that has moved on, or has
-// nothing, may have helped to commit a later descriptor that nobody here knows of.
+// nothing, may have helped to commit a later descriptor that nobody here knows of. So may one
+// whose replica is outrun by its own log.
 func (c *Canvass) corroborators() func(*seampb.Descriptor, *seampb.Member) bool {
 	type replica struct{ store, rangeID uint64 }
 	generations, holders := map[replica]uint64{}, map[uint64]*directory.Table{}
@@ -139,7 +141,9 @@ func (c *Canvass) corroborators() func(*seampb.Descriptor, *seampb.Member) bool 
 		holders[store] = directory.New()
 		for _, info := range answer.Replicas {
 			d := info.Route.GetRange()
-			if generations[replica{store, d.GetId()}] = d.GetGeneration(); len(d.GetMembers()) > 0 {
+			if outrun(info) {
+				generations[replica{store, d.GetId()}] = math.MaxUint64
+			} else if generations[replica{store, d.GetId()}] = d.GetGeneration(); len(d.GetMembers()) > 0 {
 				holders[store].Learn(info.Route)
 			}
 		}
@@ -151,4 +155,12 @@ func (c *Canvass) corroborators() func(*seampb.Descriptor, *seampb.Member) bool 
 		older := holders[m.Store].Lookup(d.Start)
 		return older != nil && older.Range.Generation <= d.Generation
 	}
+}
+
+// outrun reports whether a replica's log may hold voters that its descriptor gives no hint of,
+// as it does for a moment after a restart. Of two changes the first is committed, so that passes.
+// One change is allowed for, unless it could make a sole voter need its learner.
+func outrun(info *seampb.ReplicaInfo) bool {
+	d := info.Route.GetRange()
+	return info.LoggedMemberChanges > 1 || info.LoggedMemberChanges == 1 && len(d.GetMembers()) == 2 && len(d.Voters()) == 1
 }

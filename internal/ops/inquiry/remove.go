@@ -105,7 +105,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
 		switch {
 		case !d.HasMajority(remains) && d.OnStore(store) != nil:
-			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a replica"))
+			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
 			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
 		case d.OnStore(store) != nil && promotionCouldCost(d, off):

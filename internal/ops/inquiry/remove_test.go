@@ -70,6 +70,10 @@ func writesOff(store uint64) func(*seampb.InspectResponse) {
 	return func(r *seampb.InspectResponse) { r.WrittenOff = []uint64{store} }
 }
 
+func logs(changes uint32) func(*seampb.InspectResponse) {
+	return func(r *seampb.InspectResponse) { r.Replicas[0].LoggedMemberChanges = changes }
+}
+
 func TestDecisions(t *testing.T) {
 	drains, leaves := func(r *seampb.InspectResponse) { r.Draining = true }, func(r *seampb.InspectResponse) { r.Leaving = true }
 	whole := confirmed(0, "-m 2 ABC", "m- 2 BCD")
@@ -105,6 +109,9 @@ func TestDecisions(t *testing.T) {
 		"force past a move":           {MayDeclareGone('D', canvass("ABC").hold('C', "- 1 ABC")), "may have moved to D"},
 		"force amid a split":          {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC")), ""},
 		"force before a promotion":    {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', writesOff('D'))), "changing its members"},
+		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
+		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
+		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},
 
 		"replicated":           {whole.Replicated(keys.Span{Start: []byte("m")}, 'A'), ""},
 		"replicated but there": {whole.Replicated(keys.Span{}, 'A'), "only 2 replicas"},
