@@ -14,26 +14,25 @@ type stuckCommit struct {
 //
 // Replicas are removed only exclusively, and by then the entry is among the
 // LoggedChanges, where Replica.PinnedBy looks. So the check and the pin are one step (R9).
-func (g *Group) admit(m *wire.Message) *stuckCommit {
+func (g *Group) admit(m *wire.Message) {
 	for i, e := range m.Entries {
-		at := wire.Position{Index: m.Index + 1 + uint64(i), Term: e.Term}
+		index := m.Index + 1 + uint64(i)
 		change, err := ChangeIn(e)
 		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
-			g.Halt(at.Index, err)
+			g.Halt(index, err)
 			m.Entries = m.Entries[:i]
-			return nil
+			return
 		}
 		freeze := change.GetCommit().GetFreeze()
-		if freeze == nil || g.holds(&at) || g.owner.RightFrozen(freeze.Attempt) {
+		if freeze == nil || g.holds(&wire.Position{Index: index, Term: m.EntriesTerm}) || g.owner.RightFrozen(freeze.Attempt) {
 			continue
 		}
 		// The Commit proves that the Freeze is committed, which the right range's
 		// own peers may no longer be there to say.
 		g.owner.FreezeCommitted(freeze)
-		m.Entries = m.Entries[:i]
-		return &stuckCommit{at.Index, freeze.Attempt}
+		m.Entries, g.stuck = m.Entries[:i], &stuckCommit{index, freeze.Attempt}
+		return
 	}
-	return nil
 }
 
 // stuckAt returns the index that this follower cannot get past, or 0.
@@ -47,20 +46,19 @@ func (g *Group) stuckAt() uint64 {
 	return g.stuck.index
 }
 
-// noteStuck takes a follower's report. Entries were withheld from it while it
-// was stuck, so Raft has to start over from what it matches.
+// noteStuck takes a follower's report. It has dropped the entries from the Commit on, so
+// they will have to be sent again.
 func (g *Group) noteStuck(f *follower, index uint64) {
 	if index <= f.match {
 		index = 0
 	}
-	switch {
-	case index == f.stuck:
+	if index == f.stuck {
 		return
-	case index == 0:
-		g.node.ReportUnreachable(f.replica)
-	default:
+	}
+	if index != 0 {
 		g.env.Counters.StuckFollowers.Add(1)
 	}
+	f.interrupt()
 	f.stuck, f.stuckSince = index, g.clock.Now()
 }
 

@@ -1,9 +1,6 @@
 package raftgroup
 
 import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -15,48 +12,54 @@ import (
 // Applied is the last entry taken.
 func (g *Group) Applied() rangestate.Position { return g.applied }
 
-// CanApply reports whether any committed entries wait.
-func (g *Group) CanApply() bool { return g.run != nil && len(g.queue) > g.taken }
+// maxTakenBytes is how much of its log one replica may apply before the others get a turn.
+const maxTakenBytes = 1 << 20
 
-// Next returns the next entry to apply, unless there is none or the replica has halted.
+// CanApply reports whether any entries wait that are committed, and durable in this log.
+func (g *Group) CanApply() bool {
+	return g.run != nil && g.applied.Index < min(g.meta.Commit, g.stable)
+}
+
+// Next returns the next entry to apply, unless there is none, the replica has had its turn,
+// or it has halted.
 func (g *Group) Next() (Entry, bool) {
-	if !g.CanApply() || g.haltedBy != "" {
+	if !g.CanApply() || g.takenBytes >= maxTakenBytes || g.haltedBy != "" {
 		return Entry{}, false
 	}
-	e := g.queue[g.taken]
-	if len(g.changes) > 0 && g.changes[0].index == e.GetIndex() {
-		return newEntry(e, g.changes[0].Change), true
+	at := rangestate.Position{Index: g.applied.Index + 1}
+	at.Term, _ = g.log.Term(at.Index)
+	entries := g.read(make([][]byte, 0, 1), at.Index, at.Index+1, 0)
+	switch {
+	case len(entries) == 0:
+		return Entry{}, false
+	case len(g.changes) > 0 && g.changes[0].index == at.Index:
+		return newEntry(at, entries[0], g.changes[0].Change), true
 	}
-	return newEntry(e, nil), true
+	return newEntry(at, entries[0], nil), true
 }
 
 // Take moves the applied position to the entry that Next returned.
 func (g *Group) Take(e Entry) {
 	g.assert(e.Index == g.applied.Index+1, "entries are applied out of order")
-	g.applied = e.Position
-	if g.taken++; e.Change != nil {
+	g.applied, g.takenBytes = e.Position, g.takenBytes+1+e.size
+	if e.Change != nil {
 		g.changes = g.changes[1:]
 	}
+	if l := g.leader; l != nil && e.Index > l.firstIndex {
+		l.unapplied -= e.size
+	}
 }
 
-// FinishApplying tells Raft of the entries taken, and reports whether there were any.
+// FinishApplying ends the replica's turn, and reports whether it took any entries.
 func (g *Group) FinishApplying() bool {
-	if g.run == nil || g.taken == 0 {
+	if g.run == nil || g.takenBytes == 0 {
 		return false
 	}
-	m := &g.host.RaftScratch().message
-	*m = raftpb.Message{Type: applyResponse, From: applyThread, Entries: g.queue[:g.taken]}
-	_ = g.node.Step(m)
-	rest := copy(g.queue, g.queue[g.taken:])
-	clear(g.queue[rest:])
-	g.queue, g.taken = g.queue[:rest], 0
+	if g.takenBytes = 0; g.CanApply() {
+		g.owner.Schedule()
+	}
 	return true
 }
-
-var (
-	applyResponse = raftpb.MsgStorageApplyResp.Enum()
-	applyThread   = new(raft.LocalApplyThread)
-)
 
 // ReleaseApplied lets the log drop the applied entries from memory.
 func (g *Group) ReleaseApplied() { g.log.Release(g.applied.Index) }
@@ -64,15 +67,16 @@ func (g *Group) ReleaseApplied() { g.log.Release(g.applied.Index) }
 // Settle does what was waiting for entries to be applied. changed says whether any
 // of them was a change.
 func (g *Group) Settle(changed bool) {
-	g.takeOver()
-	if changed {
+	if changed && g.Leads() && !g.votes() {
+		g.stepDown()
+	}
+	if g.takeOver(); changed {
 		g.recount()
 	}
 }
 
-// MembersChanged tells Raft of a change to the members of the old descriptor. Call SetState first.
-func (g *Group) MembersChanged(old *seampb.Descriptor, change *wire.MemberChange) {
-	g.node.ApplyConfChange(confChange(old, change))
+// MembersChanged is called when a change of members has been applied, after SetState.
+func (g *Group) MembersChanged(change *wire.MemberChange) {
 	g.unlisted = nil
 	g.saveMeta() // or a restart would count votes by the old members
 	if !g.Leads() || !g.votes() {

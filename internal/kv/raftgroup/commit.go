@@ -1,38 +1,48 @@
 package raftgroup
 
 import (
-	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// Raft hears what is committed only from a leader. That is not always enough here, since
+// commit raises the commit index.
+func (g *Group) commit(index uint64) {
+	if index > g.meta.Commit {
+		g.meta.Commit = index
+		g.committed.Store(index)
+		g.owner.Schedule()
+	}
+}
+
+// countAcks has a leader commit what a quorum has stored. An entry of an earlier term is
+// committed only with one of its own, since a later leader could still replace it.
+func (g *Group) countAcks() {
+	l := g.leader
+	words := append(make([]quorum.Word, 0, 4), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
+	for _, f := range l.followers {
+		words = append(words, quorum.Word{Replica: f.replica, Incarnation: f.incarnation, Index: f.match})
+	}
+	for _, w := range words {
+		if w.Index > g.meta.Commit && w.Index >= l.firstIndex && g.enough(words, w.Index) {
+			g.commit(w.Index)
+		}
+	}
+}
+
+// In plain Raft a replica hears what is committed only from a leader. That is not always enough here, since
 // replicas act on a change as soon as any of them has applied it: a removed voter leaves, and
 // a merged range stops. Without them the entry may never reach a majority again. So a replica
 // that holds an entry commits it on any proof that it is committed.
 
 // LearnCommitted commits an entry, if the log holds it. The proof may be a snapshot's header, a
-// neighbor's log, a descriptor or a voter's message.
+// neighbor's log, a descriptor or a voter's message. It ends a campaign, which may have been
+// counting by the wrong members.
 func (g *Group) LearnCommitted(at *wire.Position) {
-	if g.run == nil {
-		return
-	}
-	g.Advance()
-	if g.leader != nil || at.Index <= g.meta.Commit || !g.holds(at) {
-		return
-	}
-	const nobody = raft.LocalApplyThread - 1
-	from := cmp.Or(g.lead, nobody)
-	g.stepWire(&wire.Message{
-		Type: uint32(raftpb.MsgApp), From: from, To: g.id, Term: g.meta.Term,
-		Index: at.Index, LogTerm: at.Term, Commit: at.Index,
-	})
-	if from == nobody {
-		_ = g.node.ForgetLeader()
+	if g.run != nil && g.leader == nil && at.Index > g.meta.Commit && g.holds(at) {
+		g.ballot = ballot{}
+		g.commit(at.Index)
 	}
 }
 
@@ -46,7 +56,8 @@ func (g *Group) learnFromDirectory() {
 	case !g.Leads():
 		g.LearnCommitted(at)
 	case at.Index > g.meta.Commit && g.holds(at) && g.clock.Now() >= g.leader.since+commitOverdue:
-		g.stepDown(at.Index) // Raft lets nobody tell a leader what is committed
+		g.stepDown() // a leader commits only by counting
+		g.LearnCommitted(at)
 	}
 }
 
@@ -55,7 +66,7 @@ func (g *Group) learnFromDirectory() {
 func (g *Group) StepDownIfStuck() {
 	g.learnFromDirectory()
 	if g.Leads() && !g.leader.quorum && g.clock.Now() >= g.leader.since+commitOverdue {
-		g.stepDown(0)
+		g.stepDown()
 	}
 }
 

@@ -1,18 +1,18 @@
-// Package raftgroup is one replica's part in its range's Raft group, and the only code
-// that touches the Raft library. It elects, replicates and commits. It does not look at
-// the data, and decides no change to the range.
+// Package raftgroup is one replica's part in its range's Raft group. It elects, replicates
+// and commits. It does not look at the data, and decides no change to the range.
 //
-// The library is never ticked, and never sees a snapshot. Elections, heartbeats and commit
-// notices are driven from here, so that an idle range can be quiescent. These are all the
-// messages and errors that the library is given which no peer sent:
+// It is Raft with pre-votes, learners, joint configurations and leadership transfer. A change
+// of members takes effect when it is applied, and only one is in the log at a time. Nothing
+// is ticked, so an idle range is quiescent. The rules that keep Raft safe are in five files:
 //
-//   - a vote or an acknowledgement that was held back until it counted (count.go);
-//   - an empty append, to say that an entry is committed (commit.go);
-//   - a heartbeat in place of a commit notice (follow.go);
-//   - a heartbeat's answer, and ErrCompacted, to pace a follower's catching up (replay.go).
+//   - term.go: terms, and who leads in one;
+//   - vote.go: who may vote for whom, and who wins;
+//   - append.go: what a follower takes into its log, and when that is durable;
+//   - commit.go: what is committed;
+//   - entry.go: what a leader may propose.
 //
-// And these are sent in its name: heartbeats (lead.go), an append that probes the start of
-// the log (snapshot.go), and the acknowledgement of a snapshot (install.go).
+// The rest decides only when things happen: election.go when to campaign, replicate.go and
+// lead.go what a leader sends, snapshot.go and install.go when the log is not enough.
 // To check the rule for returning disks (R19), read package quorum, and then incarnation.go,
 // count.go and survey.go. phase.go has the states that a Group can be in.
 //

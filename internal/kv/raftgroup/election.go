@@ -4,10 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -36,12 +33,11 @@ type election struct {
 	probedAt, pokedAt time.Duration
 	// deferred is a pre-vote that came while the leader was still trusted.
 	deferred *wire.Message
-	// timeoutNow is the leader's request to take over (MsgTimeoutNow), until takeOver acts on it.
-	timeoutNow *wire.Message
+	// askedToLead is the term whose leader has asked this replica to take over, until takeOver acts on it.
+	askedToLead uint64
 
 	campaignAt time.Duration
 	campaigns  int
-	ballot     ballot
 }
 
 func (g *Group) tickElection() {
@@ -103,8 +99,7 @@ func (g *Group) ProbeLeader() {
 
 func (g *Group) forgetLeader() {
 	deferred := g.deferred
-	_ = g.node.ForgetLeader()
-	g.Advance()
+	g.takeRole(0)
 	g.election = election{campaignAt: g.clock.Now() + g.stagger()}
 	g.clock.WakeAt(g.campaignAt)
 	if deferred != nil {
@@ -139,11 +134,11 @@ func (g *Group) campaign() {
 	g.clock.WakeAt(g.campaignAt)
 	g.owner.CollectIfObsolete()
 	g.learnFromDirectory()
-	if g.votes() && g.quorumReachable() {
-		g.ballot = ballot{}
-		_ = g.node.Campaign()
-	} else {
+	switch {
+	case !g.votes() || !g.quorumReachable():
 		g.pokeMembers()
+	case g.mayCampaign():
+		g.seekPreVotes()
 	}
 }
 
@@ -157,19 +152,8 @@ func (g *Group) pokeMembers() {
 	}
 }
 
-// stepVoteRequest grants one vote in a term, and not even that one twice: the candidate
-// may be a restored disk that has led in this term, and would fill it with other entries.
-// The vote names the incarnation whose log it was given for.
-func (g *Group) stepVoteRequest(from Sender, m *wire.Message) {
-	if m.Term != g.meta.Term || m.From != g.meta.Vote {
-		g.stepWire(m)
-		g.candidate = from.Incarnation
-		g.Advance()
-	}
-}
-
+// stepPreVoteRequest answers only once the replica has no leader that it trusts.
 func (g *Group) stepPreVoteRequest(m *wire.Message) {
-	theirs := &wire.Position{Index: m.Index, Term: m.LogTerm}
 	switch {
 	case g.lead != 0 && m.Term > g.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
@@ -186,40 +170,11 @@ func (g *Group) stepPreVoteRequest(m *wire.Message) {
 		g.env.Peers.Doubt(g.storeOf(g.lead))
 		g.ProbeLeader()
 		return
-	case !theirs.Before(g.lastEntry()):
+	case g.upToDate(m):
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+campaignStagger) // let it win
 	case g.campaigns == 0:
 		g.campaignAt = g.clock.Now() // it cannot win without this replica's log
 		g.clock.WakeIn(0)
 	}
-	g.stepWire(m)
-}
-
-func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
-	switch kind := m.RaftType(); {
-	case m.Reject:
-		g.stepWire(m)
-	case kind == raftpb.MsgPreVoteResp || m.ToIncarnation == g.env.Incarnation:
-		g.takeGrant(kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation})
-	}
-}
-
-// TransferLeadership asks a follower to take over, once it has the whole log. The
-// leader takes no entries until it has, or until CancelTransfer.
-func (g *Group) TransferLeadership(replica uint64) {
-	g.node.TransferLeader(replica)
-	g.owner.Schedule()
-}
-
-// CancelTransfer has the leader go on leading.
-func (g *Group) CancelTransfer() { g.node.TransferLeader(g.id) }
-
-// takeOver campaigns at the leader's request, once all that is committed is applied.
-// Raft would ignore the request while a change of members is not, and the range
-// would pause until the transfer timed out; and any other backlog would pause it afterwards.
-func (g *Group) takeOver() {
-	if g.run != nil && g.timeoutNow != nil && g.applied.Index >= g.meta.Commit {
-		g.stepWire(g.timeoutNow)
-		g.timeoutNow = nil
-	}
+	g.answerPreVote(m)
 }

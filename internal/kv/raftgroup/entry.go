@@ -2,17 +2,13 @@ package raftgroup
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// The first byte of an entry names its format. An entry with no bytes is Raft's own.
+// The first byte of an entry names its format. An entry with no bytes begins a term.
 const (
 	writesTag = 1
 	changeTag = 2
@@ -23,98 +19,63 @@ type Entry struct {
 	rangestate.Position
 	Change *wire.Change
 	Writes []byte
+	size   int
 }
 
-func newEntry(e *raftpb.Entry, change *wire.Change) Entry {
-	entry := Entry{Position: rangestate.Position{Index: e.GetIndex(), Term: e.GetTerm()}, Change: change}
-	if change == nil && len(e.Data) > 0 {
-		entry.Writes = e.Data[1:]
+func newEntry(at rangestate.Position, data []byte, change *wire.Change) Entry {
+	entry := Entry{Position: at, Change: change, size: len(data)}
+	if change == nil && len(data) > 0 {
+		entry.Writes = data[1:]
 	}
 	return entry
 }
 
-// ProposeWrites appends an entry, if the replica leads and Raft has room for it.
+// maxUnapplied is how many bytes of entries a leader may be waiting to apply.
+const maxUnapplied = 16 << 20
+
+// ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	return g.propose(wire.EncodeAfter(writesTag, writes))
 }
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
-// applied state Allows.
+// applied state Allows. It is refused until any other is applied, and an entry of this term too,
+// which rules out those in the logs of earlier leaders.
 func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
-	data := wire.EncodeAfter(changeTag, c)
-	if c.Members == nil {
-		return g.propose(data)
-	}
-	conf := confChange(g.desc(), c.Members)
-	if conf.Context = data; g.node.ProposeConfChange(conf) != nil {
+	if c.Members != nil && (!g.Serving() || slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil })) {
 		return 0, false
 	}
-	return g.noteProposed(), true
+	return g.propose(wire.EncodeAfter(changeTag, c))
 }
 
 func (g *Group) propose(data []byte) (index uint64, ok bool) {
-	if !g.Leads() || g.node.Propose(data) != nil {
+	if !g.Leads() {
 		return 0, false
 	}
-	return g.noteProposed(), true
-}
-
-func (g *Group) noteProposed() uint64 {
-	g.owner.Schedule()
+	l := g.leader
+	if l.transferee != 0 || l.unapplied > 0 && l.unapplied+len(data) > maxUnapplied {
+		return 0, false
+	}
+	index, l.unapplied = g.log.LastIndex()+1, l.unapplied+len(data)
+	g.appendToLog(index, g.meta.Term, data)
+	g.advanceSoon()
 	g.watchFollowers()
-	g.leader.lastIndex++
-	return g.leader.lastIndex
-}
-
-// confChange puts a change to a descriptor's members in Raft's terms.
-func confChange(desc *seampb.Descriptor, c *wire.MemberChange) *raftpb.ConfChangeV2 {
-	conf := &raftpb.ConfChangeV2{}
-	add := func(kind raftpb.ConfChangeType, replica uint64) {
-		if replica != 0 {
-			conf.Changes = append(conf.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: &replica})
-		}
-	}
-	switch member := desc.OnStore(c.Store).GetReplica(); c.Kind {
-	case wire.MemberChange_ADD_LEARNER:
-		add(raftpb.ConfChangeAddLearnerNode, desc.NextReplica)
-	case wire.MemberChange_REMOVE_LEARNER:
-		add(raftpb.ConfChangeRemoveNode, member)
-	case wire.MemberChange_ENTER_JOINT:
-		conf.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		add(raftpb.ConfChangeAddNode, member)
-		add(raftpb.ConfChangeAddLearnerNode, desc.OnStore(c.Outgoing).GetReplica())
-	}
-	return conf
+	return index, true
 }
 
 // ChangeIn returns the change in an entry, or nil if it holds none.
-func ChangeIn(e *wire.Entry) (*wire.Change, error) {
-	return decodeChange(raftpb.EntryType(e.Type), e.Data)
-}
-
-// decodeChange finds a change of members wrapped in Raft's own kind of entry, which Raft needs to see.
-func decodeChange(kind raftpb.EntryType, data []byte) (*wire.Change, error) {
-	wrapped := kind == raftpb.EntryConfChangeV2
-	switch {
-	case wrapped:
-		var wrapper raftpb.ConfChangeV2
-		if err := proto.Unmarshal(data, &wrapper); err != nil {
-			return nil, err
-		}
-		data = wrapper.Context
-	case kind != raftpb.EntryNormal:
-		return nil, fmt.Errorf("unknown type of entry %d", kind)
-	case len(data) == 0 || data[0] == writesTag:
+func ChangeIn(entry []byte) (*wire.Change, error) {
+	if len(entry) == 0 || entry[0] == writesTag {
 		return nil, nil
 	}
-	if len(data) == 0 || data[0] != changeTag {
+	if entry[0] != changeTag {
 		return nil, errors.New("unknown format of entry")
 	}
 	change := &wire.Change{}
-	if err := change.UnmarshalVT(data[1:]); err != nil {
+	if err := change.UnmarshalVT(entry[1:]); err != nil {
 		return nil, err
 	}
-	if !change.WellFormed() || wrapped != (change.Members != nil) {
+	if !change.WellFormed() {
 		return nil, errors.New("a change that this version of Seam does not know")
 	}
 	return change, nil

@@ -4,37 +4,26 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
+// stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
 func (g *Group) stepFromLeader(m *wire.Message) {
-	if m.Term < g.meta.Term {
-		g.stepWire(m) // the answer deposes the sender
+	if m.Term == g.meta.Term && g.leader != nil || g.tooSickToLead(g.storeOf(m.From)) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
-	if g.tooSickToLead(g.storeOf(m.From)) || g.applyBacklogged(m) || !g.makeRoom(m) {
-		return
-	}
-	if m.RaftType() == raftpb.MsgHeartbeat && m.ToIncarnation != g.env.Incarnation {
-		m.Commit = 0 // it speaks of a log that this disk may not have
-	}
-	if m.RaftType() == raftpb.MsgHeartbeat && m.Commit > g.log.LastIndex() {
-		g.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", storeenv.ErrCorrupt, g.rangeID))
-		return
-	}
-	if m.RaftType() == raftpb.MsgApp && m.Commit > m.Index+caughtUpWithin {
-		g.noteLag()
-	}
-	stuck := g.admit(m)
-	g.stepWire(m)
 	if m.Term > g.meta.Term || g.lead != m.From {
-		g.Advance()
+		g.follow(m.Term, m.From)
 	}
-	if stuck != nil {
-		g.stuck = stuck
+	if m.Kind != wire.Message_APPEND {
+		g.takeHeartbeat(m)
+	} else {
+		if m.Commit > m.Index+caughtUpWithin {
+			g.noteLag()
+		}
+		g.admit(m)
+		g.takeAppend(m)
 	}
 	g.heardAt, g.probedAt = g.clock.Now(), 0
 	if m.Kept > g.kept {
@@ -43,14 +32,17 @@ func (g *Group) stepFromLeader(m *wire.Message) {
 	}
 }
 
-// silent marks a heartbeat whose answer is not to be sent.
-var silent = []byte{0}
-
-// stepNotice takes a commit index as a heartbeat would, but sends no answer.
-func (g *Group) stepNotice(m *wire.Message) {
-	if m.Term == g.meta.Term && m.From == g.lead {
-		m.Type, m.Context = uint32(raftpb.MsgHeartbeat), silent
-		g.stepFromLeader(m)
+// takeHeartbeat takes a commit index, which is no higher than the leader was told that this log matches.
+func (g *Group) takeHeartbeat(m *wire.Message) {
+	if m.ToIncarnation != g.env.Incarnation {
+		m.Commit = 0 // it speaks of a log that this disk may not have
+	}
+	if m.Commit > g.log.LastIndex() {
+		g.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", storeenv.ErrCorrupt, g.rangeID))
+		return
+	}
+	if g.commit(m.Commit); m.Kind == wire.Message_HEARTBEAT {
+		g.send(&wire.Message{Kind: wire.Message_HEARTBEAT_RESPONSE, To: m.From, Term: m.Term, Stuck: g.stuckAt()})
 	}
 }
 
@@ -76,9 +68,9 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	if g.env.TakesData(m.Pressing) {
 		return true
 	}
-	first := slices.IndexFunc(m.Entries, func(e *wire.Entry) bool {
+	first := slices.IndexFunc(m.Entries, func(e []byte) bool {
 		var writes wire.Writes
-		return len(e.Data) > 0 && e.Data[0] == writesTag && writes.UnmarshalVTUnsafe(e.Data[1:]) == nil &&
+		return len(e) > 0 && e[0] == writesTag && writes.UnmarshalVTUnsafe(e[1:]) == nil &&
 			slices.ContainsFunc(writes.Writes, storeenv.AddsData)
 	})
 	if first >= 0 {

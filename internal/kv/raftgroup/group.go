@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -27,7 +25,6 @@ type Host interface {
 	SendAfterLog(store uint64, m *wire.Message)
 	AfterLog(func())
 	LogBatch() *raftlog.Batch
-	RaftScratch() *Scratch
 
 	// ReplayAllowance is how many more entries the round may read for followers that
 	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
@@ -36,12 +33,6 @@ type Host interface {
 
 	// Fail stops the store, whose disk cannot be trusted.
 	Fail(error)
-}
-
-// Scratch is memory that a worker's groups use in turn.
-type Scratch struct {
-	message raftpb.Message
-	ack     wire.Message
 }
 
 // Owner is the replica that the group works for.
@@ -57,7 +48,7 @@ type Owner interface {
 	Started()
 	Halted()
 	// Elected is called when the replica begins to lead. RoleChanged follows any change of term
-	// or leader, once its messages are sent.
+	// or leader.
 	Elected()
 	RoleChanged()
 
@@ -85,7 +76,7 @@ type Owner interface {
 	SnapshotSettled(installed bool)
 }
 
-// Group is a replica's log, and the runs of the Raft library over it.
+// Group is a replica's log, and its part in the elections and the replication that fill it.
 type Group struct {
 	env         *storeenv.Env
 	host        Host

@@ -123,7 +123,7 @@ func (g *Group) noteCondition() {
 	c, l := &g.condition, g.leader
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.behind, c.proposed, c.full = c.behind[:0], l.lastIndex, l.full
+	c.behind, c.proposed, c.full = c.behind[:0], g.log.LastIndex(), l.full
 	if !g.Recorded() {
 		c.behind = append(c.behind, g.env.Store)
 	}

@@ -7,7 +7,7 @@ import (
 
 // A range records the incarnation of each member's store, so that package quorum can
 // tell a word that may come from an old copy of a disk from one that cannot (R19). This file
-// keeps those records; count.go holds back from Raft the words that do not count yet,
+// keeps those records; count.go counts words by them,
 // and survey.go is for a range whose other voters are gone.
 
 // Members returns the configuration by which this replica counts.
@@ -37,9 +37,11 @@ func (g *Group) Recorded() bool { return g.members.Full(g.id, g.env.Incarnation)
 func (g *Group) Unrecorded() bool { return !g.Recorded() && (g.votes() || g.reloaded) }
 
 // votes reports whether the replica is a voter.
-func (g *Group) votes() bool {
+func (g *Group) votes() bool { return g.isVoter(g.id) }
+
+func (g *Group) isVoter(replica uint64) bool {
 	c := g.members
-	position := c.Position(g.id)
+	position := c.Position(replica)
 	return position >= 0 && c.Voters().Has(position)
 }
 
@@ -55,12 +57,11 @@ func (g *Group) memberStore(replica uint64) uint64 {
 // reviewIncarnations has the leader compare its log with the stores that it hears.
 func (g *Group) reviewIncarnations() {
 	g.leader.reviewing = true
-	g.owner.Schedule()
+	g.advanceSoon()
 }
 
 // proposeRecord records the incarnations that the log lacks. It cannot wait for the
-// leader to commit an entry first, which may be impossible without it. Call it just
-// before Raft's entries are taken, so that the next call finds this one's in the log.
+// leader to commit an entry first, which may be impossible without it.
 func (g *Group) proposeRecord() {
 	g.leader.reviewing = false
 	record := &wire.Incarnations{}

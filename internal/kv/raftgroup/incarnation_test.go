@@ -3,8 +3,6 @@ package raftgroup
 import (
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -16,7 +14,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	record := &wire.Incarnations{}
 	record.Set(g.id, second)
 	logAtTwo := func(data []byte) {
-		g.noteAppended([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2)), Data: data}})
+		g.noteAppended(2, 2, [][]byte{data})
 	}
 	expect := func(when string, firstCounts, secondCounts bool) {
 		if c := g.Members(); c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {

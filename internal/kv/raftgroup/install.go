@@ -5,16 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// WantsSnapshot says why the replica should not install a snapshot, or nil. It
-// makes every check that Raft would, so Raft never gets to ignore one (R14).
+// WantsSnapshot says why the replica should not install a snapshot, or nil. Every
+// check comes before anything is installed, so none is ever installed and then ignored (R14).
 func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
-	g.Advance()
 	at := &wire.Position{Index: h.Progress.Index, Term: h.Progress.Term}
 	switch {
 	case h.To != g.id:
@@ -80,6 +77,6 @@ func (g *Group) FindLeader() {
 // AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
 func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
 	if g.run != nil && g.meta.Term == h.Term {
-		g.send(&wire.Message{Type: uint32(raftpb.MsgAppResp), To: h.From, Term: h.Term, Index: h.Progress.Index})
+		g.send(&wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -45,16 +43,15 @@ func (g *Group) Load(applied rangestate.Position) error {
 			storeenv.ErrCorrupt, g.rangeID, applied.Index, g.log.FirstIndex())
 	}
 	g.alignLog()
-	entries, err := g.readUnapplied()
-	if len(entries) > 0 {
-		g.noteAppended(entries)
-	}
-	return err
+	return g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
+		g.noteAppended(at.Index, at.Term, [][]byte{entry})
+		return true
+	})
 }
 
 // alignLog makes the log go on from the applied state, which must be durable.
 func (g *Group) alignLog() {
-	if term, err := g.log.Term(g.applied.Index); err != nil || term != g.applied.Term {
+	if !g.hasEntry(g.applied.Index, g.applied.Term) {
 		g.host.LogBatch().Reset(g.log, g.applied.Index, g.applied.Term)
 	}
 	g.meta.Commit = max(g.meta.Commit, g.applied.Index)
@@ -76,23 +73,39 @@ func (g *Group) saveMeta() { g.host.LogBatch().SetMeta(g.log, g.meta) }
 // DropLog deletes a destroyed group's log. The replica's tombstone must be durable (R18).
 func (g *Group) DropLog() { g.host.LogBatch().Drop(g.log) }
 
-func (g *Group) readUnapplied() ([]*raftpb.Entry, error) {
-	if last := g.log.LastIndex(); last > g.applied.Index {
-		return g.log.Entries(g.applied.Index+1, last+1, math.MaxUint64)
+// read appends entries to dst, as raftlog does. If the disk fails it stops the store, and returns none.
+func (g *Group) read(dst [][]byte, lo, hi, maxSize uint64) [][]byte {
+	entries, err := g.log.Entries(dst, lo, hi, maxSize)
+	if err != nil {
+		g.host.Fail(err)
 	}
-	return nil, nil
+	return entries
+}
+
+func (g *Group) visitUnapplied(visit func(at rangestate.Position, entry []byte) bool) error {
+	first, last := g.applied.Index+1, g.log.LastIndex()
+	if first > last {
+		return nil
+	}
+	entries, err := g.log.Entries(nil, first, last+1, math.MaxUint64)
+	for i, entry := range entries {
+		at := rangestate.Position{Index: first + uint64(i)}
+		if at.Term, _ = g.log.Term(at.Index); !visit(at, entry) {
+			break
+		}
+	}
+	return err
 }
 
 // Unapplied returns the rest of the log, committed or not, up to any entry that cannot be decoded.
 func (g *Group) Unapplied() (entries []Entry, err error) {
-	tail, err := g.readUnapplied()
-	for _, e := range tail {
-		change, undecodable := decodeChange(e.GetType(), e.Data)
-		if undecodable != nil {
-			break
+	err = g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
+		change, undecodable := ChangeIn(entry)
+		if undecodable == nil {
+			entries = append(entries, newEntry(at, entry, change))
 		}
-		entries = append(entries, newEntry(e, change))
-	}
+		return undecodable == nil
+	})
 	return entries, err
 }
 
@@ -125,18 +138,17 @@ func (g *Group) LoggedMemberChanges() (n uint32) {
 
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It
 // reports whether that may have changed whose words count.
-func (g *Group) noteAppended(entries []*raftpb.Entry) (recounted bool) {
-	first, last := entries[0].GetIndex(), entries[len(entries)-1]
-	g.setLogEnd(last.GetTerm(), last.GetIndex())
+func (g *Group) noteAppended(first, term uint64, entries [][]byte) (recounted bool) {
+	g.setLogEnd(term, first+uint64(len(entries))-1)
 	isRecord := func(c loggedChange) bool { return c.index >= first && c.Record != nil }
 	replaced := slices.ContainsFunc(g.changes, isRecord)
 	g.changes = slices.DeleteFunc(g.changes, func(c loggedChange) bool { return c.index >= first })
-	for _, e := range entries {
-		change, err := decodeChange(e.GetType(), e.Data)
-		if err != nil {
-			g.Halt(e.GetIndex(), err)
+	for i, entry := range entries {
+		change, err := ChangeIn(entry)
+		if index := first + uint64(i); err != nil {
+			g.Halt(index, err)
 		} else if change != nil {
-			g.changes = append(g.changes, loggedChange{e.GetIndex(), change})
+			g.changes = append(g.changes, loggedChange{index, change})
 		}
 	}
 	if recounted = replaced || slices.ContainsFunc(g.changes, isRecord); recounted {
@@ -147,14 +159,12 @@ func (g *Group) noteAppended(entries []*raftpb.Entry) (recounted bool) {
 
 // holds reports whether the log has the entry, or has applied past it.
 func (g *Group) holds(at *wire.Position) bool {
-	term, err := g.log.Term(at.Index)
-	return at.Index <= g.meta.Commit || err == nil && term == at.Term
+	return at.Index <= g.meta.Commit || g.hasEntry(at.Index, at.Term)
 }
 
 func (g *Group) lastEntry() *wire.Position {
 	last := g.log.LastIndex()
-	term, err := g.log.Term(last)
-	g.assert(err == nil, "the log's last entry has no term")
+	term, _ := g.log.Term(last)
 	return &wire.Position{Index: last, Term: term}
 }
 

@@ -3,15 +3,13 @@ package raftgroup
 import (
 	"testing"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	g, host := runningGroup(t)
 	const last, snapshot = 100, 20
 	for index := g.log.LastIndex() + 1; index <= last; index++ {
-		host.batch.Append(g.log, []*raftpb.Entry{{Index: &index, Term: &g.applied.Term, Data: []byte{writesTag}}})
+		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
 	}
 	g.env.Log.Write(host.batch, nil)
 	g.applied.Index, g.durable, g.env.Settings.LogMaxEntries = last, last, 4

@@ -1,10 +1,6 @@
 package raftgroup
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/seamkv/seam/internal/kv/wire"
-)
+import "github.com/seamkv/seam/internal/kv/wire"
 
 // maxEarly bounds the messages kept while Raft is not running. They spare the
 // right half of a split from waiting for its first election to be retried.
@@ -26,17 +22,15 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 			g.early = append(g.early, earlyMessage{m, from})
 		}
 	case !g.recognize(from.Store, m.From):
-	case m.Kind == wire.Message_RAFT:
-		g.stepPeer(from, m)
-	case m.Kind == wire.Message_NOTICE:
-		g.stepNotice(m)
+	case m.Kind != wire.Message_POKE && m.Kind != wire.Message_ADVANCE:
+		g.stepRaft(from, m)
 	case !g.Leads():
 		if g.hearCommitted(m); m.From == g.lead && m.Kind == wire.Message_POKE {
 			g.forgetLeader() // it no longer thinks that it leads
 		}
 	case m.Kind == wire.Message_POKE:
 		g.heartbeat(m.From)
-	case m.Kind == wire.Message_ADVANCE:
+	default:
 		g.owner.AdvanceTo(m.Timestamp)
 	}
 }
@@ -66,60 +60,52 @@ func (g *Group) storeOf(replica uint64) uint64 {
 	return g.unlisted[replica]
 }
 
-func (g *Group) stepPeer(from Sender, m *wire.Message) {
+// stepRaft takes a message that has a term.
+func (g *Group) stepRaft(from Sender, m *wire.Message) {
 	if m.Term == 0 {
-		return // Raft would take it for a local message
+		return
 	}
-	newTerm := m.Term > g.meta.Term
-	if newTerm {
-		g.Advance() // proposes waiting writes, while this replica may still lead
-	}
-	switch m.RaftType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		g.stepFromLeader(m)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		g.stepFromFollower(from, m)
-	case raftpb.MsgPreVote:
+	switch m.Kind {
+	case wire.Message_APPEND, wire.Message_HEARTBEAT:
+		if m.Term >= g.meta.Term {
+			g.stepFromLeader(m)
+		} else { // the answer deposes the sender
+			g.sendAfterLog(&wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.meta.Term})
+		}
+	case wire.Message_NOTICE:
+		if m.Term == g.meta.Term && m.From == g.lead {
+			g.stepFromLeader(m)
+		}
+	case wire.Message_APPEND_RESPONSE, wire.Message_HEARTBEAT_RESPONSE:
+		if g.enterTermOf(m) && g.leader != nil {
+			g.stepFromFollower(from, m)
+		}
+	case wire.Message_PRE_VOTE:
 		g.hearCommitted(m)
 		g.stepPreVoteRequest(m)
-	case raftpb.MsgVote:
+	case wire.Message_VOTE:
+		if g.hearCommitted(m); g.enterTermOf(m) {
+			g.answerVote(from, m)
+		}
+	case wire.Message_PRE_VOTE_RESPONSE, wire.Message_VOTE_RESPONSE:
 		g.hearCommitted(m)
-		g.stepVoteRequest(from, m)
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		g.hearCommitted(m)
-		g.stepVoteResponse(from, m)
-	case raftpb.MsgTimeoutNow:
-		g.Advance() // takes in the commit index that came before it
-		g.timeoutNow = m
-		g.takeOver()
-	}
-	if newTerm {
-		g.Advance() // so g.meta.Term and g.Leads are never out of date
+		if preVoted := m.Kind == wire.Message_PRE_VOTE_RESPONSE && !m.Reject; preVoted || g.enterTermOf(m) {
+			g.stepVoteResponse(from, m)
+		}
+	case wire.Message_TIMEOUT_NOW:
+		if g.enterTermOf(m) {
+			g.askedToLead = m.Term
+			g.takeOver()
+		}
 	}
 }
 
-// outgoing converts a message of Raft's. It returns nil for one not worth sending.
-func (g *Group) outgoing(m *raftpb.Message) *wire.Message {
-	kind := m.GetType()
-	if kind == raftpb.MsgHeartbeatResp && len(m.Context) > 0 || kind == raftpb.MsgApp && !g.worthSending(m) {
-		return nil
+// enterTermOf moves on to a message's term, if it is later. It reports false if it is earlier.
+func (g *Group) enterTermOf(m *wire.Message) bool {
+	if m.Term > g.meta.Term {
+		g.follow(m.Term, 0)
 	}
-	out := wire.FromRaft(g.rangeID, m)
-	switch kind {
-	case raftpb.MsgApp:
-		g.annotateAppend(out)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		out.Stuck = g.stuckAt()
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.introduce(out)
-		g.tellCommitted(out)
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		out.ToIncarnation = g.candidate
-		g.tellCommitted(out)
-	case raftpb.MsgTimeoutNow:
-		g.heartbeat(out.To) // it may not know yet that it was promoted
-	}
-	return out
+	return m.Term == g.meta.Term
 }
 
 // introduce lets the receiver create its replica, if it has none yet.
@@ -135,6 +121,14 @@ func (g *Group) send(m *wire.Message) {
 	if store := g.storeOf(m.To); store != 0 {
 		m.Range, m.From = g.rangeID, g.id
 		g.host.Send(store, m)
+	}
+}
+
+// sendAfterLog is send for a message that promises something, which must be durable first.
+func (g *Group) sendAfterLog(m *wire.Message) {
+	if store := g.storeOf(m.To); store != 0 {
+		m.Range, m.From = g.rangeID, g.id
+		g.host.SendAfterLog(store, m)
 	}
 }
 

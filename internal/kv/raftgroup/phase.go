@@ -5,13 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/internal/kv/peers"
 )
 
-// phase says whether the library runs, and if not, why.
+// phase says whether Raft runs, and if not, why.
 type phase int
 
 const (
@@ -51,30 +48,31 @@ func (g *Group) become(next phase) {
 // haltedCheck is how often a halted replica looks whether its range has moved on without it.
 const haltedCheck = 5 * time.Second
 
-// A run is one instance of the library. A snapshot ends it and starts another.
+// A run is all that Raft keeps only in memory. A snapshot ends it and starts another.
 type run struct {
-	node *raft.RawNode
 	// lead is the leader's replica ID, or 0.
 	lead uint64
 	// leader is set while this replica leads.
 	leader *leader
-	// queue is the committed entries that the library has yet to hear are applied.
-	// The first taken of them have been.
-	queue []*raftpb.Entry
-	taken int
+	// stable is the index up to which the log is durable. unstable has, for each append that
+	// is not yet, the index that it will bring stable to. onStable is called for each.
+	stable   uint64
+	unstable []uint64
+	onStable func()
+	// takenBytes is what the entries taken since FinishApplying weigh.
+	takenBytes int
 	// kept is the index up to which the leader says that nobody needs the log.
 	kept uint64
 	// unlisted are the stores of senders that the descriptor does not list.
 	unlisted map[uint64]uint64
 
 	election
-	// candidate is the incarnation whose request for a vote is being answered.
-	candidate uint64
-	survey    *survey
-	stuck     *stuckCommit
+	ballot ballot
+	survey *survey
+	stuck  *stuckCommit
 }
 
-// Running reports whether the library runs.
+// Running reports whether Raft runs.
 func (g *Group) Running() bool { return g.run != nil }
 
 // Start sets a group that was created or loaded going, once its log is durable.
@@ -88,16 +86,13 @@ func (g *Group) start(campaignDelay time.Duration) {
 	if g.phase != stopped {
 		return
 	}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: g.id, Storage: storage{g.log, g}, Applied: g.applied.Index, Logger: raftLogger{},
-		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		ElectionTick: 2, HeartbeatTick: 1,
-		MaxSizePerMsg: 512 << 10, MaxCommittedSizePerReady: 1 << 20, MaxUncommittedEntriesSize: 16 << 20,
-		MaxInflightMsgs: 1024, MaxInflightBytes: 4 << 20,
-	})
-	g.assert(err == nil, "it refused its configuration")
 	g.become(running)
-	g.run = &run{node: node}
+	run := &run{stable: g.log.LastIndex()}
+	g.run, run.onStable = run, func() {
+		if g.run == run {
+			g.advanceStable()
+		}
+	}
 	g.campaignAt = g.clock.Now() + campaignDelay
 	g.promised.Store(g.meta.Term)
 	g.committed.Store(g.meta.Commit)
@@ -111,28 +106,16 @@ func (g *Group) start(campaignDelay time.Duration) {
 	g.owner.Schedule()
 }
 
-// stop ends the run. Whatever Raft has promised is in the log batch by then.
+// stop ends the run. Whatever it has promised is in the log batch already.
 func (g *Group) stop() {
 	if g.run == nil {
 		return
 	}
-	g.Advance()
 	if g.run = nil; g.phase == halting {
 		g.become(halted)
 	} else {
 		g.become(stopped)
 	}
-}
-
-// stepDown has a leader start over as a follower that knows the log to be committed
-// up to an index, and campaign for a new term.
-func (g *Group) stepDown(committed uint64) {
-	g.stop()
-	g.meta.Commit = max(g.meta.Commit, committed)
-	g.committed.Store(g.meta.Commit)
-	g.saveMeta()
-	g.owner.Publish()
-	g.host.AfterLog(func() { g.start(0) })
 }
 
 // Halt stops the replica at an entry that it cannot apply.

@@ -1,12 +1,7 @@
 package raftgroup
 
 import (
-	"errors"
-	"math"
 	"testing"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
@@ -14,7 +9,7 @@ func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 	host.allowance = 10
 	first := g.log.LastIndex() + 1
 	for index := first; index < first+100; index++ {
-		host.batch.Append(g.log, []*raftpb.Entry{{Index: &index, Term: &g.applied.Term, Data: []byte{writesTag}}})
+		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
 	}
 	g.env.Log.Write(host.batch, nil)
 	g.log.Release(first + 99) // as after a restart, even the unapplied ones are only in the files
@@ -30,9 +25,8 @@ func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 		{"while already waiting", first + 10, 0, 1},
 		{"to be applied", first + 50, 50, 1},
 	} {
-		entries, err := storage{g.log, g}.Entries(step.from, first+100, math.MaxUint64)
-		if len(entries) != step.read || host.awaits != step.awaits || (step.read == 0) != errors.Is(err, raft.ErrCompacted) {
-			t.Errorf("%s: read %d entries, and has waited %d times: %v", step.what, len(entries), host.awaits, err)
+		if entries := g.readFor(nil, step.from, first+100); len(entries) != step.read || host.awaits != step.awaits {
+			t.Errorf("%s: read %d entries, and has waited %d times", step.what, len(entries), host.awaits)
 		}
 	}
 }

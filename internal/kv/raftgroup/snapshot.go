@@ -3,10 +3,6 @@ package raftgroup
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -71,22 +67,6 @@ func (g *Group) followerOn(store uint64) *follower {
 		return nil
 	}
 	return g.leader.follower(g.desc().OnStore(store).GetReplica())
-}
-
-// logTooShort reports whether the next entry for a follower has been truncated.
-func (g *Group) logTooShort(f *follower) (short bool) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		short = short || id == f.replica && p.Next < g.log.FirstIndex()
-	})
-	return short
-}
-
-// probeLogStart asks whether a follower can do without a snapshot after all, as
-// it can once it has applied a split. Raft would not ask again.
-func (g *Group) probeLogStart(f *follower) {
-	index := g.log.FirstIndex() - 1
-	term, _ := g.log.Term(index) // a log always knows this one
-	g.send(&wire.Message{Type: uint32(raftpb.MsgApp), To: f.replica, Term: g.meta.Term, Index: index, LogTerm: term})
 }
 
 // BeginSending returns Raft's part of the header of a snapshot that was offered, or nil if

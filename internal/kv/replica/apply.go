@@ -164,7 +164,7 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 	case c.Record != nil:
 		r.raft.RecordApplied()
 	case c.Members != nil:
-		r.raft.MembersChanged(old.Range, c.Members)
+		r.raft.MembersChanged(c.Members)
 	case c.Thresholds != nil:
 		r.meter.NoteMarks(r.host.Now())
 	case c.Abort != nil && r.raft.Leads():
@@ -202,9 +202,6 @@ func (r *Replica) Publish() {
 		}
 		r.requests.answer()
 		r.afterApply(v)
-	}
-	if r.raft.CanAdvance() {
-		r.host.Schedule(r)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -45,7 +44,6 @@ func (*idleHost) AfterSync(func())                        {}
 func (*idleHost) AfterCheckpoint(func())                  {}
 func (*idleHost) Schedule(*Replica)                       {}
 func (*idleHost) SetTimer(*storeenv.Alarm, time.Duration) {}
-func (*idleHost) RaftScratch() *raftgroup.Scratch         { return new(raftgroup.Scratch) }
 func (*idleHost) Local(uint64) *Replica                   { return nil }
 
 // liveReplica returns a follower of the range that holds every key.

@@ -50,7 +50,6 @@ func (r *Replica) PinnedBy() *Replica {
 	if left == nil {
 		return nil
 	}
-	left.raft.Advance()
 	for c := range left.raft.LoggedChanges() {
 		if c.Commit.GetFreeze().GetAttempt().EqualVT(attempt) {
 			return left

@@ -150,7 +150,7 @@ func (r *Replica) tick() {
 	if r.raft.Tick() {
 		r.leading.Tick()
 	}
-	if r.raft.CanApply() || r.raft.CanAdvance() || r.raft.Running() && len(r.requests.writes) > 0 {
+	if r.raft.CanApply() || r.raft.Running() && len(r.requests.writes) > 0 {
 		r.host.Schedule(r)
 	}
 }

@@ -39,8 +39,7 @@ type requests struct {
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.
-// It keeps or answers the call as its last step, so after a LogFailure the call
-// is still the caller's. Call it on the worker.
+// Call it on the worker.
 func (r *Replica) Handle(c Call) { r.requests.handle(c) }
 
 // Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
@@ -133,9 +132,8 @@ func (q *requests) park(c Call, why string) {
 func (q *requests) unpark() {
 	calls := q.parked
 	q.parked = nil
-	defer func() { q.parked = append(q.parked, calls...) }() // none, but for a LogFailure
-	for ; len(calls) > 0; calls = calls[1:] {
-		q.handle(calls[0])
+	for _, c := range calls {
+		q.handle(c)
 	}
 }
 

@@ -64,7 +64,6 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		return early
 	})
-	defer func() { q.giveUp(calls) }() // none, but for a LogFailure
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // strangeEntries are what a newer version, or a bug, might put in a log.
-func strangeEntries() map[string]*wire.Entry {
+func strangeEntries() map[string][]byte {
 	unknown := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
 	encode := func(tag byte, m proto.Message) []byte {
 		data, _ := proto.MarshalOptions{}.MarshalAppend([]byte{tag}, m)
@@ -27,29 +26,27 @@ func strangeEntries() map[string]*wire.Entry {
 	}
 	thresholds := &wire.Thresholds{}
 	thresholds.ProtoReflect().SetUnknown(unknown)
-	members, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: encode(2, &wire.Change{Members: &wire.MemberChange{Kind: 99}})})
-	return map[string]*wire.Entry{
-		"format":                {Data: []byte{99, 1}},
-		"type":                  {Type: 99},
-		"undecodable writes":    {Data: []byte{1, 0xff}},
-		"undecodable change":    {Data: []byte{2, 0xff}},
-		"kind of change":        {Data: append([]byte{2}, unknown...)},
-		"empty change":          {Data: []byte{2}},
-		"field of a change":     {Data: encode(2, &wire.Change{Thresholds: thresholds})},
-		"kind of member change": {Type: uint32(raftpb.EntryConfChangeV2), Data: members},
-		"field of an entry":     {Data: append([]byte{1}, unknown...)},
-		"kind of write":         {Data: write(func(w *seampb.Write) { w.Mutation.Kind = 99 })},
-		"field of a write":      {Data: write(func(w *seampb.Write) { w.Mutation.ProtoReflect().SetUnknown(unknown) })},
+	return map[string][]byte{
+		"format":                {99, 1},
+		"undecodable writes":    {1, 0xff},
+		"undecodable change":    {2, 0xff},
+		"kind of change":        append([]byte{2}, unknown...),
+		"empty change":          {2},
+		"field of a change":     encode(2, &wire.Change{Thresholds: thresholds}),
+		"kind of member change": encode(2, &wire.Change{Members: &wire.MemberChange{Kind: 99}}),
+		"field of an entry":     append([]byte{1}, unknown...),
+		"kind of write":         write(func(w *seampb.Write) { w.Mutation.Kind = 99 }),
+		"field of a write":      write(func(w *seampb.Write) { w.Mutation.ProtoReflect().SetUnknown(unknown) }),
 	}
 }
 
 // garble swaps the range's next entry for another, on its way to a store.
-func (c *stepped) garble(to *steppedStore, rangeID uint64, with *wire.Entry) (index uint64) {
+func (c *stepped) garble(to *steppedStore, rangeID uint64, with []byte) (index uint64) {
 	index = c.info(c.stores[0], rangeID).Applied + 1
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
 			if i := index - m.Index - 1; b.To == to.ID() && m.Range == rangeID && i < uint64(len(m.Entries)) {
-				m.Entries[i].Type, m.Entries[i].Data = with.Type, with.Data
+				m.Entries[i] = with
 			}
 		}
 	}
@@ -143,7 +140,7 @@ func TestSplitFillsAReplicaThatHasHalted(t *testing.T) {
 			case m.Range == 1:
 				m.Commit = min(m.Commit, applied)
 			case len(m.Entries) > 0:
-				m.Entries[0].Type, m.Entries[0].Data = strange.Type, strange.Data
+				m.Entries[0] = strange
 			}
 		}
 	}

@@ -34,7 +34,6 @@ func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(stor
 func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
 func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
 func (w *worker) Scratch() *replica.Scratch                  { return &w.scratch }
-func (w *worker) RaftScratch() *raftgroup.Scratch            { return &w.raftScratch }
 func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
 
 func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
@@ -120,11 +119,10 @@ func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
 		t.Fatal("an idle store did not answer")
 	}
 	v := r.View()
-	entry := &wire.Entry{Term: v.Term}
 	r.Step(raftgroup.Sender{Store: asker}, &wire.Message{
-		Type: uint32(raftpb.MsgApp), From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied, Commit: v.Applied + 1, Entries: []*wire.Entry{entry},
+		Kind: wire.Message_APPEND, From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied, Commit: v.Applied + 1, EntriesTerm: v.Term, Entries: [][]byte{nil},
 	})
-	if r.Raft().Advance(); answered() {
+	if answered() {
 		t.Error("it answered with a committed entry unapplied")
 	}
 }

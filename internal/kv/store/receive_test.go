@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -36,13 +34,12 @@ func FuzzReceive(f *testing.F) {
 	}
 	type kind struct {
 		message wire.Message_Kind
-		raft    uint32
 		size    int
 	}
 	seen := map[kind]bool{}
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
-			if k := (kind{m.Kind, m.Type, m.SizeVT() / 32}); !seen[k] {
+			if k := (kind{m.Kind, m.SizeVT() / 32}); !seen[k] {
 				seen[k] = true
 				add(number[b.From], number[b.To], &wire.Batch{Messages: []*wire.Message{m}, ReadIndexRequest: b.ReadIndexRequest})
 			}
@@ -68,16 +65,16 @@ func FuzzReceive(f *testing.F) {
 
 // onceFatal returns batches that crashed their receiver, or come close to some that did.
 func onceFatal(desc *seampb.Descriptor, from, to uint64) (batches []*wire.Batch) {
-	message := func(kind raftpb.MessageType, edit func(*wire.Message)) {
-		m := &wire.Message{Type: uint32(kind), Range: desc.Id, From: desc.OnStore(from).Replica, To: desc.OnStore(to).Replica, Term: 9}
+	message := func(kind wire.Message_Kind, edit func(*wire.Message)) {
+		m := &wire.Message{Kind: kind, Range: desc.Id, From: desc.OnStore(from).Replica, To: desc.OnStore(to).Replica, Term: 9}
 		edit(m)
 		batches = append(batches, &wire.Batch{Messages: []*wire.Message{m}})
 	}
-	message(raftpb.MsgVote, func(m *wire.Message) { m.Term = math.MaxUint64 })
-	message(raftpb.MsgHeartbeat, func(m *wire.Message) { m.Range, m.To, m.Introduction = 7, math.MaxUint64, &wire.Introduction{} })
-	message(raftpb.MsgApp, func(m *wire.Message) {
+	message(wire.Message_VOTE, func(m *wire.Message) { m.Term = math.MaxUint64 })
+	message(wire.Message_HEARTBEAT, func(m *wire.Message) { m.Range, m.To, m.Introduction = 7, math.MaxUint64, &wire.Introduction{} })
+	message(wire.Message_APPEND, func(m *wire.Message) {
 		write := []byte{1, 0x12, 3, 0x0a, 1, 'a'} // to a replica that holds no keys
-		m.Range, m.Introduction, m.Commit, m.Entries = 7, &wire.Introduction{}, 1, []*wire.Entry{{Term: 9, Data: write}}
+		m.Range, m.Introduction, m.Commit, m.EntriesTerm, m.Entries = 7, &wire.Introduction{}, 1, 9, [][]byte{write}
 	})
 
 	offer := func(edit func(*wire.RangeState)) {

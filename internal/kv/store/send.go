@@ -29,7 +29,7 @@ func (o *outbox) add(store uint64, m *wire.Message) {
 func weight(m *wire.Message) int {
 	bytes := 64
 	for _, e := range m.Entries {
-		bytes += len(e.Data)
+		bytes += len(e)
 	}
 	return bytes
 }

@@ -103,11 +103,11 @@ func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 	altered := 0
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
-			for _, e := range m.Entries {
+			for i, e := range m.Entries {
 				if change, _ := raftgroup.ChangeIn(e); change.GetCommit() != nil {
 					change.Commit.Closed++
 					body, _ := change.MarshalVT()
-					e.Data, altered = append(e.Data[:1], body...), altered+1
+					m.Entries[i], altered = append(e[:1], body...), altered+1
 				}
 			}
 		}

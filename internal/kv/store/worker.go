@@ -2,7 +2,6 @@ package store
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,14 +55,11 @@ type worker struct {
 	active               []*replica.Replica
 	replays              []*raftgroup.Group
 	replayAllowance      int
-	// taken is the round's calls that no replica has yet. A disk error may leave some.
-	taken []assignedCall
 
-	scratch     replica.Scratch
-	raftScratch raftgroup.Scratch
-	batch       *mvcc.Batch
-	logBatch    *raftlog.Batch
-	outbox      outbox
+	scratch  replica.Scratch
+	batch    *mvcc.Batch
+	logBatch *raftlog.Batch
+	outbox   outbox
 	// acks and afterLog wait for logBatch to be durable.
 	acks      outbox
 	afterLog  []func()
@@ -131,16 +127,7 @@ func (w *worker) due() bool { return !w.inbox.empty() && !w.gathering }
 
 func (w *worker) run() (next time.Duration) {
 	s := w.store
-	defer func() {
-		w.busySince.Store(0)
-		switch p := recover().(type) {
-		case nil:
-		case raftgroup.LogFailure:
-			s.fail(p.Err)
-		default:
-			panic(p)
-		}
-	}()
+	defer w.busySince.Store(0)
 	steps, next, err := w.round()
 	if err == nil && len(steps) > 0 {
 		err = s.runExclusively(steps)
@@ -215,7 +202,6 @@ func (w *worker) takeInputs() time.Duration {
 	w.inbox, w.gathering = w.spare, false
 	w.mu.Unlock()
 
-	w.taken = in.calls
 	w.resumeReplays()
 	for _, post := range in.posts {
 		post()
@@ -227,8 +213,8 @@ func (w *worker) takeInputs() time.Duration {
 		post()
 	}
 	w.deliver(in.messages)
-	for ; len(w.taken) > 0; w.taken = w.taken[1:] {
-		w.taken[0].replica.Handle(w.taken[0].Call)
+	for _, c := range in.calls {
+		c.replica.Handle(c.Call)
 	}
 	var due [maxTimers]timer
 	for _, t := range w.timers.expired(w.now, due[:0]) {
@@ -327,7 +313,7 @@ func (s *Store) runExclusively(steps []func() error) error {
 
 // abandon answers the calls that no replica has taken.
 func (w *worker) abandon() {
-	for _, c := range slices.Concat(w.taken, w.inbox.calls) {
+	for _, c := range w.inbox.calls {
 		w.resubmits = append(w.resubmits, c.Call)
 	}
 	for _, c := range w.resubmits {

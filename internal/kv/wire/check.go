@@ -15,8 +15,7 @@ import (
 // Peers are trusted not to lie. These checks keep what no store would send, such
 // as a message with a part missing, from crashing the one that gets it.
 
-// maxNumber leaves room for any term, index or ID to count on. Raft keeps the
-// highest IDs for itself.
+// maxNumber leaves room for any term, index or ID to count on.
 const maxNumber = 1 << 62
 
 // maxMembers is far more than a range has, and no more than a quorum.Set holds.
@@ -24,10 +23,9 @@ const maxMembers = 32
 
 // WellFormed reports whether a store could have sent the message.
 func (m *Message) WellFormed() bool {
-	return m.Range != 0 && int(m.Type) < len(raftTypes) && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
+	return m.Range != 0 && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
 		max(m.From, m.To, m.Term, m.Index) < maxNumber &&
-		(m.Index > 0 || len(m.Entries) == 0) && // a range's first entry is in no log
-		!slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.Term == 0 || e.Term > m.Term })
+		(len(m.Entries) == 0 || m.Index > 0 && m.EntriesTerm > 0 && m.LogTerm <= m.EntriesTerm && m.EntriesTerm <= m.Term) // a range's first entry is in no log
 }
 
 // WellFormed reports whether the header describes a range that could exist.

@@ -27,8 +27,8 @@ const (
 type Message_Kind int32
 
 const (
-	// A message of the Raft library.
-	Message_RAFT Message_Kind = 0
+	// From the leader: entries that follow the one at index, whose term is log_term.
+	Message_APPEND Message_Kind = 0
 	// From the leader: commit and kept, with no reply.
 	Message_NOTICE Message_Kind = 1
 	// From a follower: send me a heartbeat.
@@ -37,23 +37,53 @@ const (
 	Message_ADVANCE Message_Kind = 3
 	// See Control.
 	Message_CONTROL Message_Kind = 4
+	// The log matches up to index. Or, with reject, it does not match at index, and the
+	// last entry that might is reject_hint, whose term is log_term.
+	Message_APPEND_RESPONSE Message_Kind = 5
+	// A NOTICE that wants a reply.
+	Message_HEARTBEAT          Message_Kind = 6
+	Message_HEARTBEAT_RESPONSE Message_Kind = 7
+	// Requests for votes. The candidate's log ends at index, in log_term. A pre-vote, and
+	// its grant, carry the term that is sought, and change nobody's.
+	Message_PRE_VOTE          Message_Kind = 8
+	Message_PRE_VOTE_RESPONSE Message_Kind = 9
+	Message_VOTE              Message_Kind = 10
+	Message_VOTE_RESPONSE     Message_Kind = 11
+	// From the leader: campaign now, and take over.
+	Message_TIMEOUT_NOW Message_Kind = 12
 )
 
 // Enum value maps for Message_Kind.
 var (
 	Message_Kind_name = map[int32]string{
-		0: "RAFT",
-		1: "NOTICE",
-		2: "POKE",
-		3: "ADVANCE",
-		4: "CONTROL",
+		0:  "APPEND",
+		1:  "NOTICE",
+		2:  "POKE",
+		3:  "ADVANCE",
+		4:  "CONTROL",
+		5:  "APPEND_RESPONSE",
+		6:  "HEARTBEAT",
+		7:  "HEARTBEAT_RESPONSE",
+		8:  "PRE_VOTE",
+		9:  "PRE_VOTE_RESPONSE",
+		10: "VOTE",
+		11: "VOTE_RESPONSE",
+		12: "TIMEOUT_NOW",
 	}
 	Message_Kind_value = map[string]int32{
-		"RAFT":    0,
-		"NOTICE":  1,
-		"POKE":    2,
-		"ADVANCE": 3,
-		"CONTROL": 4,
+		"APPEND":             0,
+		"NOTICE":             1,
+		"POKE":               2,
+		"ADVANCE":            3,
+		"CONTROL":            4,
+		"APPEND_RESPONSE":    5,
+		"HEARTBEAT":          6,
+		"HEARTBEAT_RESPONSE": 7,
+		"PRE_VOTE":           8,
+		"PRE_VOTE_RESPONSE":  9,
+		"VOTE":               10,
+		"VOTE_RESPONSE":      11,
+		"TIMEOUT_NOW":        12,
 	}
 )
 
@@ -143,7 +173,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -428,21 +458,20 @@ type Message struct {
 	// the store has.
 	From       uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To         uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	Type       uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
 	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm    uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index      uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	Commit     uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Reject     bool   `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64 `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	// They follow index, one after another.
-	Entries []*Entry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They follow index, one after another, and are all of one term.
+	Entries     [][]byte `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
+	EntriesTerm uint64   `protobuf:"varint,5,opt,name=entries_term,json=entriesTerm,proto3" json:"entries_term,omitempty"`
 	// From the leader: no replica needs the log up to here.
 	Kept uint64 `protobuf:"varint,13,opt,name=kept,proto3" json:"kept,omitempty"`
 	// From a follower: the index of a merge's Commit that it cannot admit (R8).
 	Stuck        uint64        `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	Introduction *Introduction `protobuf:"bytes,15,opt,name=introduction,proto3" json:"introduction,omitempty"`
-	Context      []byte        `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
 	Timestamp    int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Control      *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
 	// From the leader: nothing commits without the receiver, so it should use its disk's reserve.
@@ -490,7 +519,7 @@ func (x *Message) GetKind() Message_Kind {
 	if x != nil {
 		return x.Kind
 	}
-	return Message_RAFT
+	return Message_APPEND
 }
 
 func (x *Message) GetRange() uint64 {
@@ -510,13 +539,6 @@ func (x *Message) GetFrom() uint64 {
 func (x *Message) GetTo() uint64 {
 	if x != nil {
 		return x.To
-	}
-	return 0
-}
-
-func (x *Message) GetType() uint32 {
-	if x != nil {
-		return x.Type
 	}
 	return 0
 }
@@ -563,11 +585,18 @@ func (x *Message) GetRejectHint() uint64 {
 	return 0
 }
 
-func (x *Message) GetEntries() []*Entry {
+func (x *Message) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Message) GetEntriesTerm() uint64 {
+	if x != nil {
+		return x.EntriesTerm
+	}
+	return 0
 }
 
 func (x *Message) GetKept() uint64 {
@@ -587,13 +616,6 @@ func (x *Message) GetStuck() uint64 {
 func (x *Message) GetIntroduction() *Introduction {
 	if x != nil {
 		return x.Introduction
-	}
-	return nil
-}
-
-func (x *Message) GetContext() []byte {
-	if x != nil {
-		return x.Context
 	}
 	return nil
 }
@@ -633,66 +655,6 @@ func (x *Message) GetCommitTerm() uint64 {
 	return 0
 }
 
-type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Type          uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Entry) Reset() {
-	*x = Entry{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Entry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Entry) ProtoMessage() {}
-
-func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
-func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Entry) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Entry) GetType() uint32 {
-	if x != nil {
-		return x.Type
-	}
-	return 0
-}
-
-func (x *Entry) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 // Introduction lets a store create the replica that a message is for. It comes
 // from a committed descriptor that lists that replica.
 type Introduction struct {
@@ -706,7 +668,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +680,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +693,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Introduction) GetStart() []byte {
@@ -793,7 +755,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +767,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +780,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Control) GetOrigin() uint64 {
@@ -961,7 +923,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +935,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +948,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Digest) GetGeneration() uint64 {
@@ -1036,7 +998,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1010,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1023,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1128,7 +1090,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1102,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1115,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1196,7 +1158,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1170,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1183,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadIndexRequest) GetRound() uint64 {
@@ -1249,7 +1211,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1223,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1236,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndexResponse) GetRound() uint64 {
@@ -1311,7 +1273,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1285,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1298,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1414,7 +1376,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1388,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1401,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1510,7 +1472,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1484,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1497,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1594,13 +1556,12 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xc5\x05\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xb7\x06\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04type\x18\x05 \x01(\rR\x04type\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\a \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x16\n" +
@@ -1608,29 +1569,35 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x06reject\x18\n" +
 	" \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\v \x01(\x04R\n" +
-	"rejectHint\x12-\n" +
-	"\aentries\x18\f \x03(\v2\x13.seam.wire.v1.EntryR\aentries\x12\x12\n" +
+	"rejectHint\x12\x18\n" +
+	"\aentries\x18\f \x03(\fR\aentries\x12!\n" +
+	"\fentries_term\x18\x05 \x01(\x04R\ventriesTerm\x12\x12\n" +
 	"\x04kept\x18\r \x01(\x04R\x04kept\x12\x14\n" +
 	"\x05stuck\x18\x0e \x01(\x04R\x05stuck\x12>\n" +
-	"\fintroduction\x18\x0f \x01(\v2\x1a.seam.wire.v1.IntroductionR\fintroduction\x12\x18\n" +
-	"\acontext\x18\x10 \x01(\fR\acontext\x12\x1c\n" +
+	"\fintroduction\x18\x0f \x01(\v2\x1a.seam.wire.v1.IntroductionR\fintroduction\x12\x1c\n" +
 	"\ttimestamp\x18\x11 \x01(\x10R\ttimestamp\x12/\n" +
 	"\acontrol\x18\x12 \x01(\v2\x15.seam.wire.v1.ControlR\acontrol\x12\x1a\n" +
 	"\bpressing\x18F \x01(\bR\bpressing\x12%\n" +
 	"\x0eto_incarnation\x18\x13 \x01(\x06R\rtoIncarnation\x12\x1f\n" +
 	"\vcommit_term\x18\x14 \x01(\x04R\n" +
-	"commitTerm\"@\n" +
-	"\x04Kind\x12\b\n" +
-	"\x04RAFT\x10\x00\x12\n" +
+	"commitTerm\"\xd1\x01\n" +
+	"\x04Kind\x12\n" +
+	"\n" +
+	"\x06APPEND\x10\x00\x12\n" +
 	"\n" +
 	"\x06NOTICE\x10\x01\x12\b\n" +
 	"\x04POKE\x10\x02\x12\v\n" +
 	"\aADVANCE\x10\x03\x12\v\n" +
-	"\aCONTROL\x10\x04\"C\n" +
-	"\x05Entry\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"^\n" +
+	"\aCONTROL\x10\x04\x12\x13\n" +
+	"\x0fAPPEND_RESPONSE\x10\x05\x12\r\n" +
+	"\tHEARTBEAT\x10\x06\x12\x16\n" +
+	"\x12HEARTBEAT_RESPONSE\x10\a\x12\f\n" +
+	"\bPRE_VOTE\x10\b\x12\x15\n" +
+	"\x11PRE_VOTE_RESPONSE\x10\t\x12\b\n" +
+	"\x04VOTE\x10\n" +
+	"\x12\x11\n" +
+	"\rVOTE_RESPONSE\x10\v\x12\x0f\n" +
+	"\vTIMEOUT_NOW\x10\f\"^\n" +
 	"\fIntroduction\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1e\n" +
 	"\n" +
@@ -1734,63 +1701,61 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
 	(*Batch)(nil),             // 2: seam.wire.v1.Batch
 	(*Message)(nil),           // 3: seam.wire.v1.Message
-	(*Entry)(nil),             // 4: seam.wire.v1.Entry
-	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
-	(*Control)(nil),           // 6: seam.wire.v1.Control
-	(*Digest)(nil),            // 7: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 9: seam.wire.v1.Survey
-	(*ReadIndexRequest)(nil),  // 10: seam.wire.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 11: seam.wire.v1.ReadIndexResponse
-	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
-	(*seampb.Route)(nil),      // 15: seam.v1.Route
-	(*Attempt)(nil),           // 16: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 17: seam.v1.Descriptor
-	(*RangeState)(nil),        // 18: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 19: seam.wire.v1.Progress
+	(*Introduction)(nil),      // 4: seam.wire.v1.Introduction
+	(*Control)(nil),           // 5: seam.wire.v1.Control
+	(*Digest)(nil),            // 6: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 7: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 8: seam.wire.v1.Survey
+	(*ReadIndexRequest)(nil),  // 9: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 10: seam.wire.v1.ReadIndexResponse
+	(*Transfer)(nil),          // 11: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 12: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 13: seam.wire.v1.IDGrant
+	(*seampb.Route)(nil),      // 14: seam.v1.Route
+	(*Attempt)(nil),           // 15: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 16: seam.v1.Descriptor
+	(*RangeState)(nil),        // 17: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 18: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	10, // 1: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
-	11, // 2: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
-	12, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	14, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	9,  // 1: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	10, // 2: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
+	11, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	13, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
 	0,  // 5: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
-	4,  // 6: seam.wire.v1.Message.entries:type_name -> seam.wire.v1.Entry
-	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
-	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	15, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	9,  // 10: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	9,  // 11: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	8,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	8,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	16, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	16, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	16, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	7,  // 21: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	15, // 22: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	17, // 23: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 24: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	13, // 25: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	18, // 26: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	19, // 27: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 6: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
+	5,  // 7: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
+	14, // 8: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	8,  // 9: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	8,  // 10: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	7,  // 11: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	7,  // 12: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	15, // 13: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	15, // 14: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	15, // 15: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	15, // 16: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	15, // 17: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	6,  // 18: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	6,  // 19: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	6,  // 20: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	14, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	16, // 22: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 23: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	12, // 24: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	17, // 25: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	18, // 26: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -1805,7 +1770,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

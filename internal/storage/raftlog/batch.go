@@ -3,8 +3,6 @@ package raftlog
 import (
 	"bytes"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Batch is changes to any number of ranges, which survive a crash together or
@@ -42,61 +40,46 @@ func (b *Batch) enlist(r *Range) {
 	}
 }
 
-// SetMeta replaces the range's Meta. It costs a few bytes if only Commit has
-// changed, and none if nothing has.
-func (b *Batch) SetMeta(r *Range, m Meta) {
-	old := &r.meta
-	sameStart := bytes.Equal(m.Start, old.Start)
-	onlyCommit := sameStart && m.Replica == old.Replica && m.Term == old.Term && m.Vote == old.Vote && m.Generation == old.Generation
-	if onlyCommit && m.Commit == old.Commit && r.phase == stored {
+// SetCommit is SetMeta for a range whose Commit alone may have changed. It costs a few bytes.
+func (b *Batch) SetCommit(r *Range, commit uint64) {
+	if commit == r.meta.Commit && r.phase == stored {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b.enlist(r)
-	if onlyCommit {
-		r.meta.Commit = m.Commit
-		b.records = appendUvarints(b.records, kindCommit, r.id, m.Commit)
+	r.meta.Commit = commit
+	b.records = appendUvarints(b.records, kindCommit, r.id, commit)
+}
+
+// SetMeta replaces the range's Meta. It writes nothing if nothing has changed.
+func (b *Batch) SetMeta(r *Range, m Meta) {
+	old := &r.meta
+	if bytes.Equal(m.Start, old.Start) && m.Replica == old.Replica && m.Term == old.Term && m.Vote == old.Vote && m.Generation == old.Generation {
+		b.SetCommit(r, m.Commit)
 		return
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b.enlist(r)
 	b.log.live.Add(int64(len(m.Start) - len(old.Start)))
 	m.Start = append([]byte(nil), m.Start...)
 	r.meta = m
 	b.records = appendState(b.records, kindState, r.id, r.state)
 }
 
-// Append adds consecutive entries, replacing any that the log has from their
-// first index on. Those before FirstIndex are ignored. It keeps the entries,
+// Append adds entries of one term from an index on, which must be from FirstIndex to
+// LastIndex+1. They replace any that the log has from there. It keeps the entries' bytes,
 // but not the slice, until they are released.
-func (b *Batch) Append(r *Range, entries []*raftpb.Entry) {
-	for len(entries) > 0 && entries[0].GetIndex() < r.FirstIndex() {
-		entries = entries[1:]
-	}
-	if len(entries) == 0 {
-		return
-	}
-	first := entries[0].GetIndex()
-	if first > r.LastIndex()+1 {
-		panic(fmt.Sprintf("raftlog: range %d appends entry %d after %d", r.id, first, r.LastIndex()))
+func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
+	if first < r.FirstIndex() || first > r.LastIndex()+1 {
+		panic(fmt.Sprintf("raftlog: range %d appends entry %d to %d..%d", r.id, first, r.FirstIndex(), r.LastIndex()))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b.enlist(r)
 	r.cutAfter(first - 1)
-	for len(entries) > 0 {
-		n := 1
-		for n < len(entries) && entries[n].GetTerm() == entries[0].GetTerm() {
-			n++
-		}
-		b.appendRun(r, entries[:n])
-		entries = entries[n:]
-	}
-}
-
-// appendRun adds entries of one term to the end of the log.
-func (b *Batch) appendRun(r *Range, entries []*raftpb.Entry) {
-	term := entries[0].GetTerm()
-	b.records = appendUvarints(b.records, kindAppend, r.id, r.LastIndex()+1, term, uint64(len(entries)))
+	b.records = appendUvarints(b.records, kindAppend, r.id, first, term, uint64(len(entries)))
 	var cost, size int64
 	for _, e := range entries {
 		at := len(b.records)
@@ -104,7 +87,7 @@ func (b *Batch) appendRun(r *Range, entries []*raftpb.Entry) {
 		s := newSlot(uint64(at), b.records[at:])
 		r.push(term, s)
 		r.cache.push(e)
-		cost, size = cost+s.cost(), size+int64(len(e.Data))
+		cost, size = cost+s.cost(), size+int64(len(e))
 	}
 	r.unplaced += len(entries)
 	b.log.live.Add(cost)

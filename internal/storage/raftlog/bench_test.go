@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // load is a store's traffic: appends of 100 to 250 new bytes to skewed ranges,
@@ -66,11 +65,11 @@ func (ld load) run(b *testing.B) {
 	b.ReportMetric(time.Since(began).Seconds()*1000, "open-ms")
 	for _, r := range l.Ranges() {
 		appends -= float64(r.LastIndex())
-		entries, err := r.Entries(r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
+		entries, err := r.Entries(nil, r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
 		must(b, err)
-		for _, e := range entries {
-			if binary.LittleEndian.Uint64(e.Data) != r.ID()<<32|e.GetIndex() {
-				b.Fatalf("range %d: entry %d is wrong", r.ID(), e.GetIndex())
+		for i, e := range entries {
+			if index := r.FirstIndex() + uint64(i); binary.LittleEndian.Uint64(e) != r.ID()<<32|index {
+				b.Fatalf("range %d: entry %d is wrong", r.ID(), index)
 			}
 		}
 	}
@@ -117,7 +116,7 @@ func (ld load) write(l *Log, writer, seconds int, flush chan<- struct{}, record 
 			random.Read(data)
 			index := r.LastIndex() + 1
 			binary.LittleEndian.PutUint64(data, r.ID()<<32|index)
-			batch.Append(r, []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: data}})
+			batch.Append(r, index, 1, data)
 			batch.SetMeta(r, Meta{Term: 1, Commit: index - 1})
 			touched = append(touched, r)
 		}
@@ -137,10 +136,9 @@ func (ld load) write(l *Log, writer, seconds int, flush chan<- struct{}, record 
 func BenchmarkAppend(b *testing.B) {
 	l := open(b, vfs.NewMem(), "log", 0)
 	defer l.Close()
-	batch, r, entries := l.NewBatch(), l.Range(1), []*raftpb.Entry{entry(1, 0, 200)}
+	batch, r, data := l.NewBatch(), l.Range(1), entry(1, 0, 200)
 	for b.Loop() {
-		*entries[0].Index++
-		batch.Append(r, entries)
+		batch.Append(r, r.LastIndex()+1, 1, data)
 		batch.SetMeta(r, Meta{Commit: r.LastIndex()})
 		if r.LastIndex()%32 == 0 {
 			l.Write(batch, nil)
@@ -157,7 +155,7 @@ func BenchmarkReadReleased(b *testing.B) {
 		add(b, l, 1, 200)
 	}
 	for b.Loop() {
-		_, err := l.Range(1).Entries(1, 101, math.MaxUint64)
+		_, err := l.Range(1).Entries(nil, 1, 101, math.MaxUint64)
 		must(b, err)
 	}
 }

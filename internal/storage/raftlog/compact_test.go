@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // cycle writes enough garbage that every segment now in use has its turn.
@@ -29,7 +28,7 @@ func TestUnwrittenChangeKeepsWhatItReplaces(t *testing.T) {
 	for name, change := range map[string]func(*Batch, *Range){
 		"drop":     (*Batch).Drop,
 		"reset":    func(b *Batch, r *Range) { b.Reset(r, 10, 2) },
-		"conflict": func(b *Batch, r *Range) { b.Append(r, []*raftpb.Entry{entry(1, 1, 5)}) },
+		"conflict": func(b *Batch, r *Range) { b.Append(r, 1, 1, entry(1, 1, 5)) },
 	} {
 		disk := vfs.NewCrashableMem()
 		l := open(t, disk, "log", 8<<10)
@@ -55,7 +54,7 @@ func TestEntryReplacedWhileBeingMovedStaysReplaced(t *testing.T) {
 	l = open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && replacement != nil {
 			b := l.NewBatch()
-			b.Append(l.Range(1), []*raftpb.Entry{replacement})
+			b.Append(l.Range(1), 1, 1, replacement)
 			l.Write(b, nil)
 			replacement = nil
 		}
@@ -63,7 +62,7 @@ func TestEntryReplacedWhileBeingMovedStaysReplaced(t *testing.T) {
 	})), "log", 8<<10)
 	add(t, l, 1, 100)
 	cycle(t, l)
-	if got, err := afterCrash(t, disk).Entries(1, 2, 0); err != nil || len(got[0].Data) != 5 {
+	if got, err := afterCrash(t, disk).Entries(nil, 1, 2, 0); err != nil || len(got[0]) != 5 {
 		t.Errorf("recovered %v, %v", got, err)
 	}
 }
@@ -75,7 +74,7 @@ func TestWriterThatStallsBeforePlacingLosesNothing(t *testing.T) {
 	l := open(t, disk, "log", 8<<10)
 	add(t, l, 1, 100)
 	b, r := l.NewBatch(), l.Range(1)
-	b.Append(r, []*raftpb.Entry{entry(1, 2, 100)})
+	b.Append(r, 2, 1, entry(1, 2, 100))
 	position := l.enqueue(b.records)
 	cycle(t, l)
 	r.placed(position)
@@ -139,7 +138,7 @@ func TestRangeThatIsAlwaysInABatchPinsNothing(t *testing.T) {
 	defer l.Close()
 	b, r := l.NewBatch(), l.Range(1)
 	for index := uint64(1); index < 500; index++ {
-		b.Append(r, []*raftpb.Entry{entry(1, index, 2000)})
+		b.Append(r, index, 1, entry(1, index, 2000))
 		r.Truncate(index - 1)
 		must(t, l.Maintain())
 		l.Write(b, nil)

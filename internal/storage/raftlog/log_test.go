@@ -13,8 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 func must(t testing.TB, err error) {
@@ -32,25 +30,23 @@ func open(t testing.TB, fs vfs.FS, dir string, segmentBytes int64) *Log {
 }
 
 // entry makes an entry whose content follows from where it belongs.
-func entry(id, index uint64, size int) *raftpb.Entry {
-	return &raftpb.Entry{Index: new(index), Term: new(uint64(1)), Data: bytes.Repeat([]byte{byte(id + index)}, size)}
-}
+func entry(id, index uint64, size int) []byte { return bytes.Repeat([]byte{byte(id + index)}, size) }
 
 // add appends an entry to a range, syncs it and releases it.
 func add(t testing.TB, l *Log, id uint64, size int) {
 	t.Helper()
 	b, r := l.NewBatch(), l.Range(id)
-	b.Append(r, []*raftpb.Entry{entry(id, r.LastIndex()+1, size)})
+	b.Append(r, r.LastIndex()+1, 1, entry(id, r.LastIndex()+1, size))
 	l.Write(b, nil)
 	must(t, l.Flush())
 	r.Release(r.LastIndex())
 }
 
 func verify(r *Range) error {
-	entries, err := r.Entries(r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
+	entries, err := r.Entries(nil, r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
 	for i, e := range entries {
-		if !sameEntry(e, entry(r.ID(), r.FirstIndex()+uint64(i), len(e.Data))) {
-			return fmt.Errorf("range %d: entry %d is wrong", r.ID(), e.GetIndex())
+		if index := r.FirstIndex() + uint64(i); !bytes.Equal(e, entry(r.ID(), index, len(e))) {
+			return fmt.Errorf("range %d: entry %d is wrong", r.ID(), index)
 		}
 	}
 	return err
@@ -60,7 +56,7 @@ func TestBoundsAndSizeLimit(t *testing.T) {
 	l := open(t, vfs.NewMem(), "log", 0)
 	defer l.Close()
 	r := l.Range(1)
-	if term, err := r.Term(0); r.FirstIndex() != 1 || r.LastIndex() != 0 || term != 0 || err != nil || len(l.Ranges()) != 0 {
+	if term, ok := r.Term(0); r.FirstIndex() != 1 || r.LastIndex() != 0 || term != 0 || !ok || len(l.Ranges()) != 0 {
 		t.Fatal("a new range is not empty, or is stored")
 	}
 	for range 9 {
@@ -70,22 +66,19 @@ func TestBoundsAndSizeLimit(t *testing.T) {
 	for _, c := range []struct {
 		lo, hi, limit uint64
 		want          int
-		err           error
 	}{
-		{3, 5, 1 << 20, 0, raft.ErrCompacted},
-		{4, 11, 1 << 20, 0, raft.ErrUnavailable},
-		{4, 10, 1 << 20, 6, nil},
-		{4, 10, 2500, 2, nil},
-		{4, 10, 0, 1, nil},
-		{10, 10, 0, 0, nil},
+		{4, 10, 1 << 20, 6},
+		{4, 10, 2500, 2},
+		{4, 10, 0, 1},
+		{10, 10, 0, 0},
 	} {
-		if got, err := r.Entries(c.lo, c.hi, c.limit); len(got) != c.want || err != c.err {
+		if got, err := r.Entries(nil, c.lo, c.hi, c.limit); len(got) != c.want || err != nil {
 			t.Errorf("%+v: got %d entries, %v", c, len(got), err)
 		}
 	}
-	for index, want := range map[uint64]error{2: raft.ErrCompacted, 3: nil, 9: nil, 10: raft.ErrUnavailable} {
-		if _, err := r.Term(index); err != want {
-			t.Errorf("Term(%d): got %v, want %v", index, err, want)
+	for index, want := range map[uint64]bool{2: false, 3: true, 9: true, 10: false} {
+		if _, ok := r.Term(index); ok != want {
+			t.Errorf("Term(%d): got %v, want %v", index, ok, want)
 		}
 	}
 }
@@ -140,7 +133,7 @@ func TestFailedSyncIsFinalAndOpenSyncsWhatItFinds(t *testing.T) {
 	l := open(t, failing(disk, errorfs.OpFileSyncData, &failure), "log", 0)
 	b := l.NewBatch()
 	for _, failure = range []error{syscall.EIO, nil} {
-		b.Append(l.Range(1), []*raftpb.Entry{entry(1, l.Range(1).LastIndex()+1, 100)})
+		b.Append(l.Range(1), l.Range(1).LastIndex()+1, 1, entry(1, l.Range(1).LastIndex()+1, 100))
 		l.Write(b, func() { t.Error("a write was acknowledged") })
 		if err := l.Flush(); !errors.Is(err, syscall.EIO) {
 			t.Fatalf("Flush returned %v", err)
@@ -279,7 +272,7 @@ func churn(l *Log, writer uint64, flush chan<- struct{}) error {
 	b, durable := l.NewBatch(), make(chan struct{}, 1)
 	for round := range uint64(1500) {
 		r := l.Range(writer*10 + round%10)
-		b.Append(r, []*raftpb.Entry{entry(r.ID(), r.LastIndex()+1, 50+int(round%10)*200)})
+		b.Append(r, r.LastIndex()+1, 1, entry(r.ID(), r.LastIndex()+1, 50+int(round%10)*200))
 		b.SetMeta(r, Meta{Commit: r.LastIndex()})
 		r.Release(r.LastIndex())
 		if round%10 > 0 && r.LastIndex() > 3 {
@@ -351,7 +344,7 @@ func FuzzOpen(f *testing.F) {
 	l := open(f, vfs.NewMem(), "log", 4<<10)
 	b := l.NewBatch()
 	b.SetMeta(l.Range(1), Meta{Term: 2, Start: []byte("a")})
-	b.Append(l.Range(1), []*raftpb.Entry{entry(1, 1, 3), entry(1, 2, 0)})
+	b.Append(l.Range(1), 1, 1, entry(1, 1, 3), entry(1, 2, 0))
 	b.Reset(l.Range(2), 7, 1)
 	b.Drop(l.Range(2))
 	tail := make([]byte, headerBytes)
@@ -373,7 +366,7 @@ func FuzzOpen(f *testing.F) {
 		must(t, err)
 		for _, r := range l.Ranges() {
 			if r.FirstIndex() <= r.LastIndex() && r.LastIndex()-r.FirstIndex() < math.MaxInt32 {
-				_, err := r.Entries(r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
+				_, err := r.Entries(nil, r.FirstIndex(), r.LastIndex()+1, math.MaxUint64)
 				must(t, err)
 			}
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // expected is what a range should hold. Copies share only what never changes,
@@ -22,8 +21,13 @@ type expected struct {
 	meta Meta
 	// entries is everything since the last Reset, which left base.
 	base      entryID
-	entries   []*raftpb.Entry
+	entries   []logged
 	truncated *uint64
+}
+
+type logged struct {
+	term uint64
+	data []byte
 }
 
 func (e expected) last() uint64 { return e.base.index + uint64(len(e.entries)) }
@@ -32,7 +36,7 @@ func (e expected) term(index uint64) uint64 {
 	if index == e.base.index {
 		return e.base.term
 	}
-	return e.entries[index-e.base.index-1].GetTerm()
+	return e.entries[index-e.base.index-1].term
 }
 
 // differs says how r departs from e, or returns nil.
@@ -45,20 +49,18 @@ func (e expected) differs(r *Range) error {
 		return fmt.Errorf("has %+v, want %+v", r.Meta(), e.meta)
 	}
 	for i := first - 1; i <= e.last(); i++ {
-		if term, err := r.Term(i); err != nil || term != e.term(i) {
-			return fmt.Errorf("entry %d has term %d, %v; want %d", i, term, err, e.term(i))
+		if term, ok := r.Term(i); !ok || term != e.term(i) {
+			return fmt.Errorf("entry %d has term %d, %v; want %d", i, term, ok, e.term(i))
 		}
 	}
-	got, err := r.Entries(first, e.last()+1, math.MaxUint64)
+	got, err := r.Entries(nil, first, e.last()+1, math.MaxUint64)
 	if err != nil || !slices.EqualFunc(got, e.entries[first-e.base.index-1:], sameEntry) {
 		return fmt.Errorf("the entries differ (%v)", err)
 	}
 	return nil
 }
 
-func sameEntry(a, b *raftpb.Entry) bool {
-	return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.Data, b.Data)
-}
+func sameEntry(got []byte, want logged) bool { return bytes.Equal(got, want.data) }
 
 type world map[uint64]expected
 
@@ -287,10 +289,15 @@ func (m *model) append(b *Batch, r *Range, e *expected) {
 		for i := range data {
 			data[i] = byte(i) + byte(m.term+e.last())
 		}
-		kind := raftpb.EntryType(m.rnd.IntN(3))
-		e.entries = append(e.entries, &raftpb.Entry{Index: new(e.last() + 1), Term: new(m.term), Type: &kind, Data: data})
+		e.entries = append(e.entries, logged{m.term, data})
 	}
-	b.Append(r, e.entries[keep-e.base.index:])
+	for keep < e.last() {
+		first, term, run := keep+1, e.term(keep+1), [][]byte(nil)
+		for ; keep < e.last() && e.term(keep+1) == term; keep++ {
+			run = append(run, e.entries[keep-e.base.index].data)
+		}
+		b.Append(r, first, term, run...)
+	}
 }
 
 func (m *model) inBackground(work func() error) {

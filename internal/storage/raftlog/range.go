@@ -4,9 +4,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Meta is what a replica keeps beside its entries. The log does not interpret it.
@@ -55,7 +52,7 @@ type Range struct {
 	terms []entryID
 
 	// cache is the last entries, until they are released.
-	cache    deque[*raftpb.Entry]
+	cache    deque[[]byte]
 	released uint64
 
 	// batch holds changes that are not yet queued, and will land at or after
@@ -85,16 +82,20 @@ func (r *Range) FirstIndex() uint64 { return r.base.index + 1 }
 // LastIndex is the last entry's index.
 func (r *Range) LastIndex() uint64 { return r.base.index + uint64(r.slots.len()) }
 
-// Term returns the term of an entry from FirstIndex-1 to LastIndex, and
-// otherwise the errors of raft.Storage.
-func (r *Range) Term(index uint64) (uint64, error) {
-	if index < r.base.index {
-		return 0, raft.ErrCompacted
+// Term returns the term of an entry from FirstIndex-1 to LastIndex, and false for any other.
+func (r *Range) Term(index uint64) (term uint64, ok bool) {
+	if index < r.base.index || index > r.LastIndex() {
+		return 0, false
 	}
-	if index > r.LastIndex() {
-		return 0, raft.ErrUnavailable
+	return r.term(index), true
+}
+
+// TermEnd returns the index after the last entry that has the same term as the given one.
+func (r *Range) TermEnd(index uint64) uint64 {
+	if next := r.run(index) + 1; next < len(r.terms) {
+		return r.terms[next].index
 	}
-	return r.term(index), nil
+	return r.LastIndex() + 1
 }
 
 func (r *Range) term(index uint64) uint64 { return r.terms[r.run(index)].term }
@@ -108,67 +109,35 @@ func (r *Range) run(index uint64) int {
 	return sort.Search(last, func(i int) bool { return r.terms[i+1].index > index })
 }
 
-// Entries returns the entries in [lo, hi): at least one, and no more than fit
-// in about maxSize bytes. The caller owns the slice, but not the entries.
-func (r *Range) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	if lo <= r.base.index {
-		return nil, raft.ErrCompacted
-	}
-	if hi > r.LastIndex()+1 {
-		return nil, raft.ErrUnavailable
-	}
-	if lo >= hi {
-		return nil, nil
+// Entries appends to dst the entries in [lo, hi), which the log must hold: at least one, and
+// no more than fit in about maxSize bytes. The caller must not change their bytes.
+func (r *Range) Entries(dst [][]byte, lo, hi, maxSize uint64) ([][]byte, error) {
+	if cached := r.firstCached(); lo >= cached {
+		return append(dst, limit(r.cache.all()[lo-cached:hi-cached], maxSize, func(e []byte) int { return len(e) })...), nil
 	}
 	// Holding the lock keeps Maintain from freeing a segment under the read.
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	slots := limitSlots(r.slots.all()[lo-r.FirstIndex():hi-r.FirstIndex()], maxSize)
-	entries := make([]*raftpb.Entry, len(slots))
-	cached := r.firstCached()
-	if lo >= cached {
-		copy(entries, r.cache.all()[lo-cached:])
-		return entries, nil
-	}
-	n := min(len(slots), int(cached-lo))
-	copy(entries[n:], r.cache.all())
-	if err := r.load(entries[:n], lo, slots[:n]); err != nil {
+	slots := limit(r.slots.all()[lo-r.FirstIndex():hi-r.FirstIndex()], maxSize, func(s slot) int { return int(s.size) })
+	stored := min(len(slots), int(r.firstCached()-lo))
+	encoded, err := r.log.readSlots(nil, slots[:stored])
+	if err != nil {
 		return nil, err
 	}
-	return entries, nil
+	for d := (decoder{rest: encoded}); len(d.rest) > 0; {
+		dst = append(dst, d.bytes())
+	}
+	return append(dst, r.cache.all()[:len(slots)-stored]...), nil
 }
 
-func limitSlots(slots []slot, maxSize uint64) []slot {
-	var size uint64
-	for i, s := range slots {
-		if size += uint64(s.cost()); size > maxSize && i > 0 {
-			return slots[:i]
+func limit[T any](entries []T, maxSize uint64, size func(T) int) []T {
+	var total uint64
+	for i, e := range entries {
+		if total += uint64(size(e)) + entryOverhead; total > maxSize && i > 0 {
+			return entries[:i]
 		}
 	}
-	return slots
-}
-
-// load reads entries from the stream, with two allocations for all of them.
-func (r *Range) load(entries []*raftpb.Entry, index uint64, slots []slot) error {
-	encoded, err := r.log.readSlots(nil, slots)
-	if err != nil {
-		return err
-	}
-	d := decoder{rest: encoded}
-	slab := make([]struct {
-		entry raftpb.Entry
-		id    entryID
-		kind  raftpb.EntryType
-	}, len(entries))
-	for i := range slab {
-		s := &slab[i]
-		s.id = entryID{index: index, term: r.term(index)}
-		s.kind, s.entry.Data = d.entry()
-		s.entry.Index, s.entry.Term, s.entry.Type = &s.id.index, &s.id.term, &s.kind
-		entries[i] = &s.entry
-		index++
-	}
-	return nil
+	return entries
 }
 
 // Cached reports whether the entries from index on are in memory.
@@ -229,7 +198,7 @@ func (r *Range) cutAfter(index uint64) {
 func (r *Range) restart(base entryID) {
 	r.discount(r.slots.all())
 	r.uncache(r.cache.all())
-	r.slots, r.cache = deque[slot]{}, deque[*raftpb.Entry]{}
+	r.slots, r.cache = deque[slot]{}, deque[[]byte]{}
 	r.unplaced, r.released = 0, 0
 	r.base = base
 	r.terms = append(r.terms[:0], base)
@@ -251,10 +220,10 @@ func (r *Range) discount(slots []slot) {
 	r.log.live.Add(-cost)
 }
 
-func (r *Range) uncache(entries []*raftpb.Entry) {
+func (r *Range) uncache(entries [][]byte) {
 	var size int
 	for _, e := range entries {
-		size += len(e.Data)
+		size += len(e)
 	}
 	r.log.unreleased.Add(-int64(size))
 }

@@ -2,8 +2,6 @@ package raftlog
 
 import (
 	"encoding/binary"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A record is a kind and then unsigned varints. All but the last two begin with a
@@ -53,10 +51,8 @@ func appendState(b []byte, kind, id uint64, s state) []byte {
 	return append(b, m.Start...)
 }
 
-// appendEntry encodes what the record's own fields do not say about an entry.
-func appendEntry(b []byte, e *raftpb.Entry) []byte {
-	b = appendUvarints(b, uint64(e.GetType()), uint64(len(e.Data)))
-	return append(b, e.Data...)
+func appendEntry(b, entry []byte) []byte {
+	return append(appendUvarints(b, uint64(len(entry))), entry...)
 }
 
 // decoder reads records. After it runs out of sound input it yields zeros.
@@ -97,8 +93,4 @@ func (d *decoder) state() state {
 			Generation: d.uvarint(), Start: append([]byte(nil), d.bytes()...),
 		},
 	}
-}
-
-func (d *decoder) entry() (raftpb.EntryType, []byte) {
-	return raftpb.EntryType(d.uvarint()), d.bytes()
 }

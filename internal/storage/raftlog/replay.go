@@ -81,7 +81,7 @@ func (h *history) add(d *decoder, end uint64, moved bool) {
 	id := entryID{index: d.uvarint(), term: d.uvarint()}
 	for n := d.uvarint(); n > 0 && !d.bad; n-- {
 		before := d.rest
-		d.entry()
+		d.bytes()
 		s := newSlot(end-uint64(len(before)), before[:len(before)-len(d.rest)])
 		h.entries = append(h.entries, written{entryID: id, slot: s, moved: moved})
 		id.index++

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 type nearlyFullFS struct{ vfs.FS }
@@ -39,7 +38,7 @@ func TestUnreleasedFollowsEveryWayThatEntriesGo(t *testing.T) {
 	add := func(from, to, term uint64) func() {
 		return func() {
 			for index := from; index <= to; index++ {
-				b.Append(r, []*raftpb.Entry{{Index: &index, Term: &term, Data: []byte("x")}})
+				b.Append(r, index, term, []byte("x"))
 			}
 		}
 	}

@@ -24,9 +24,6 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 // upward lists the imports that go against the layers. Package inquiry is pure, and in the core.
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
-// raftUsers may import the Raft library. Only raftgroup runs it: the others carry and store its messages.
-var raftUsers = strings.Fields(`raftgroup wire raftlog`)
-
 // core is what the simulator runs. Each package may import only those before it.
 var core = strings.Fields(`keys seampb retry scan settings wire quorum directory placement health inquiry peers enginefs pointread mvcc eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
 
@@ -104,19 +101,6 @@ func TestLayersDependOneWay(t *testing.T) {
 			imported, ours := strings.CutPrefix(imported, module)
 			if ours && layerOf(imported) > layerOf(folder) && upward[folder] != imported {
 				t.Errorf("%v: %s is in a higher layer", f.place(spec), imported)
-			}
-		}
-	}
-}
-
-func TestRaftLibraryIsConfined(t *testing.T) {
-	for _, f := range sources(t) {
-		if slices.Contains(raftUsers, f.pkg) || strings.HasPrefix(f.path, "internal/testing/") {
-			continue
-		}
-		for spec, imported := range f.imports {
-			if strings.HasPrefix(imported, "go.etcd.io/raft/") {
-				t.Errorf("%v: ask package raftgroup, not the Raft library", f.place(spec))
 			}
 		}
 	}

@@ -91,7 +91,7 @@ func (s *storm) aimDamage(p Packet) {
 
 func commitsMerge(b *wire.Batch) bool {
 	return slices.ContainsFunc(b.Messages, func(m *wire.Message) bool {
-		return slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool {
+		return slices.ContainsFunc(m.Entries, func(e []byte) bool {
 			change, _ := raftgroup.ChangeIn(e)
 			return change.GetCommit() != nil
 		})

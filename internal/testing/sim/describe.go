@@ -35,17 +35,22 @@ func (p Packet) String() string {
 	return p.From.c.Named(p.From.Name + ">" + p.To.Name + " " + text)
 }
 
+// raftNames are the names that readers of other Raft logs know.
+var raftNames = map[wire.Message_Kind]string{
+	wire.Message_APPEND: "MsgApp", wire.Message_APPEND_RESPONSE: "MsgAppResp",
+	wire.Message_HEARTBEAT: "MsgHeartbeat", wire.Message_HEARTBEAT_RESPONSE: "MsgHeartbeatResp",
+	wire.Message_PRE_VOTE: "MsgPreVote", wire.Message_PRE_VOTE_RESPONSE: "MsgPreVoteResp",
+	wire.Message_VOTE: "MsgVote", wire.Message_VOTE_RESPONSE: "MsgVoteResp",
+	wire.Message_TIMEOUT_NOW: "MsgTimeoutNow",
+}
+
 func describeMessage(m *wire.Message) string {
 	text := fmt.Sprintf("r%d ", m.Range)
-	switch m.Kind {
-	case wire.Message_CONTROL:
+	if m.Kind == wire.Message_CONTROL {
 		return text + "control" + fields(m.Control)
-	case wire.Message_RAFT:
-		text += m.RaftType().String()
-	default:
-		text += m.Kind.String()
 	}
-	omit := []string{"kind", "range", "from", "to", "type", "entries", "introduction", "to_incarnation", "commit_term"}
+	text += cmp.Or(raftNames[m.Kind], m.Kind.String())
+	omit := []string{"kind", "range", "from", "to", "entries", "entries_term", "introduction", "to_incarnation", "commit_term"}
 	if m.CommitTerm != 0 { // between replicas with no leader, it is an aside
 		return text + fields(m, append(omit, "commit")...) + fmt.Sprintf(" (commit=%d)", m.Commit)
 	}
@@ -60,13 +65,13 @@ func describeMessage(m *wire.Message) string {
 	return text + " ]"
 }
 
-func describeEntry(e *wire.Entry) string {
+func describeEntry(e []byte) string {
 	switch change, err := raftgroup.ChangeIn(e); {
 	case err != nil:
 		return err.Error()
 	case change != nil:
 		return "change" + fields(change)
-	case len(e.Data) == 0:
+	case len(e) == 0:
 		return "empty"
 	}
 	return "writes"

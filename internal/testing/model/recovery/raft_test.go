@@ -99,7 +99,7 @@ func (m *model) receive(s *state, msg *message, n uint8) (reply message) {
 	return reply
 }
 
-// takeEntries returns the index to acknowledge. Like the library, it answers a message
+// takeEntries returns the index to acknowledge. Like raftgroup, it answers a message
 // from below its commit index with that index, although the sender may never have had it.
 func (m *model) takeEntries(s *state, msg *message, n uint8) uint8 {
 	r := &s.node[n].replica[msg.rng]

@@ -1,0 +1,41 @@
+package raftgroup
+
+// follow makes the replica a follower in a term, which is no earlier than its own. lead is
+// the leader's replica ID, or 0.
+func (g *Group) follow(term, lead uint64) {
+	if term > g.meta.Term {
+		g.promise(term, 0)
+	}
+	g.takeRole(lead)
+}
+
+// promise sets the term and the vote. Any message that relies on them must wait for the log.
+func (g *Group) promise(term, vote uint64) {
+	g.meta.Term, g.meta.Vote = term, vote
+	g.promised.Store(term)
+	g.saveMeta()
+}
+
+// takeRole follows a change of term or leader, and ends any campaign. It publishes before any
+// message is sent, so a deposed leader serves no read once it has voted.
+func (g *Group) takeRole(lead uint64) {
+	g.lead, g.leader, g.stuck, g.ballot = lead, nil, nil, ballot{}
+	if lead == 0 {
+		g.campaignAt = max(g.campaignAt, g.clock.Now()+g.campaignBackoff())
+	} else {
+		g.election = election{heardAt: g.clock.Now()}
+		g.awaited.Store(nil)
+	}
+	if lead == g.id {
+		g.beginLeading()
+	}
+	g.owner.Publish()
+	g.clock.WakeIn(0)
+	g.owner.RoleChanged()
+}
+
+// stepDown has a leader become a follower, and campaign for a new term.
+func (g *Group) stepDown() {
+	g.takeRole(0)
+	g.campaignAt = g.clock.Now()
+}

@@ -1,0 +1,110 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// ballot is a campaign, and the votes or the pre-votes that it has been granted.
+// Its term is 0 while there is none.
+type ballot struct {
+	// kind is the kind of message that grants one.
+	kind  wire.Message_Kind
+	term  uint64
+	words []quorum.Word
+}
+
+// mayCampaign reports whether the replica is a voter that knows who the voters are. Were a
+// committed change of members unapplied, it could be two configurations behind.
+func (g *Group) mayCampaign() bool {
+	return g.votes() && !slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.meta.Commit })
+}
+
+// seekVotes asks for votes in a new term.
+func (g *Group) seekVotes() {
+	g.promise(g.meta.Term+1, g.id)
+	g.takeRole(0)
+	g.solicit(wire.Message_VOTE, wire.Message_VOTE_RESPONSE, g.meta.Term)
+}
+
+// seekPreVotes asks who would vote for the replica in the next term.
+func (g *Group) seekPreVotes() {
+	g.solicit(wire.Message_PRE_VOTE, wire.Message_PRE_VOTE_RESPONSE, g.meta.Term+1)
+}
+
+func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
+	g.ballot = ballot{kind: response, term: term}
+	run, last := g.run, g.lastEntry()
+	for i, member := range g.members.Members {
+		if member.Replica != g.id && g.members.Voters().Has(i) {
+			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term}
+			g.introduce(m)
+			g.tellCommitted(m)
+			g.send(m)
+		}
+	}
+	g.host.AfterLog(func() { // its own vote counts like any other
+		if g.run == run {
+			g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
+		}
+	})
+}
+
+// answerVote grants one vote in a term, and not even that one twice: the candidate
+// may be a restored disk that has led in this term, and would fill it with other entries.
+// The vote names the incarnation whose log it was given for.
+func (g *Group) answerVote(from Sender, m *wire.Message) {
+	if g.meta.Vote == m.From {
+		return
+	}
+	granted := g.meta.Vote == 0 && g.lead == 0 && g.upToDate(m)
+	if granted {
+		g.promise(m.Term, m.From)
+	}
+	g.respond(&wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation})
+}
+
+// answerPreVote says whether the replica would grant the vote. It promises nothing.
+func (g *Group) answerPreVote(m *wire.Message) {
+	free := m.Term > g.meta.Term || m.Term == g.meta.Term && (g.meta.Vote == m.From || g.meta.Vote == 0 && g.lead == 0)
+	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term}
+	if !free || !g.upToDate(m) {
+		answer.Term, answer.Reject = g.meta.Term, true
+	}
+	g.respond(answer)
+}
+
+// upToDate reports whether a candidate's log has all that this one may have helped to commit.
+func (g *Group) upToDate(request *wire.Message) bool {
+	return !(&wire.Position{Index: request.Index, Term: request.LogTerm}).Before(g.lastEntry())
+}
+
+func (g *Group) respond(answer *wire.Message) {
+	g.tellCommitted(answer)
+	g.sendAfterLog(answer)
+}
+
+func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
+	if !m.Reject && (m.Kind == wire.Message_PRE_VOTE_RESPONSE || m.ToIncarnation == g.env.Incarnation) {
+		g.takeGrant(m.Kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation})
+	}
+}
+
+func (g *Group) takeGrant(kind wire.Message_Kind, term uint64, word quorum.Word) {
+	if b := &g.ballot; b.kind == kind && b.term == term {
+		b.words = append(slices.DeleteFunc(b.words, func(w quorum.Word) bool { return w.Replica == word.Replica }), word)
+		g.countBallot()
+	}
+}
+
+func (g *Group) countBallot() {
+	switch b := g.ballot; {
+	case len(b.words) == 0 || !g.enough(b.words, 0):
+	case b.kind == wire.Message_PRE_VOTE_RESPONSE:
+		g.seekVotes()
+	default:
+		g.takeRole(g.id)
+	}
+}
