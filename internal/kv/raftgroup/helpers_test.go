@@ -11,18 +11,21 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
-// idle is a worker and a replica that do nothing that they are asked to.
+// idle is a worker and a replica that only note what they are asked to do.
 type idle struct {
 	Host
 	Owner
 	batch             *raftlog.Batch
 	allowance, awaits int
+	sent              []*wire.Message
+	afterLog          []func()
 }
 
 func (*idle) Now() time.Duration                      { return time.Second }
@@ -37,6 +40,21 @@ func (*idle) Post(func())                             {}
 func (*idle) Schedule()                               {}
 func (*idle) Publish()                                {}
 func (*idle) Started()                                {}
+func (*idle) Elected()                                {}
+func (*idle) RoleChanged()                            {}
+func (h *idle) Send(_ uint64, m *wire.Message)        { h.sent = append(h.sent, m) }
+func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
+
+func (h *idle) SendAfterLog(store uint64, m *wire.Message) { h.AfterLog(func() { h.Send(store, m) }) }
+
+// sync lets the first n things happen that wait for the log.
+func (h *idle) sync(n int) {
+	for ; n > 0 && len(h.afterLog) > 0; n-- {
+		next := h.afterLog[0]
+		h.afterLog = h.afterLog[1:]
+		next()
+	}
+}
 
 // runningGroup returns a range's only voter, before it has campaigned. Its store is
 // 1, in incarnation 1.
@@ -49,6 +67,7 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 	t.Cleanup(func() { _ = log.Close() })
 	host.batch = log.NewBatch()
 	env := &storeenv.Env{Store: 1, Incarnation: 1, Settings: &defaults, Log: log, Peers: peers.NewTable(1, 1, 1, host), Logger: logger}
+	env.Cluster = func() *placement.Cluster { return placement.NewCluster(nil) }
 	g := &Group{}
 	g.Init(env, host, host, new(storeenv.NewAlarm(host, nil)), rangestate.FirstRange)
 	g.Create(1, &wire.Introduction{})

@@ -1,0 +1,99 @@
+package raftgroup
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// These are the rules that the comparison with the library does not reach.
+
+var addLearner = &wire.Change{Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
+
+// ofThree returns replica 1 of three voters, in term 5, with nothing in its log.
+func ofThree(t *testing.T) (*Group, *idle) {
+	w := newTwins(t, rand.New(rand.NewPCG(0, 0)), voters(3), nil, 5)
+	return w.g, w.host
+}
+
+func hear(g *Group, m *wire.Message) {
+	m.ToIncarnation = 1
+	g.Step(Sender{Store: m.From, Incarnation: 1}, m)
+}
+
+func applyAll(g *Group) {
+	for e, ok := g.Next(); ok; e, ok = g.Next() {
+		g.Take(e)
+	}
+	g.FinishApplying()
+}
+
+func TestReplacedEntriesDoNotMakeTheirReplacementsDurable(t *testing.T) {
+	g, host := ofThree(t)
+	at := g.applied
+	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil, nil}})
+	hear(g, &wire.Message{From: 3, Term: 6, Index: at.Index, LogTerm: at.Term, EntriesTerm: 6, Entries: [][]byte{nil}, Commit: at.Index + 1})
+	if host.sync(2); g.CanApply() { // the first append, and its answer
+		t.Error("an entry may be applied before it is durable")
+	}
+	if host.sync(math.MaxInt); !g.CanApply() {
+		t.Error("a durable, committed entry may not be applied")
+	}
+}
+
+func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
+	g, host := ofThree(t)
+	at, change := g.applied, wire.EncodeAfter(changeTag, addLearner)
+	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{change}})
+	if !g.mayCampaign() {
+		t.Error("it may not campaign, though the change is only logged")
+	}
+	g.seekPreVotes()
+	if g.LearnCommitted(g.lastEntry()); g.mayCampaign() || g.ballot.term != 0 {
+		t.Error("it campaigns by the old members")
+	}
+	host.sync(math.MaxInt)
+	if applyAll(g); !g.mayCampaign() {
+		t.Error("it may not campaign, though the change is applied")
+	}
+}
+
+func TestOneChangeOfMembersAtATime(t *testing.T) {
+	g, host := ofThree(t)
+	g.seekVotes()
+	host.sync(math.MaxInt)
+	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
+	for _, when := range []string{"before an entry of its term", "while another is unapplied"} {
+		if _, ok := g.ProposeChange(addLearner); ok {
+			t.Fatal("it proposed a change", when)
+		}
+		host.sync(math.MaxInt)
+		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: 2, Term: 6, Index: g.log.LastIndex()})
+		applyAll(g)
+		if _, ok := g.ProposeChange(addLearner); !ok {
+			t.Fatal("it refused a change, though everything is applied")
+		}
+	}
+}
+
+func TestLeaderSendsOnlySoMuchWithoutAnAnswer(t *testing.T) {
+	var f flow
+	if f.sent(5, 10); !f.blocked() {
+		t.Error("a second probe may follow the first")
+	}
+	f.accepted(5)
+	for !f.blocked() {
+		f.sent(f.next, maxAppendBytes)
+	}
+	if sent := f.next - 6; sent != maxInFlightBytes/maxAppendBytes {
+		t.Errorf("%d full appends are in flight", sent)
+	}
+	if f.accepted(6); f.blocked() {
+		t.Error("an answer made no room")
+	}
+	if f.interrupt(); f.next != 7 || f.blocked() || f.flowing {
+		t.Errorf("after an interruption it is %+v", f)
+	}
+}
