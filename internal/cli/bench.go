@@ -30,6 +30,8 @@ and does not.
 The old journal is a backlog that is loaded with the accounts, because a run is
 too short for its own entries to grow old. With --archive each of its spans gets
 a range, and they are scanned and deleted in turn, so that those ranges merge.
+Archival deletes as many entries as --rate inserts; in a closed loop, set
+--span-entries for that.
 
 Latency counts from when a request was scheduled, and a failed request counts as
 taking the whole --request-timeout.
@@ -97,7 +99,7 @@ func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
 	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
 	f.Float64Var(&c.ArchiveRate, "archive-rate", c.ArchiveRate, "spans archived a second")
-	f.IntVar(&c.SpanEntries, "span-entries", c.SpanEntries, "entries in an old span, of about 220 bytes each")
+	f.IntVar(&c.SpanEntries, "span-entries", c.SpanEntries, "entries in an old span, of about 220 bytes each (default: enough to keep pace with the inserts)")
 	f.DurationVar(&c.MergeAfter, "ask-merge-after", c.MergeAfter, "ask to merge an emptied range that is still there after this long; 0 is never")
 	f.Uint64Var(&c.Seed, "seed", 0, "determines the data; each run on a cluster needs a new one (default random)")
 	f.IntVar(&c.Shards, "shards", c.Shards, "how many drivers share the run")
@@ -230,6 +232,10 @@ func describeReport(w io.Writer, r *ledger.Report) {
 	}
 	fmt.Fprintf(w, ".\n%s, in the traffic and in %s read back from %s.\n",
 		plural(uint64(r.WrongAnswers), "wrong answer"), plural(uint64(r.VerifiedKeys), "key"), r.Prefix)
+	if served := r.OpsPerSecond * r.Seconds; served > 0 {
+		fmt.Fprintf(w, "The driver used %.1f µs of CPU and allocated %.0f bytes for a request.\n",
+			r.Driver.CPUSeconds*1e6/served, float64(r.Driver.AllocatedBytes)/served)
+	}
 	for _, text := range r.Failures {
 		fmt.Fprintln(w, "  failed:", text)
 	}

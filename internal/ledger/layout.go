@@ -46,7 +46,7 @@ func newLayout(c Config) layout {
 	first := c.Accounts * shard / shards
 	return layout{
 		prefix: []byte(Prefix(c.Seed)), seed: mix(c.Seed), shard: shard, shards: shards,
-		first: first, count: c.Accounts*(shard+1)/shards - first, spanEntries: int64(c.SpanEntries),
+		first: first, count: c.Accounts*(shard+1)/shards - first, spanEntries: int64(c.spanEntries()),
 	}
 }
 

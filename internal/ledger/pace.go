@@ -46,7 +46,7 @@ type lane struct {
 // drive runs the traffic and the archival, and reports on them.
 func (r *run) drive(ctx context.Context, report *Report) {
 	r.mergeCounter.take(ctx)
-	start := r.now()
+	start, cost := r.now(), Cost{}.since()
 	lanes := r.newLanes(start + r.Duration)
 	r.archive.start = start
 	r.monitor.begin(Running, int64(r.Duration), lanes)
@@ -79,6 +79,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 		work.Go(func() { r.archive.run(ctx, sending) })
 	}
 	work.Wait()
+	report.Driver = cost.since()
 	report.Seconds = min(r.Duration, r.now()-start).Seconds()
 	for _, stop := range stops {
 		stop()

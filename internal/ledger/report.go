@@ -33,6 +33,9 @@ type Report struct {
 	// Minutes has the latencies from the start of the traffic to the end of each minute.
 	Minutes []Latencies `json:"minutes,omitempty"`
 
+	// Driver is what the driver spent during the traffic: the client's work, and checking the answers.
+	Driver Cost `json:"driver"`
+
 	Ranges        int   `json:"ranges"`
 	ArchivedSpans int64 `json:"archived_spans"`
 	// VerifiedKeys is 0 unless the final verification got to its end.
@@ -190,6 +193,7 @@ func Merge(reports []*Report) (*Report, error) {
 
 func (r *Report) add(o *Report) {
 	r.OpsPerSecond += o.OpsPerSecond
+	r.Driver = Cost{r.Driver.CPUSeconds + o.Driver.CPUSeconds, r.Driver.AllocatedBytes + o.Driver.AllocatedBytes}
 	r.Errors += o.Errors
 	r.Answers = Answers{r.Answers.Leader + o.Answers.Leader, r.Answers.Follower + o.Answers.Follower}
 	r.WrongAnswers += o.WrongAnswers

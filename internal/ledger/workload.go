@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type Config struct {
 	Archive bool
 	// ArchiveRate is in spans a second. It sizes the backlog even without Archive.
 	ArchiveRate float64
+	// SpanEntries is the size of a span. At 0, archival deletes as many entries as Rate inserts.
 	SpanEntries int
 	// MergeAfter is how long an emptied span is left to the cluster, before its
 	// merge is asked for. At 0 it never is.
@@ -82,9 +84,21 @@ func Default() Config {
 		MinAge:      2 * time.Second,
 		MaxAge:      5 * time.Second,
 		ArchiveRate: 5,
-		SpanEntries: 256,
 		MergeAfter:  15 * time.Second,
 	}
+}
+
+// leastSpanEntries is the size of a span when there is no pace to keep, as in a closed loop.
+const leastSpanEntries = 256
+
+func (c Config) spanEntries() int {
+	switch {
+	case c.SpanEntries != 0:
+		return c.SpanEntries
+	case !c.Archive:
+		return leastSpanEntries
+	}
+	return max(leastSpanEntries, int(min(c.Rate*writeShare*journalShare/c.ArchiveRate, math.MaxInt32)))
 }
 
 // Validate says what is wrong with c, if anything.
@@ -104,7 +118,7 @@ func (c Config) Validate() error {
 		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
 		{0 <= c.MinAge && c.MinAge <= c.MaxAge, "the age of follower reads must go from a lower bound to a higher one"},
 		{0 < c.ArchiveRate && c.ArchiveRate*c.Duration.Seconds() <= 1e7, "the archival rate must be positive, and give at most 10 million spans"},
-		{0 < c.SpanEntries && c.SpanEntries <= 100_000, "a span must have from 1 to 100,000 entries"},
+		{0 <= c.SpanEntries && c.spanEntries() <= 100_000, "a span may have at most 100,000 entries: archive more spans a second"},
 	} {
 		if !rule.holds {
 			return errors.New(rule.text)
