@@ -18,8 +18,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -89,6 +91,7 @@ const mergesPerSecond = 100
 type Pacing struct {
 	reconcileShare time.Duration
 	merges         *rate.Limiter
+	deletedMoves   *rate.Limiter // bytes
 	learners       learnerPace
 	// checkedUntil is when the consistency checks begun so far will have been within their rate.
 	checkedUntil atomic.Int64
@@ -96,8 +99,12 @@ type Pacing struct {
 
 // NewPacing returns a store's Pacing. Each of its replicas adds reconcileShare to the time
 // between two reconciliations of an idle range.
-func NewPacing(reconcileShare time.Duration) *Pacing {
-	return &Pacing{reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10)}
+func NewPacing(s *settings.Settings, reconcileShare time.Duration) *Pacing {
+	allowance := placement.DeletedMoves(s)
+	return &Pacing{
+		reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10),
+		deletedMoves: rate.NewLimiter(rate.Limit(float64(allowance)/max(s.HistoryKeep, time.Second).Seconds()), int(allowance)),
+	}
 }
 
 // Config is what a Controller works with.

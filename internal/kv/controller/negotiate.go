@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -34,6 +33,8 @@ type negotiation struct {
 	until   time.Duration
 	// align is the stores to move to, while engaged.
 	align []uint64
+	// paidFor is the left neighbor whose merge was last charged for moving deleted data.
+	paidFor uint64
 
 	byHandUntil, invitedUntil, askAt, inviteAt time.Duration
 	// refusal is the right neighbor's last answer.
@@ -111,28 +112,42 @@ func (ctl *Controller) terms(byHand bool) *wire.MergeTerms {
 	size := ctl.size()
 	return &wire.MergeTerms{
 		Route:     ctl.replica.Route(),
-		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, ByHand: byHand,
+		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, RecordBytes: size.Records, ByHand: byHand,
 	}
 }
 
 func sizeIn(t *wire.MergeTerms) placement.Size {
-	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.StoredBytes}
+	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.StoredBytes, Records: t.RecordBytes}
 }
 
 // unfitToMerge says what about two ranges' sizes keeps them apart, or "". An operator
 // may merge any whose snapshot would fit in the budget.
-func unfitToMerge(s *settings.Settings, left, right *wire.MergeTerms, mover placement.Mover) string {
-	a, b := sizeIn(left), sizeIn(right)
+func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placement.Mover) string {
+	s, a, b := ctl.env.Settings, sizeIn(left), sizeIn(right)
 	switch why := placement.TooLarge(s, a, b); {
 	case left.ByHand && a.Stored+b.Stored > s.SnapshotBudget:
 		return "is too large: together they hold more than snapshot.max-staged-bytes"
 	case left.ByHand:
 	case why != "":
 		return "is too large: " + why
-	case mover == placement.LeftMoves && a.Dying(s), mover == placement.RightMoves && b.Dying(s):
+	case mover == placement.LeftMoves && !ctl.mayMove(a, left.Route.Range.Id), mover == placement.RightMoves && !ctl.mayMove(b, left.Route.Range.Id):
 		return "is on other stores, and deleted data is not moved"
 	}
 	return ""
+}
+
+// mayMove charges the move of a dying range to the store's allowance, once while the
+// range is engaged to its left neighbor.
+func (ctl *Controller) mayMove(z placement.Size, left uint64) bool {
+	t := &ctl.negotiation
+	if !z.Dying(ctl.env.Settings) || t.paidFor == left && ctl.engagedTo() == left {
+		return true
+	}
+	if !ctl.pacing.deletedMoves.AllowN(ctl.paceTime(), int(z.Stored)) {
+		return false
+	}
+	t.paidFor = left
+	return true
 }
 
 // inviteLeft gets a left neighbor that is not small itself to ask.
@@ -163,13 +178,13 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 	case mover == placement.Blocked:
 		answer.Refusal = "is on other stores, and neither range can move"
 	case question.ByHand:
-		answer.Refusal = unfitToMerge(ctl.env.Settings, question, answer, mover)
+		answer.Refusal = ctl.unfitToMerge(question, answer, mover)
 	case ctl.replica.SizeStale():
 		answer.Refusal, answer.Passing = "is being measured", true
 	case ctl.unwilling() != "":
 		answer.Refusal = ctl.unwilling()
 	default:
-		answer.Refusal = unfitToMerge(ctl.env.Settings, question, answer, mover)
+		answer.Refusal = ctl.unfitToMerge(question, answer, mover)
 	}
 	ctl.tell(from, left.Id, &wire.Control{MergeAnswer: answer})
 	switch {

@@ -39,7 +39,8 @@ func (ctl *Controller) WantsSplit() bool {
 }
 
 func (ctl *Controller) size() placement.Size {
-	return placement.Size{Live: ctl.data().LiveBytes, Deleted: ctl.data().DeletedBytes, Stored: ctl.data().SnapshotBytes()}
+	d := ctl.data()
+	return placement.Size{Live: d.LiveBytes, Deleted: d.DeletedBytes, Stored: d.SnapshotBytes(), Records: d.NamedBytes + d.DatedBytes}
 }
 
 // dying counts a span delete that has yet to be measured as the end of everything.
@@ -52,7 +53,16 @@ func (ctl *Controller) tooMuchLive() bool {
 }
 
 func (ctl *Controller) tooLarge() bool {
-	return ctl.tooMuchLive() || ctl.data().SnapshotBytes() > placement.MaxStored(ctl.env.Settings) && !ctl.data().Divided
+	return ctl.tooMuchLive() || ctl.overfull()
+}
+
+// overfull leaves out live data that a span delete may have taken.
+func (ctl *Controller) overfull() bool {
+	size := ctl.size()
+	if ctl.replica.SizeStale() {
+		size.Live = 0
+	}
+	return size.Overfull(ctl.env.Settings) && !ctl.data().Divided
 }
 
 // SplitsFirst reports whether the range is over the budget for snapshots, and can
@@ -71,6 +81,7 @@ func (ctl *Controller) dueToSplit() bool {
 // splitCanWait reports whether the range may stay whole until it has moved.
 func (ctl *Controller) splitCanWait() bool {
 	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.data().LiveBytes < ctl.env.Settings.RangeMaxBytes+overgrowth &&
+		ctl.size().Records < placement.MaxLasting(ctl.env.Settings)+overgrowth &&
 		ctl.data().SnapshotBytes() < min(placement.MaxStored(ctl.env.Settings)+overgrowth, ctl.env.Settings.SnapshotBudget/4*3)
 }
 

@@ -15,6 +15,9 @@ const busyMemory = 8
 // smallRange is a size that costs next to nothing to move.
 const smallRange = 256 << 10
 
+// smallSnapshot is a size that is easy to send and to stage, however small ranges are set to be.
+const smallSnapshot = 64 << 20
+
 // Usage is how big and how busy a range has been.
 type Usage struct {
 	LiveBytes int64
@@ -58,33 +61,55 @@ type Size struct {
 	// Live is its keys and their present values, and Deleted the last values of
 	// the keys that are kept only as history.
 	Live, Deleted int64
-	// Stored is all that a snapshot of it would carry.
-	Stored int64
+	// Stored is all that a snapshot of it would carry, and Records the part that is request IDs.
+	Stored, Records int64
 }
 
 // MaxStored is the most that a range should store. It leaves room for as much history
 // as live data, and a range may still double before its snapshot outgrows the budget.
-func MaxStored(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, s.SnapshotBudget/2) }
+func MaxStored(s *settings.Settings) int64 {
+	return min(max(2*s.RangeMaxBytes, smallSnapshot), s.SnapshotBudget/2)
+}
+
+// MaxLasting is the most that a range should store that does not go with its history:
+// live data and the records of request IDs.
+func MaxLasting(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, MaxStored(s)) }
+
+func (z Size) lasting() int64 { return z.Live + z.Records }
+
+// Overfull reports whether a range should split for what it stores besides live data.
+func (z Size) Overfull(s *settings.Settings) bool {
+	return z.Stored > MaxStored(s) || z.Records > 0 && z.lasting() > MaxLasting(s)
+}
 
 // Dying reports whether most of a range is deleted, and will soon be dropped. Such
-// a range is moved only to repair it.
+// a range is not moved for balance, and for a merge only within DeletedMoves.
 func (z Size) Dying(s *settings.Settings) bool {
 	return z.Deleted > max(z.Live, min(s.RangeMaxBytes/16, smallRange))
 }
 
+// DeletedMoves is how many bytes of dying ranges one store lets move for merges in
+// the time that history is kept. That folds a small span at once, and leaves a large one in place.
+func DeletedMoves(s *settings.Settings) int64 { return s.SnapshotBudget / 128 }
+
 // TooLarge says why two ranges are too large to merge, or "". The result must
 // have room to grow, or it would soon split again.
 func TooLarge(s *settings.Settings, left, right Size) string {
-	maxLive, maxStored := s.RangeMaxBytes, MaxStored(s)
+	maxLive, maxLasting, maxStored := s.RangeMaxBytes, MaxLasting(s), MaxStored(s)
 	if left.Live > 0 && right.Live > 0 {
 		maxLive = maxLive / 4 * 3
+	}
+	if left.lasting() > 0 && right.lasting() > 0 {
+		maxLasting = maxLasting / 4 * 3
 	}
 	if left.Live+right.Live > 0 && min(left.Stored, right.Stored) > 0 {
 		maxStored = maxStored / 4 * 3
 	}
-	switch live, stored := left.Live+right.Live, left.Stored+right.Stored; {
+	switch live, lasting, stored := left.Live+right.Live, left.lasting()+right.lasting(), left.Stored+right.Stored; {
 	case live > maxLive:
 		return fmt.Sprintf("together they hold %d bytes, too near range.max-bytes", live)
+	case lasting > maxLasting:
+		return fmt.Sprintf("with their request records they hold %d bytes, and the limit is %d", lasting, maxLasting)
 	case stored > maxStored:
 		return fmt.Sprintf("with their history and request records they hold %d bytes, and the limit is %d", stored, maxStored)
 	}

@@ -47,17 +47,27 @@ func TestHistoryCapsAMerge(t *testing.T) {
 		left, right Size
 		fits        bool
 	}{
-		{1 << 20, Size{Stored: 1000}, Size{Stored: 1000}, true},
-		{1 << 20, Size{Stored: 1000}, Size{Stored: 1001}, false},
-		{1 << 20, Size{Live: 1, Stored: 1000}, Size{Stored: 500}, true},
-		{1 << 20, Size{Live: 1, Stored: 1000}, Size{Stored: 501}, false},
-		{1 << 20, Size{Live: 1, Stored: 2000}, Size{}, true},
+		{4000, Size{Stored: 1000}, Size{Stored: 1000}, true},
+		{4000, Size{Stored: 1000}, Size{Stored: 1001}, false},
+		{4000, Size{Live: 1, Stored: 1000}, Size{Stored: 500}, true},
+		{4000, Size{Live: 1, Stored: 1000}, Size{Stored: 501}, false},
+		{4000, Size{Live: 1, Stored: 2000}, Size{}, true},
+		{1 << 30, Size{Stored: 32 << 20}, Size{Stored: 32 << 20}, true},
+		{1 << 30, Size{Stored: 32 << 20}, Size{Stored: 32<<20 + 1}, false},
+		{1 << 30, Size{Live: 500, Stored: 1 << 20}, Size{Records: 1000, Stored: 1000}, true},
+		{1 << 30, Size{Live: 500, Stored: 1 << 20}, Size{Records: 1001, Stored: 1001}, false},
 		{1000, Size{Stored: 250}, Size{Stored: 251}, false},
 	} {
 		s := settings.Settings{RangeMaxBytes: 1000, SnapshotBudget: c.budget}
 		if why := TooLarge(&s, c.left, c.right); (why == "") != c.fits {
 			t.Errorf("%+v: %q", c, why)
 		}
+	}
+}
+
+func TestLargeRangesStoreTwiceTheirLimit(t *testing.T) {
+	if s := settings.Default(); MaxStored(&s) != 2*s.RangeMaxBytes {
+		t.Errorf("a range may store %d bytes", MaxStored(&s))
 	}
 }
 

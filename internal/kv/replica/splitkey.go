@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -16,7 +17,7 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 		return nil
 	}
 	generation := r.desc().Generation
-	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, maxStored: placement.MaxStored(r.env.Settings)}
+	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, settings: r.env.Settings}
 	job.report = func(found *wire.Split) {
 		r.host.Post(func() {
 			if report(found, generation); r.raft.Leads() {
@@ -32,9 +33,9 @@ type searchJob struct {
 	span keys.Span
 	data eval.State
 	// byLive is set if it is the live data that must be halved.
-	byLive    bool
-	maxStored int64
-	report    func(*wire.Split)
+	byLive   bool
+	settings *settings.Settings
+	report   func(*wire.Split)
 }
 
 func (j *searchJob) Step() (bool, error) {
@@ -56,7 +57,8 @@ func (j *searchJob) halveLive() (*wire.Split, error) {
 			return &wire.Split{Key: key, LeftBytes: left}, err
 		}
 	}
-	if j.data.SnapshotBytes() > j.maxStored {
+	size := placement.Size{Live: j.data.LiveBytes, Stored: j.data.SnapshotBytes(), Records: j.data.NamedBytes + j.data.DatedBytes}
+	if size.Overfull(j.settings) {
 		return j.halveStored()
 	}
 	return nil, nil

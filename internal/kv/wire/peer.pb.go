@@ -989,9 +989,10 @@ type MergeTerms struct {
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The refusal will not last long.
 	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
-	// What a snapshot would carry, and how much of the data is deleted.
+	// What a snapshot would carry, and how much of that is deleted data, and records of request IDs.
 	StoredBytes   int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	DeletedBytes  int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	RecordBytes   int64 `protobuf:"varint,42,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1072,13 @@ func (x *MergeTerms) GetStoredBytes() int64 {
 func (x *MergeTerms) GetDeletedBytes() int64 {
 	if x != nil {
 		return x.DeletedBytes
+	}
+	return 0
+}
+
+func (x *MergeTerms) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
 	}
 	return 0
 }
@@ -1631,7 +1639,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"generation\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asources\"\xe6\x01\n" +
+	"\asources\x18< \x03(\x04R\asources\"\x89\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -1641,7 +1649,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
 	"\apassing\x18\x05 \x01(\bR\apassing\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\"w\n" +
+	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\x12!\n" +
+	"\frecord_bytes\x18* \x01(\x03R\vrecordBytes\"w\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +

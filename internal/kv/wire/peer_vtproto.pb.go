@@ -213,6 +213,7 @@ func (m *MergeTerms) CloneVT() *MergeTerms {
 	r.Passing = m.Passing
 	r.StoredBytes = m.StoredBytes
 	r.DeletedBytes = m.DeletedBytes
+	r.RecordBytes = m.RecordBytes
 	if rhs := m.Route; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Route }); ok {
 			r.Route = vtpb.CloneVT()
@@ -739,6 +740,9 @@ func (this *MergeTerms) EqualVT(that *MergeTerms) bool {
 		return false
 	}
 	if this.DeletedBytes != that.DeletedBytes {
+		return false
+	}
+	if this.RecordBytes != that.RecordBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1758,6 +1762,13 @@ func (m *MergeTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DeletedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedBytes))
 		i--
@@ -2602,6 +2613,9 @@ func (m *MergeTerms) SizeVT() (n int) {
 	}
 	if m.DeletedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedBytes))
+	}
+	if m.RecordBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4950,6 +4964,25 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeletedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8251,6 +8284,25 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeletedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

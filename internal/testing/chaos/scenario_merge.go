@@ -22,9 +22,7 @@ func foldScript(full, oneDown bool) Script {
 	if oneDown {
 		demands.Counters[subsumptions] = int64(n / 2)
 	}
-	// The history outlasts the run, so one range must have room for all of it.
-	maxBytes := "range.max-bytes=" + sized(full, "16MiB", "1MiB")
-	settings := []string{maxBytes, "range.min-bytes=8KiB", "range.merge-after=1s", "log.max-entries=8", "history.keep=30m"}
+	settings := []string{"range.max-bytes=1MiB", "range.min-bytes=8KiB", "range.merge-after=1s", "log.max-entries=8", "history.keep=30m"}
 	return Script{nodes: 3, settings: settings, demands: demands, play: func(r *run) error {
 		if err := r.carve(n, 9<<10); err != nil {
 			return err

@@ -101,6 +101,25 @@ func TestDeletedDataIsNotMoved(t *testing.T) {
 	}
 }
 
+// Small ranges do not wait for their history to expire, on whichever stores they are.
+func TestSmallArchiveFoldsAtOnce(t *testing.T) {
+	t.Parallel()
+	config := archiveConfig()
+	config.Nodes, config.Still = 9, false
+	config.Settings.SnapshotBudget, config.Settings.HistoryKeep = 1<<30, time.Hour
+	s := start(t, config)
+	do(t, s, "fill a - 500", "run 40s", "settle")
+	archiveAll(t, s)
+	s.RunFor(time.Minute)
+	var replicas int
+	for _, n := range s.Nodes {
+		replicas += live(n)
+	}
+	if replicas != placement.Replication {
+		t.Errorf("%d replicas are left", replicas)
+	}
+}
+
 // The history may be kept for long. Deleted data does not stay for a share of that on top.
 func TestDeletedDataGoesSoonAfterItsHistory(t *testing.T) {
 	t.Parallel()
@@ -128,7 +147,7 @@ func TestRequestRecordsSplitARange(t *testing.T) {
 	do(t, s, "run 10s", "crash A kill", "start A", "run 10s")
 	for _, n := range s.Nodes {
 		stored := must(sim.Stored(n.Store().Engine(), keys.Span{}))
-		if limit := placement.MaxStored(&config.Settings); stored < 2*limit || largest(n) > limit || int64(live(n))*limit < stored {
+		if limit := 2 * config.Settings.RangeMaxBytes; stored < 2*limit || largest(n) > limit || int64(live(n))*limit < stored {
 			t.Errorf("%s has %d bytes in %d ranges, of up to %d", n.Name, stored, live(n), largest(n))
 		}
 	}
