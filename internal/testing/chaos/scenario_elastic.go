@@ -128,10 +128,16 @@ func (e *elastic) disturb() error {
 }
 
 // serves requires that every range is confirmed by its leader, and that each member is
-// ready again, and takes writes and current reads in every lane.
+// ready again, counts all keys as they are now, and takes writes and current reads in every lane.
 func (e *elastic) serves() error {
 	err := inParallel(len(e.nodes), len(e.nodes), func(i int) error {
-		return await(e.ctx, recoveryLimit, e.nodes[i].WaitReady)
+		n := e.nodes[i]
+		return await(e.ctx, recoveryLimit, func(ctx context.Context) error {
+			if err := n.WaitReady(ctx); err != nil {
+				return err
+			}
+			return e.etcd[n.Index].count(ctx, "")
+		})
 	})
 	err = errors.Join(err, await(e.ctx, recoveryLimit, func(ctx context.Context) error {
 		_, _, err := e.goClients[0].Count(ctx, []byte(e.prefix), []byte(e.prefix+"~"), client.Snapshot())
