@@ -36,3 +36,11 @@ survived tests that still passed. A second run, a few commits later, had one mor
 | `operator leaving-takes-no-learner` | An election came to end within the script's 5 ms, and the new leader removed the learner before it was looked for. | A script that holds the election back. |
 
 The old scripts were left as they were. None of the survivors was a bug in Seam, and `make test` showed none of them: run all the mutants after any large change.
+
+**Open, since Seam has had its own Raft.** Only the mutants of `raftgroup` have been run again, and three survived.
+
+- `R18 align` is no longer seen by the crashes during an install. It now names a script that rebuilds a range, which needs the same step.
+- `R19 withheld` had become too mild: it passed off a word as the last recorded incarnation's, which stops counting once another is logged. It now counts a plain majority, as it used to, and is caught.
+- `members take-over` survives its test. Whether the test is blind or the guard is now a spare is not known.
+
+A full run leaves every mutant's packages in Go's build cache: 55 mutants left 2 GB. Give it a `GOCACHE` of its own.
