@@ -1,6 +1,6 @@
 # Archival at its real size
 
-Live data decides whether a range may merge, but everything that its snapshot would carry caps the result and drives splits. Deleted data stays where it is
+Live data decides whether a range may merge, but everything that its snapshot would carry caps the result and drives splits. Deleted data, beyond a few megabytes, stays where it is
 until its history expires, and a range that holds nothing else is then cleared in one step. The receiver of snapshots decides which come, in what order, and in how large chunks.
 
 ## The problem
@@ -25,12 +25,19 @@ After a split both halves claim the whole until they are counted. The alternativ
 | --- | --- |
 | `range.max-bytes` | Ranges are half full or more, so two emptied ones could seldom merge before their history expired. Reads of just-archived spans would hardly ever meet a subsuming snapshot, and a path that is seldom taken is seldom right. |
 | the budget for snapshots | One snapshot would shut out all others, and a move would be a gigabyte. |
-| **twice `range.max-bytes`, and at most half the budget** | Emptied ranges merge in twos and threes at once, and the rest of the way later. |
+| twice `range.max-bytes`, and at most half the budget | Built first. With the defaults, emptied ranges merge in twos and threes at once, and the rest of the way later. But with `range.max-bytes=1MiB`, 2,000 emptied ranges of 9 KiB stopped at about 14 for as long as their history was kept. |
+| **the same, but 64 MiB if twice `range.max-bytes` is less** | The defaults behave as before, and those 2,000 ranges become one in 12 to 19 s. A snapshot of that size is cheap however small ranges are meant to be, and the budget still bounds it. |
+
+Only history gets that floor, since only it goes away within minutes. Live data and the records of request IDs together are still held to twice `range.max-bytes`.
 
 ## Not moving what is about to go
 
-A range is *dying* if the last values of its deleted keys outweigh its live data. It is not moved for a merge or for balance. Counting all garbage instead would have pinned every range
+A range is *dying* if the last values of its deleted keys outweigh its live data. It is not moved for balance, and for a merge only within an allowance. Counting all garbage instead would have pinned every range
 whose keys are overwritten often, and those are the ones that balance must move.
+
+At first no dying range moved at all. Then the scenario `scattered`, whose 400 ranges on nine nodes hold 3.6 MB in all, waited for its history to expire: 130 s, where it had taken 18.
+Calling ranges of up to a few megabytes too small to be dying would have cured that, but a cluster of small ranges would then move all that it deletes. So the bound is on the total.
+Each store agrees to move a 128th of the budget for snapshots, 8 MiB by default, in each `history.keep`. `scattered` now takes 27 s, and 21 s with a node down, on four cores shared with other clusters.
 
 Sweeping 50 million keys one by one, at the pace of background work, would not end in two minutes. But the sweep that counts a range after a span delete can see that all of it
 will be garbage, and by when. Any later write withdraws that finding, so it is proof and not an estimate. At that horizon the range is cleared with one range deletion.
@@ -86,6 +93,23 @@ and one disk of a busy machine, so the latencies say little. One run each. No re
 
 The paused node was sent half of the deleted data again, because it must answer reads of that history, and had missed the merges. On nine nodes the traffic's own ranges moved for balance as the others
 went; the script does not tell those bytes from deleted ones. The peaks there are brief, and far above what was staged. They are probably compactions, whose old tables go only when they end.
+
+### On separate machines
+
+The same script ran once at 79ead17, with the default settings, on three servers of 8 cores and a driver of its own. The traffic was 5,000 requests a second, and the third server was paused
+for 100 s from the delete. No request failed, no answer was wrong, and `seam check` was clean.
+
+| | measured |
+| --- | --- |
+| ranges | 326 with 10.07 GB of live data, then 5 |
+| each disk before; its peak; at the end | 10.5 GB; 11.4, 10.8 and 11.4 GB; 0.18 GB |
+| the space is back | at 128 to 129 s |
+| the paused server | staged 442 MB at most, and subsumed 316 replicas |
+| bytes moved | 3,636 MB |
+| merges | 322, the last at 126 s |
+| writes | p50 4.6 ms; p99 9.2 ms, and 10.6 ms in the first minute; the longest 848 ms |
+| current reads | p99 8.9 ms |
+| follower reads | p99 4.9 ms over the run, but 33.8 ms over the first two minutes |
 
 ## What is left
 

@@ -160,8 +160,8 @@ whose load was between 50 and 135, so no time here is worth much. **No run gave 
 | `dated-ids`, with 2,855 repeats of forgotten IDs | | 7,639 | 30 | 74 | 12 | every check held |
 | `clocks-storm` | | 44,885 | 469 | 368 | 191 | every check held |
 
-Five runs failed because [the test was wrong](changed-fault-tests.md#when-the-outside-check-met-clusters-that-change-size), and passed with the same seed
-once it was corrected: the storm of three nodes, `elastic`, `disk-full-start`, `fold` and `fold-one-down`. The last two then merged their 2,000 ranges in 12 and 13 s.
+Five runs failed because [the test seemed wrong](changed-fault-tests.md#when-the-outside-check-met-clusters-that-change-size), and passed with the same seed
+once it was changed: the storm of three nodes, `elastic`, `disk-full-start`, `fold` and `fold-one-down`. A second reader undid the changes to `elastic` and the last two. In those two it was the system that was wrong, and it [was fixed](archival.md#one-size-that-is-never-too-small).
 
 Two drills failed on starved cores, and were not run again. In `disk-one-full` the median write took 0.6 s, and 48 requests timed out. In `zone`, whose
 12 nodes shared the cores with three to five other clusters, it took 12 s, 228,313 requests failed, and ranges were called unavailable. Both need a run on a quiet machine.
@@ -169,4 +169,4 @@ So do the limits on time: in `failover` one freeze took 5.2 s, and in `merge-pau
 
 `wide`, with 27 nodes on those cores, failed as well: it was not whole within a minute, and was stopped before its history was judged. Starvation is the likely cause, but was not shown.
 `load` was stopped unfinished, and the overload drills were not run. Every other scenario and drill passed, as did a storm with the fault `damage`. The drills `twitchy`, `spread`,
-`clocks`, `clocks-all`, `one-way`, `grow`, `sleepers` and both `scattered` ran at 500 requests a second. In `scattered` the emptied ranges now take 130 s to merge, as they wait for their history to expire.
+`clocks`, `clocks-all`, `one-way`, `grow`, `sleepers` and both `scattered` ran at 500 requests a second. In `scattered` the emptied ranges took 130 s to merge, as they waited for their history to expire. That [was fixed](archival.md#not-moving-what-is-about-to-go) too.

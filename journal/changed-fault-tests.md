@@ -365,44 +365,6 @@ These were read too.
 
 | change | verdict |
 | --- | --- |
-| `timestamps_across_splits_and_merges` | It pushed `last` an hour ahead with a read, which was [a bug](clocks.md) and is now refused. It pushes 490 ms, and catches the same mutants. |
-| `bug_recent_read_ahead_of_the_clock` | The same. A second part gets the hour from three wrong clocks, and adds a restart. |
-| `bug_fast_clock` | The history now outlives the leap, so the script waits until the horizon is in the future before it puts the clocks right. |
-| `TestFastClockThatCannotBeOutvotedKnowsIt` | The fast clock now gives way. `TestEarlierOfTwoNewClocksIsTaken` demands that. |
-| the random storms | One seed in four gains a wrong clock, expiring request IDs and three checks. In those, only that clock jumps, and a key with six writes in doubt gets no more. |
-## When removals began to ask the ranges
-
-| test | change |
-| --- | --- |
-| the storms, simulated and real | Only additions: the faults `removal` and `impatient operator`, the fault `impatient`, and the comparison of status with a client. Every seed now runs differently. |
-| `TestDeadNodeIsReplacedAndALiveOneRemoved` | It waited for one directory to count no replicas, and now waits for the node to be retired. |
-| `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | Their cases moved, with the code, to `health.TestJudge` and `inquiry.TestDecisions`. A node that is leaving and down now stays listed until it is retired. |
-| `TestCopysetsAreFewAndGiveEachStoreItsShare` | Its machines have names of their own in each zone, since one name in two zones now means one machine. |
-## When a wiped store stopped counting as gone
-
-| change | why |
-| --- | --- |
-| In a storm, the operator runs `seam node remove --force` on wiped stores when a reboot follows. | That a new store has the address is no longer proof, so a rebooted voter rightly waits for the operator. No limit or demand changed, but `wipe` and `forgetful` now first ask `seam status` for the store's ID. |
-| `TestWipedNodeAndItsOldDisk` and `TestOnlyANewStoreDisplacesAnother` expect dead where they expected gone. | They asserted the bug. |
-| `TestRacingFoundersMakeOneCluster` runs its ten rounds in parallel. | Each founding now takes a second. |
-| The default storm has six more faults. | They are the operator's mistakes, and change the order that a seed deals. |
-| During the new fault `new-cluster-at-old-address`, the etcd client of that one address sends nothing. | Seed 7 failed because that client read from the new, empty cluster, which answered rightly. etcd's client cannot tell clusters apart. The Go clients, which can, still call there. |
-| The simulator's new seeds with mistakes start with three nodes or more. | One that started with a single node restored a sole voter while the nodes that knew better were down, which [cannot be decided](../docs/irreversible-steps.md#what-cannot-be-decided). |
-
-## When the simulator gained a bad disk
-
-| test | change |
-| --- | --- |
-| the seeds with a bad disk | They are new, and were changed three times after they had failed. They need three nodes, since one disk of two is a majority. They have no lasting fault, since damage found during one takes the majority that it demands. And whoever hears of the bad node's new store hears that its last is gone, as a real node publishes both. |
-| the simulated network | A batch that a node relays to its own earlier store is dropped. It used to go round for ever, which no real connection allows. |
-| the scripts' `corrupt` | It changes a value's first byte, where it appended one. The longer value broke the check of a snapshot's size. |
-
-## When the outside check met clusters that change size
-
-| test | change |
-| --- | --- |
-| the wait for a whole cluster, before a disk is lost or a lasting fault begins, and at the end of every run | It now also needs `seam check` to be complete. With seed 930273008, a storm of three nodes walled one in 2 s after `clone` had killed a voter. Status had not yet noticed the death, as it is allowed not to, and the check was `ok` without that voter. So the storm demanded progress of ranges with one voter of three. No limit, seed or workload changed. |
-| scenario `elastic`, which is new | Its first form required a current count of all keys through every member at once, within 30 s of each change. With five members that failed, on a starved machine, while single keys were served. The documents allow such a scan to be refused, and [it is slow there](black-box-check.md#wide-scans-in-a-storm). It now requires a snapshot count, which every leader must confirm, and writes and current reads in every lane through every member. The end of every run still requires the current count through each node. |
 | `TestMissedHeartbeatsStartTheClock`, `TestWipedNodeAndItsOldDisk`, `TestOnlyANewStoreDisplacesAnother`, `TestFastClockThatCannotBeOutvotedKnowsIt` | They asserted bugs, and now assert the new outcomes. The last became `TestEarlierOfTwoNewClocksIsTaken`, and the end of `TestNothingAgesByAJump` became `TestClockKeepsUpWithWhatIsCommitted`. |
 | `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | They moved to `health.TestJudge`, `inquiry.TestDecisions` and `server.TestMarks`, which have more cases. A node that is leaving and down now stays listed until it is retired. |
 | `TestAnswerEndsWhatTheAskerSentBefore`, and 13 mutants of R19 | Gone with the old rule's questions. The new rule has more than 20 mutants. |
@@ -410,7 +372,6 @@ These were read too.
 | `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
 | `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestCopysetsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
-| `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestTeamsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
 
 ## When a survey was found to depend on the order of news
 
@@ -451,11 +412,28 @@ those include a majority of every range, which is all that a survey needs.
 | drill `disk-full-start` | It now makes a second link to each of the store's files before it fills the disk. It had failed twice with "the store opened": the log is now opened first, and deleted 9 MiB of old segments in a trial by hand, so the disk was no longer full. That is better than waiting, but the drill is about a node that has no room. No limit, seed or workload changed. |
 | scenarios `fold` and `fold-one-down`, at full size | `range.max-bytes` is 16 MiB, where it was 1 MiB. They keep 18 MB of history for 30 minutes, and require it to end in one range within 10. A range may now store only [twice `range.max-bytes`](archival.md), so with one node down the merging stopped at about 14 ranges, rightly. The number of ranges, the data, the time limit and the demands are unchanged. |
 
+A second reader, who wrote none of the four, judged them.
+
+| change | verdict |
+| --- | --- |
+| the wait for a whole cluster | Right (read). As a demand it is stricter. Before a fault it only makes true what the fault assumes, since a range with one voter of three is promised no progress. |
+| `disk-full-start` | Right, and as strict (read). A node that frees 9 MiB is not on a full disk, and every demand is unchanged. No scenario covers a node that opens with just that much room. |
+| `elastic` | **Weaker, and undone.** A snapshot count takes no fences, so nothing required a current scan of many ranges while the members changed. The sentence that allows such a scan to be refused was written together with the change. Every member must again give the current count, all at once and within 30 s, and the new demands stay too. It passed its one run at full size with seed 154297902, on four cores shared with two other clusters; with seven members the step took nearly all of the 30 s. |
+| `fold`, `fold-one-down` | **The system was wrong, and the change is undone.** Both had passed with 1 MiB before history counted toward a range's size. The cap now [has a floor](archival.md#one-size-that-is-never-too-small), and both pass with 1 MiB. |
+
+The floor changes what three tests of the cap accept. The simulator's check of merges and `TestArchivalWhileAFollowerIsAway` read the cap from the code, so in the latter it is now half the budget, 32 KiB, where it was 16.
+`TestHistoryCapsAMerge` gets its old limit from the budget, and has four more cases. `TestRequestRecordsSplitARange` keeps its old limit. These changes have had no second reader.
+
+One run each of `fold-one-down` and `scattered-one-down` failed with the floor, while other work had filled the machine's disk: the nodes logged that, and refused writes. Both passed with the same seed once it had room.
+
 ## When drills became scenarios
 
 There were 15 scenarios and 33 drills. They shared a runner, but had a list, a command and a test each, and told the restart and forgetful
 stories twice. There is now one list of 50 scenarios: those 48, and two cases that each load had lacked. `seam-chaos drill` is gone.
 No seed, rate, limit or setting changed, and `.ci/run` plays what it did, and one small case more.
+
+A second reader compared every line that the change removed with every line that it added, and found it as strict (read). No limit, rate or setting differs, each story keeps its
+steps and its ending, and `go test` plays the same ones at the same sizes.
 
 ### The stories that were joined
 
