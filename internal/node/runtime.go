@@ -29,11 +29,11 @@ func TuneRuntime(s settings.Settings) {
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
 		runtime.GOMAXPROCS(cores + spareProcessors)
 	}
-	// With cgo the engine's cache and memtables, nearly half, are outside Go's heap.
-	// So are the program itself, and what malloc keeps.
-	limit := s.NodeMemory
+	// The cache of newest versions, about a quarter, is outside Go's heap. With cgo so are Pebble's
+	// cache and memtables, which makes nearly half, and what malloc keeps.
+	limit := s.NodeMemory * 3 / 4
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		limit = max(limit/2-programBytes, limit/4)
+		limit = max(s.NodeMemory/2-programBytes, s.NodeMemory/4)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
