@@ -25,6 +25,7 @@ import (
 
 const (
 	reclaimEvery = 2 * time.Second
+	disownEvery  = 250 * time.Millisecond
 	// maxWaitingFor bounds the stores that a node gossips about waiting for.
 	maxWaitingFor = 16
 )
@@ -100,6 +101,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.every(reclaimEvery, in.reclaim)
 	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
+	in.every(disownEvery, in.disownLate)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil
 }

@@ -92,10 +92,12 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	if !n.holdsOldCopy(saved) {
+	if n.holdsCurrent(saved) {
 		if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
 			return err
 		}
+	} else if !membership.Fences(cause) {
+		n.undeclared.Store(saved)
 	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
@@ -111,12 +113,19 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	return nil
 }
 
-// holdsOldCopy asks the peers about a store that would not open. One that has run here was
+// holdsCurrent asks the peers about a store that would not open. One that has run here was
 // checked as it started.
-func (n *Node) holdsOldCopy(saved *membership.Saved) bool {
-	return n.instance.Load() == nil && saved.Identity() != nil && saved.Store() != 0 && membership.Succeeded(membership.Config{
+func (n *Node) holdsCurrent(saved *membership.Saved) bool {
+	return n.instance.Load() != nil || saved.Identity() == nil || saved.Store() == 0 || membership.Current(membership.Config{
 		Saved: saved, Endpoint: n.port.Attach(saved.Store(), n.addr), Self: membership.Self{Seeds: n.cfg.Join}, Logger: n.cfg.Logger,
 	})
+}
+
+// disownLate follows up a store that was set aside while no peer answered.
+func (in *instance) disownLate() {
+	if old := in.n.undeclared.Load(); old != nil && in.members().DisownLate(old) {
+		in.n.undeclared.Store(nil)
+	}
 }
 
 // supervise replaces each instance that fails, until the node closes or gives up.
@@ -176,6 +185,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	}
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
+	}
+	if errors.Is(cause, membership.ErrCopy) {
+		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
 		var err error

@@ -1,6 +1,10 @@
 package membership
 
-import "github.com/seamkv/seam/internal/net/transport"
+import (
+	"fmt"
+
+	"github.com/seamkv/seam/internal/net/transport"
+)
 
 // gate has the Protocol decide on the endpoint's connections.
 type gate struct{ m *Membership }
@@ -26,8 +30,13 @@ func (g gate) Credentials() []byte {
 func (g gate) Admit(h *transport.Hello) error {
 	m, peer := g.m, peerOf(h)
 	m.mu.Lock()
+	if m.protocol.contests(peer) {
+		m.mu.Unlock()
+		return fmt.Errorf("store %d still answers at another address than %s", peer.Store, peer.Addr)
+	}
 	before := m.roster.position
 	err := m.protocol.Admit(peer)
+	m.connected = m.connected || err == nil
 	news := m.followUp(before)
 	m.mu.Unlock()
 	if news {

@@ -108,7 +108,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	if err := errors.Join(c.Send(g), c.Receive(w, maxGreeting)); err != nil {
 		return Peer{}, nil, err
 	}
-	m.hearOfSelf(peer, w.Yours)
+	m.hearOfSelf(peer, w.Yours, addr)
 	return peer, w, nil
 }
 
@@ -127,7 +127,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		return
 	}
 	m.checkOldCopy(peer)
-	m.hearOfSelf(peer, g.Yours)
+	m.hearOfSelf(peer, g.Yours, "")
 	m.mu.Lock()
 	accepted := m.protocol.Visit(peer, g, time.Now())
 	m.mu.Unlock()
@@ -157,9 +157,15 @@ func (m *Membership) welcome(c *transport.Conn) {
 }
 
 // hearOfSelf takes in what a peer knows of this store.
-func (m *Membership) hearOfSelf(p Peer, own *Record) {
+func (m *Membership) hearOfSelf(p Peer, own *Record, dialed string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.protocol.kin(p) && m.protocol.doubts(p, own, dialed) {
+		m.doubted.Do(func() {
+			m.cfg.Logger.Warn("a copy of this store is running among nodes that may be copies too; they will not mix with this one, so stop one side", "node", p.Addr)
+		})
+		return
+	}
 	before := m.roster.position
 	m.protocol.HearOfSelf(p, own)
 	m.followUp(before)
@@ -266,7 +272,7 @@ func (m *Membership) seekMissing() {
 // returns that node's cluster, or "" if there was no other node or it has none.
 func (m *Membership) meet(ctx context.Context, addr string) string {
 	peer, w, err := m.greet(ctx, addr, new(Greeting))
-	if err != nil {
+	if err != nil || m.checkOriginalAgain(w.Yours) != nil {
 		return ""
 	}
 	m.mu.Lock()
@@ -277,7 +283,9 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	at := place{peer.Store, peer.Addr}
 	// One that has only now joined, by this greeting, had no credentials to show.
 	welcome := cluster == ours && (peer.Cluster == "" || m.protocol.kin(peer)) && m.protocol.Fenced() == nil
-	stranger := !m.roster.alive[at] && !m.protocol.record(peer.Store).gone()
+	known := m.protocol.record(peer.Store)
+	rival := m.protocol.contests(peer) || known.Tenure.ends(peer.Credentials.GetTenure())
+	stranger := !m.roster.alive[at] && !known.gone() && !rival
 	m.mu.Unlock()
 	if peer.Store == m.self.store {
 		return ""

@@ -67,7 +67,7 @@ type Membership struct {
 	fenced   chan error
 	fence    sync.Once
 	// These are warnings that would otherwise be logged at every greeting.
-	declined, estranged sync.Once
+	declined, estranged, doubted sync.Once
 	// review asks for the open connections to be checked again.
 	review  chan struct{}
 	poke    chan struct{} // asks for a refresh ahead of the tick
@@ -86,6 +86,8 @@ type Membership struct {
 	spread   chan struct{}     // closed when records should go out
 	seeds    map[string]uint64 // the store found at each, or 0
 	cursors  map[uint64]*Cursor
+	// connected is set once a peer has been admitted.
+	connected bool
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -173,7 +175,7 @@ func (m *Membership) View() *View { return m.view.Load() }
 func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
 
 // Fenced delivers the reason if this store turns out to be gone, ousted or an old copy. Its
-// ranges may have gone on without it, so it must never take part again.
+// ranges may have gone on without it, so it must never take part again. It also delivers ErrCopy.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.

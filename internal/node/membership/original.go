@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,11 +11,22 @@ import (
 	"github.com/seamkv/seam/internal/net/transport"
 )
 
+// The tenure leaves one of two processes, and that is the later, which may have the older data.
+// So a copy is kept from using it against an original that is well:
+//
+//   - Until it has been connected to a peer, it looks for its original, and stops if that answers.
+//   - A peer that hears the original does not admit the copy.
+//   - Copies admit each other, so the original does not take a copy's word that it was ousted.
+//
+// Each of these only withholds a step. None is needed for the tenure's own guarantee.
+
+// ErrCopy is why a node will not run a folder whose store is running elsewhere.
+var ErrCopy = errors.New("it is a copy")
+
 // locators is how many known peers are asked where a store is, besides the seeds.
 const locators = 8
 
-// checkOriginal fails if the folder's store is running elsewhere. Taking the tenure would
-// oust a process that is well, in favor of an older copy.
+// checkOriginal fails if the folder's store is running elsewhere.
 //
 // The original may have moved since the copy was made, so the peers are asked where it is.
 // That is not needed within one incarnation, as no copy shares that with a running original.
@@ -22,57 +34,98 @@ func (m *Membership) checkOriginal() error {
 	own := m.cfg.Saved.record(m.self.store)
 	addrs := []string{own.GetFacts().GetAddr()}
 	if own.GetTenure().GetIncarnation() != m.cfg.Self.Incarnation {
-		addrs = append(addrs, m.askOfStore(func(r *Record) bool { return r.GetFacts() != nil }).GetFacts().GetAddr())
+		found, _ := m.askOfStore(func(r *Record) bool { return r.GetFacts() != nil })
+		addrs = append(addrs, found.GetFacts().GetAddr())
 	} else if addrs[0] == m.self.addr {
 		return nil
 	}
 	for _, addr := range slices.Compact(addrs) {
-		if addr != "" && m.runsAt(addr) {
-			return fmt.Errorf("it is a copy of the folder of store %d, which is running at %s: start a new node with an empty folder", m.self.store, addr)
+		if err := m.checkAbsent(addr); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Succeeded reports whether a peer knows the folder's store to have run from another folder
-// since. Damage to this one then says nothing about the store, whatever its address. The
-// endpoint must be that store's, and is closed.
-func Succeeded(cfg Config) bool {
-	m := newMembership(cfg)
-	defer m.Close()
-	last := cfg.Saved.record(m.self.store).GetTenure()
-	return last != nil && m.askOfStore(func(r *Record) bool { return r.GetTenure() != nil && r.Tenure.supersedes(last) }) != nil
+// checkOriginalAgain takes a peer's record of the store, which may be the first that the process
+// has seen. A copy that went on waiting would take over the next time that its original restarted.
+func (m *Membership) checkOriginalAgain(own *Record) error {
+	m.mu.Lock()
+	settled := m.connected || m.protocol.Fenced() != nil
+	m.mu.Unlock()
+	if settled || own.GetTenure().GetBoot() == m.cfg.Self.Boot {
+		return nil
+	}
+	err := m.checkAbsent(own.GetFacts().GetAddr())
+	if err != nil {
+		m.fence.Do(func() { m.fenced <- err })
+	}
+	return err
 }
 
-// runsAt is false for an address that leads here, where nothing answers greetings yet.
-func (m *Membership) runsAt(addr string) bool {
+// checkAbsent fails if another process answers for the store at addr.
+func (m *Membership) checkAbsent(addr string) error {
+	if addr == "" {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
 	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, m.self.store, addr)
-	if err == nil {
-		c.Close()
+	if err != nil {
+		return nil
 	}
-	return err == nil
+	c.Close()
+	if peerOf(c.Peer).Credentials.GetTenure().GetBoot() == m.cfg.Self.Boot {
+		return nil
+	}
+	return fmt.Errorf("%w of the folder of store %d, which is running at %s: start a new node with an empty folder", ErrCopy, m.self.store, addr)
 }
 
-// askOfStore returns the first peer's record of the store that is wanted, or nil.
-func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record) {
+// contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
+// One that has only moved gets in once the failure detector has noticed.
+func (s *Protocol) contests(p Peer) bool {
+	known := s.record(p.Store)
+	addr := known.Facts.GetAddr()
+	return !s.knows(p) && p.Addr != addr && s.roster.alive[place{p.Store, addr}]
+}
+
+// knows reports whether a peer is in the incarnation that the roster has for its store.
+func (s *Protocol) knows(p Peer) bool {
+	known := s.record(p.Store).Tenure
+	return known != nil && known.Incarnation == p.Credentials.GetTenure().GetIncarnation()
+}
+
+// doubts reports whether a peer says that the process was ousted, and may be a copy itself.
+// It is none if it has answered at the address of the store that it claims to be. dialed is
+// empty if the peer was the one to call.
+func (s *Protocol) doubts(p Peer, own *Record, dialed string) bool {
+	inPlace := dialed != "" && dialed == s.record(p.Store).Facts.GetAddr()
+	return own.GetTenure().ends(s.tenure) && !own.gone() && !s.knows(p) && !inPlace
+}
+
+// askOfStore returns the first peer's record of the store that is wanted, or nil, and
+// whether any peer knew the store.
+func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record, answered bool) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
 	peers := m.cfg.Saved.Peers()
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	var (
-		wg    sync.WaitGroup
-		first sync.Once
+		wg sync.WaitGroup
+		mu sync.Mutex
 	)
 	for _, addr := range slices.Concat(m.cfg.Self.Seeds, peers[:min(len(peers), locators)]) {
 		wg.Go(func() {
-			if _, w, _ := m.greet(ctx, addr, &Greeting{Locate: true}); wanted(w.GetYours()) {
-				first.Do(func() { found = w.Yours })
+			peer, w, _ := m.greet(ctx, addr, &Greeting{Locate: true})
+			mu.Lock()
+			defer mu.Unlock()
+			answered = answered || w.GetYours().GetTenure() != nil && m.cfg.Saved.record(peer.Store) != nil
+			if found == nil && wanted(w.GetYours()) {
+				found = w.Yours
 				cancel()
 			}
 		})
 	}
 	wg.Wait()
-	return found
+	return found, answered
 }

@@ -1,0 +1,162 @@
+package node_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/transport/proxytest"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// backedUp is a cluster that has moved since its folders were copied, and whose key k has gone
+// from "old" to "new". So a copy can reach it only through the doors, which are shut at first.
+type backedUp struct {
+	*testcluster.Cluster
+	t                 *testing.T
+	stores            []uint64
+	backups, oldAddrs []string
+	doors             []*proxytest.Proxy
+}
+
+func startBackedUp(t *testing.T) *backedUp {
+	var moving bool
+	b := &backedUp{t: t}
+	b.Cluster = testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) {
+		if moving {
+			cfg.Listen = "127.0.0.1:0"
+			cfg.Join = slices.DeleteFunc(cfg.Join, func(addr string) bool { return slices.Contains(b.oldAddrs, addr) })
+		}
+	}})
+	put := func(value string) {
+		_, err := connect(t, b.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+	}
+	put("old")
+	b.oldAddrs = b.Endpoints()
+	for i := range 3 {
+		b.stores, b.backups = append(b.stores, b.Node(i).StoreID()), append(b.backups, t.TempDir())
+		b.Stop(i)
+		must(t, os.CopyFS(b.backups[i], os.DirFS(b.Dir(i))))
+	}
+	moving = true
+	for i := range 3 {
+		b.Restart(i)
+		b.doors = append(b.doors, proxytest.Start(t, b.Node(i).Addr()))
+		b.doors[i].Cut()
+	}
+	moving = false
+	b.WaitHealthy()
+	put("new")
+	return b
+}
+
+func (b *backedUp) startCopy(i int, listen string) *node.Node {
+	cfg := node.Config{Dir: b.backups[i], Listen: listen, Insecure: true, Logger: slog.New(slog.DiscardHandler)}
+	for _, door := range b.doors {
+		cfg.Join = append(cfg.Join, door.Addr())
+	}
+	n, err := node.Start(cfg)
+	must(b.t, err)
+	b.t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func (b *backedUp) openDoors() {
+	for _, door := range b.doors {
+		door.Heal()
+	}
+}
+
+// expectOriginals watches for long enough that a few greetings pass.
+func (b *backedUp) expectOriginals() {
+	b.t.Helper()
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		for i, store := range b.stores {
+			if _, err := os.Stat(filepath.Join(b.Dir(i), "store.aside")); !errors.Is(err, os.ErrNotExist) || b.Node(i).StoreID() != store {
+				b.t.Fatalf("original %d was set aside", i)
+			}
+		}
+	}
+	if got, err := connect(b.t, b.Endpoints(), nil).Get(b.t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+		b.t.Fatalf("got %q, %v", got.Value, err)
+	}
+}
+
+func TestCopyThatFindsItsOriginalLateGivesUp(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.startCopy(0, "127.0.0.1:0")
+	b.openDoors()
+	b.expectOriginals()
+	select {
+	case err := <-copied.Failed():
+		if !strings.Contains(err.Error(), "is a copy") {
+			t.Errorf("got %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("the copy waits for its original to stop")
+	}
+}
+
+func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	for i, addr := range b.oldAddrs {
+		b.startCopy(i, addr)
+	}
+	_, err := connect(t, b.oldAddrs, nil).Put(t.Context(), []byte("k"), []byte("copy"))
+	must(t, err)
+	b.openDoors()
+	b.expectOriginals()
+
+	// Nor does a node that has rebooted, and so is new to both, bring them together.
+	b.Kill(0)
+	rebooted := t.TempDir()
+	must(t, os.CopyFS(rebooted, os.DirFS(b.Dir(0))))
+	b.Wipe(0)
+	must(t, os.CopyFS(b.Dir(0), os.DirFS(rebooted)))
+	b.Restart(0)
+	b.expectOriginals()
+	if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
+		t.Errorf("the copies: got %q, %v", got.Value, err)
+	}
+}
+
+func TestDamagedCopyThatNobodyAnswersSparesTheOriginal(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	scribble(t, filepath.Join(b.backups[0], "store"))
+	copied := b.startCopy(0, b.oldAddrs[0])
+	b.openDoors()
+	b.WaitStatus("the copy to join as a new store", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == copied.StoreID() })
+	})
+	b.expectOriginals()
+}
+
+func TestStoreDamagedInAPowerCutIsGoneOnceAPeerAnswers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	check, old := write(t, c), c.Node(0).StoreID()
+	for i := range 3 {
+		c.Kill(i)
+	}
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	for i := range 3 {
+		c.Restart(i)
+	}
+	c.WaitStatus("the old store to be gone", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(slices.Concat(s.Nodes, s.Departed), func(n *seampb.NodeStatus) bool {
+			return n.Store == old && n.State == seampb.NodeStatus_GONE
+		})
+	})
+	check()
+}
