@@ -37,7 +37,9 @@ func (in *instance) reviewKept() {
 	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
 	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != storeenv.Ample
 	short := full || usage.AvailBytes < usage.TotalBytes/4
-	_ = n.folder().NoteRecoveries(n.directory.Span(keys.Span{}, 0)) // it is tried again
+	if in.store.Stats().Disputed > 0 {
+		_ = n.folder().Hold() // it is tried again
+	}
 	all, err := n.folder().Kept()
 	if err != nil {
 		return // the store will meet the same

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -115,15 +116,8 @@ func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
 	eventually(t, "the recovery", func() bool { return operator.Recover(t.Context(), lost, nil) == nil })
 	c.WaitHealthy()
 
-	// A store that ran after the recovery is an ordinary one again.
-	eventually(t, "the recovery to be noted", func() bool { return exists(0, "store/RECOVERIES") || !exists(0, "store.aside") })
-	if !exists(0, "store.aside") {
-		t.Fatal("the last copy of a write was deleted")
-	}
-	c.Stop(0)
-	scribble(t, filepath.Join(c.Dir(0), "store", "state")) // the note is spared, or this one would stay too
-	c.Restart(0)
-	eventually(t, "the later folder to be deleted", func() bool { return !exists(0, "store.aside.2") })
+	// Room is short, so the folders are due, and are looked at every three seconds.
+	time.Sleep(7 * time.Second)
 	if !exists(0, "store.aside") || !exists(1, "store.aside") {
 		t.Fatal("the last copy of a write was deleted")
 	}

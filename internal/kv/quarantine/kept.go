@@ -51,7 +51,7 @@ func (f Folder) Kept() (kept []Kept, err error) {
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if path := f.FS.PathJoin(dir, name); strings.HasSuffix(name, store.DivergedSuffix) {
-			kept = append(kept, Kept{Path: path, Span: f.sourceOf(path).Span()})
+			kept = append(kept, Kept{Path: path, Span: f.spanOf(path)})
 		}
 	}
 	for i := range kept {
@@ -74,39 +74,41 @@ func Due(all []Kept, i int, now time.Time, shortOfRoom bool) bool {
 
 // Delete removes what was kept, if the ranges have confirmed since then that all of its
 // span is on a full set of voters which agree and are live. Otherwise it says why not.
+//
+// A range that descends from a rebuilt one speaks for nothing. It has given writes up, and nothing
+// reliable says whether that was before or after the data was kept.
 func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64) bool) error {
 	if err := confirmed.Replicated(k.Span, 0); err != nil {
 		return err
 	}
 	ranges, _ := confirmed.Ranges(k.Span) // Replicated has found no gap
-	var recoveries uint64
 	for _, r := range ranges {
 		d := r.Route.Range
-		recoveries = max(recoveries, inquiry.Recoveries(d))
+		if inquiry.Rebuilt(d) {
+			return errHeld
+		}
 		if r.Disputed || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
-	if isCopy := strings.HasSuffix(k.Path, store.DivergedSuffix); isCopy && inquiry.Recoveries(f.sourceOf(k.Path)) < recoveries ||
-		!isCopy && (f.held(k.Path, ranges[0].Route.Range.Cluster) || f.recoveriesSeen(k.Path) < recoveries) {
+	if !strings.HasSuffix(k.Path, store.DivergedSuffix) && f.held(k.Path, ranges[0].Route.Range.Cluster) {
 		return errHeld
 	}
 	return f.FS.RemoveAll(k.Path)
 }
 
-// sourceOf describes the range that a copy was made of. That holds every key, and is older
-// than any other, if the copy's header cannot be read.
-func (f Folder) sourceOf(path string) *seampb.Descriptor {
+// spanOf returns the keys of a copy, which are all keys if its header cannot be read.
+func (f Folder) spanOf(path string) keys.Span {
 	file, err := f.FS.Open(path)
 	if err != nil {
-		return new(seampb.Descriptor)
+		return keys.Span{}
 	}
 	defer file.Close()
 	var header store.DivergedHeader
 	if json.NewDecoder(file).Decode(&header) != nil {
-		return new(seampb.Descriptor)
+		return keys.Span{}
 	}
-	return &seampb.Descriptor{Start: header.Start, End: header.End, Generation: header.Generation}
+	return keys.Span{Start: header.Start, End: header.End}
 }
 
 // measure passes over what it cannot read, as this is a bad disk.

@@ -153,7 +153,8 @@ func TestDisownedStoreIsTheOperatorsToDelete(t *testing.T) {
 }
 
 func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
-	for generation, left := range map[string]int{"7": 1, "4294967303": 0} {
+	// The second is from after a recovery, but a range that was lost again may have left no trace of that.
+	for _, generation := range []string{"7", "4294967303"} {
 		tiling := inquiry.NewTiling()
 		tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
 			Id: 1, Generation: 1<<32 + 9,
@@ -163,8 +164,21 @@ func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
 		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"generation":"`+generation+`"}`)
 		all, _ := f.Kept()
 		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
-		if all, _ = f.Kept(); len(all) != left {
+		if all, _ = f.Kept(); len(all) != 1 {
 			t.Errorf("from generation %s, %v are left: %v", generation, all, err)
+		}
+	}
+}
+
+func TestStoreThatWasInADisputeIsTheOperatorsToDelete(t *testing.T) {
+	for _, verdict := range []*Verdict{Folder{}.Diagnose(store.ErrCorrupt), Disowned(&store.UnboundError{Cluster: "ours"})} {
+		f := Folder{vfs.NewMem(), "data/store"}
+		create(t, f.FS, "data/store/table", "content")
+		if err := f.Hold(); err != nil {
+			t.Fatal(err)
+		}
+		if path, err := f.SetAside(verdict); err != nil || !f.held(path, "ours") {
+			t.Errorf("after %v, it is not held: %v", verdict.Cause(), err)
 		}
 	}
 }

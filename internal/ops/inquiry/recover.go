@@ -244,6 +244,5 @@ func (r *Recovery) successor(loss Loss, random *rand.Rand) *seampb.Descriptor {
 	return d
 }
 
-// Recoveries returns a number that is higher in a rebuilt range, and in all that descend
-// from it, than in any range from before. It is 0 in a cluster that has never had one.
-func Recoveries(desc *seampb.Descriptor) uint64 { return desc.GetGeneration() / leap }
+// Rebuilt reports whether a range was rebuilt, or descends from one that was.
+func Rebuilt(desc *seampb.Descriptor) bool { return desc.GetGeneration() >= leap }
