@@ -1369,7 +1369,9 @@ type RecoverRequest struct {
 	RangeIdLeap    uint64 `protobuf:"varint,4,opt,name=range_id_leap,json=rangeIdLeap,proto3" json:"range_id_leap,omitempty"`
 	HighestRangeId uint64 `protobuf:"varint,5,opt,name=highest_range_id,json=highestRangeId,proto3" json:"highest_range_id,omitempty"`
 	// The cluster's clock, which the node fills in.
-	Now           int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
+	Now int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
+	// Ranges whose replicas the recovery passes over. The store first saves a copy of each that it has.
+	Keep          []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1446,13 @@ func (x *RecoverRequest) GetNow() int64 {
 		return x.Now
 	}
 	return 0
+}
+
+func (x *RecoverRequest) GetKeep() []uint64 {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
 }
 
 type Rebuild struct {
@@ -1656,14 +1665,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
 	"\x05known\x18P \x03(\x04R\x05knownJ\x04\b\x01\x10\x02\"\x10\n" +
-	"\x0eRemoveResponse\"\xc8\x01\n" +
+	"\x0eRemoveResponse\"\xdc\x01\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\x04R\x04lost\x12,\n" +
 	"\brebuilds\x18\x03 \x03(\v2\x10.seam.v1.RebuildR\brebuilds\x12\"\n" +
 	"\rrange_id_leap\x18\x04 \x01(\x04R\vrangeIdLeap\x12(\n" +
 	"\x10highest_range_id\x18\x05 \x01(\x04R\x0ehighestRangeId\x12\x10\n" +
-	"\x03now\x18\x06 \x01(\x10R\x03now\"]\n" +
+	"\x03now\x18\x06 \x01(\x10R\x03now\x12\x12\n" +
+	"\x04keep\x18\a \x03(\x04R\x04keep\"]\n" +
 	"\aRebuild\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\"\x11\n" +

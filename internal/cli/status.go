@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,6 +27,8 @@ type statusJSON struct {
 	Full            uint32        `json:"full"`
 	BadlySpread     uint32        `json:"badly_spread"`
 	Findings        []findingJSON `json:"findings"`
+	// Missing are the stores that hold no replica and are not listed, but have not been declared gone.
+	Missing []string `json:"missing,omitempty"`
 }
 
 type findingJSON struct {
@@ -76,7 +79,13 @@ func describeNode(n *seampb.NodeStatus) nodeJSON {
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
-	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}}
+	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil}
+	for _, n := range r.Departed {
+		if n.State != seampb.NodeStatus_GONE {
+			status.Missing = append(status.Missing, fmt.Sprint(n.Store))
+		}
+	}
+	slices.Sort(status.Missing)
 	for _, f := range r.Findings {
 		status.Findings = append(status.Findings, findingJSON{admin.Effect(f), f.Reason, f.Count, f.Ranges})
 	}
@@ -130,7 +139,10 @@ func (c statusJSON) write(w io.Writer) error {
 	if len(c.Findings) > shown {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
 	}
-	waiting := false
+	waiting := len(c.Missing) > 0
+	for _, store := range c.Missing {
+		fmt.Fprintf(t, "Store %s was wiped or never arrived. It holds no replica, but a recovery would wait for it.\n", store)
+	}
 	for _, n := range c.Nodes {
 		if len(n.Kept) > 0 {
 			fmt.Fprintf(t, "%s keeps %s of data that was set aside, or copied from diverged replicas, in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))

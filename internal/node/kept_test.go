@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"slices"
@@ -120,5 +121,18 @@ func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
 	time.Sleep(7 * time.Second)
 	if !exists(0, "store.aside") || !exists(1, "store.aside") {
 		t.Fatal("the last copy of a write was deleted")
+	}
+}
+
+func TestReplicaThatARecoveryPassesOverIsCopied(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte("last"))
+	must(t, err)
+	_, err = c.Admin(0).Recover(t.Context(), &seampb.RecoverRequest{Store: c.Node(0).StoreID(), Keep: []uint64{1}})
+	must(t, err)
+	copied, err := os.ReadFile(filepath.Join(c.Dir(0), "store", "diverged", "range-1-replica-1.jsonl"))
+	if err != nil || !strings.Contains(string(copied), base64.StdEncoding.EncodeToString([]byte("last"))) {
+		t.Errorf("got %s, %v", copied, err)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -15,6 +16,13 @@ import (
 // data, in one crash-atomic write. Package inquiry says why that is enough. It takes what
 // LoadAll returned, none of it started, and returns the replicas that the store then has.
 func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *seampb.RecoverRequest) ([]*Replica, error) {
+	for _, r := range all {
+		if slices.Contains(req.Keep, r.rangeID) {
+			if err := r.keepPassedOver(); err != nil {
+				return nil, fmt.Errorf("keeping a copy of range %d: %w", r.rangeID, err)
+			}
+		}
+	}
 	survivors, err := findSurvivors(all, req)
 	if err != nil {
 		env.Logger.Warn("rebuilt nothing, as the plan is out of date", "why", err)
@@ -42,6 +50,23 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		return nil, err
 	}
 	return LoadAll(env, hostOf)
+}
+
+// keepPassedOver saves what a replica has applied, where an operator can find it.
+func (r *Replica) keepPassedOver() error {
+	if !r.state.HasData() {
+		return nil
+	}
+	data, err := r.env.Engine.Pin(r.desc().Span(), r.data.Tombstones)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	path, err := r.env.Keep(r.desc(), r.ID(), data, r.data.Closed)
+	if err == nil {
+		r.logger().Warn("kept a copy of a replica that a recovery passes over", "kept", path)
+	}
+	return err
 }
 
 // retireSurvivor destroys a survivor, and clears whatever of its data no new range takes over.

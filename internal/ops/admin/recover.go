@@ -103,9 +103,16 @@ func (c *Client) rebuild(ctx context.Context, status *seampb.StatusResponse, pla
 		}
 	}
 	requests, err := plan.Next(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if err == nil {
+		err = c.sendRecover(ctx, status, plan.Copies(), lost)
+	}
 	if err != nil {
 		return err
 	}
+	return c.sendRecover(ctx, status, requests, lost)
+}
+
+func (c *Client) sendRecover(ctx context.Context, status *seampb.StatusResponse, requests []*seampb.RecoverRequest, lost []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
 	var all errgroup.Group

@@ -184,6 +184,32 @@ func (r *Recovery) Same(other *Recovery) bool {
 	})
 }
 
+// Copies returns the requests that must all succeed before any from Next is sent. A replica that
+// is passed over will be cleared, and may hold writes that the chosen one lacks: it may be newer
+// but diverged, or of another range whose log cannot be compared.
+func (r *Recovery) Copies() (requests []*seampb.RecoverRequest) {
+	lost := keys.NewMap[*Loss]()
+	for i, loss := range r.Losses {
+		lost = lost.Assign(loss.Span, &r.Losses[i])
+	}
+	for _, n := range r.canvass.Nodes {
+		req := &seampb.RecoverRequest{Store: n.Store}
+		for _, info := range r.canvass.Answers[n.Store].GetReplicas() {
+			d := info.Route.GetRange()
+			for p := range lost.Overlapping(d.Span()) {
+				if len(d.GetMembers()) > 0 && p.Value != nil && p.Value.Survivor != info {
+					req.Keep = append(req.Keep, d.Id)
+					break
+				}
+			}
+		}
+		if len(req.Keep) > 0 {
+			requests = append(requests, req)
+		}
+	}
+	return requests
+}
+
 // Next returns requests that may all be carried out at once. Plan again after them.
 //
 // A replica is collected as soon as a newer range holds its first key. So a survivor whose

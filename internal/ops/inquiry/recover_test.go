@@ -34,3 +34,14 @@ func TestRecoveryWaitsForStoresThatItsEndpointHasNotHeardOf(t *testing.T) {
 		t.Errorf("a range with a majority is rebuilt: %v", plan.Losses)
 	}
 }
+
+func TestSurvivorsThatArePassedOverAreCopied(t *testing.T) {
+	diverged := func(r *seampb.InspectResponse) { r.Replicas[0].Diverged = true }
+	plan, err := PlanRecovery([]uint64{'A', 'B'}, canvass("CDEF").hold('C', "- 9 ABC").hold('D', "- 3 ABD").but('C', diverged))
+	if err != nil || plan.Losses[0].Store != 'D' {
+		t.Fatalf("%v, %v", plan, err)
+	}
+	if copies := plan.Copies(); len(copies) != 1 || copies[0].Store != 'C' || len(copies[0].Keep) != 1 {
+		t.Errorf("got %v", copies)
+	}
+}
