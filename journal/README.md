@@ -17,6 +17,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [workers-and-exclusive-steps](workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
 | [returning-disks](returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
 | [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
+| [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |

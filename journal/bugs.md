@@ -552,7 +552,7 @@ A power cut could keep the marker and lose the manifest, and the sound store was
 ## A recovery had the damaged stores deleted (`TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites`)
 
 Two stores were set aside for damage, and `seam range recover` rebuilt their ranges from a third that was behind. The ranges were then fully replicated, so both
-folders were deleted, with the only copies of acknowledged writes. A store now notes the recoveries that it has seen, and stays if there has been another.
+folders were deleted, with the only copies of acknowledged writes. A rebuilt range now releases nothing that was kept.
 ## A node with no replica kept its own time (`TestNodeWithoutReplicasHasTheClustersTime`)
 
 It exchanged no heartbeats, so nothing outvoted its clock. With that 700 ms fast, every write through its etcd API was refused as born ahead of the clock, and
@@ -594,7 +594,7 @@ And members that the endpoint had not heard of were never asked, and counted as 
 
 ## The last copy of a replica was deleted (`TestCopyOutlastsARecoveryOfItsKeys`, `dispute_keeps_a_copy`)
 
-The copy of a diverged replica went as fully replicated even if its range had since been rebuilt, perhaps empty. It now names its generation, and stays.
+The copy of a diverged replica went as fully replicated even if its range had since been rebuilt, perhaps empty. It now stays.
 And removing a node, for any reason, ended its ranges' disputes and cleared its replicas, though one might be the only right one. Such a replica now keeps a copy first.
 
 ## One monotonic clock moved the cluster's time (`TestNoMonotonicClockMovesTheClustersTime`)
@@ -624,3 +624,15 @@ and the range was lost. Two seeds of 84,500 found it. A replica now reports the 
 ## A node crashed after it had set its store aside (`TestRoutesMayBeForgottenWhileACallWaitsOnALateNode`)
 
 It made its own client forget all routes. A call that was waiting on a late node then looked up its route again, and took for granted that there was one. `TestStormOfMistakes` found it.
+
+## Copies that started out of reach ousted their originals later (`TestCopyThatFindsItsOriginalLateGivesUp`, `TestCopyOfAWholeClusterStaysApart`)
+
+A copy looked for its original once, for half a second, and an original believed anyone who said that it was ousted. [copies.md](copies.md) has the fix.
+
+## Silence declared a healthy store gone (`TestDamagedCopyThatNobodyAnswersSparesTheOriginal`)
+
+A damaged backup at its old address took half a second without an answer for proof that it was no backup. It now waits for a peer.
+
+## A recovery cleared the survivors that it passed over (`TestSurvivorsThatArePassedOverAreCopied`, `TestReplicaThatARecoveryPassesOverIsCopied`)
+
+A diverged replica lost to any sound one, however old, and was then cleared. Each replica that is not chosen now saves a copy first.

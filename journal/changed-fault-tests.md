@@ -511,3 +511,9 @@ cluster to count elections. `fold` has every range on the same stores, and `scat
 
 The benchmark keeps its own launcher. It also starts etcd and older builds, pins them, and accounts for their CPU and memory, so it shares only about 30 lines' worth with
 `internal/ops/local`. Its module also builds etcd, and importing Seam's would move etcd from gRPC 1.83.2 to 1.86.0, which changes what Seam is measured against.
+
+## When rebuilt ranges stopped releasing what was kept
+
+`TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites` and `TestCopyOutlastsARecoveryOfItsKeys` each also demanded that data from after the recovery be deleted.
+[That is no longer promised](copies.md#what-is-kept). The second now demands that it stays. The first used that deletion to know that the node had looked at its folders, and
+now waits for two such looks, seven seconds, before the same check. This has not had a second reader.

@@ -137,6 +137,9 @@ These come from reading alone.
 - A recovery prefers any sound replica, however old, to a diverged one, and keeps no copy of the survivors that it passes over.
 - If a rebuilt range is wholly lost and no directory remembers it, the next recovery does not raise the count that protects damaged stores.
 - A folder that an operator names `store.aside` is deleted like the node's own.
+
+The copies, the dispute, the two points on recoveries and the wiped store in status were taken up afterwards: see [copies.md](copies.md). Nobody else has attacked those fixes yet.
+
 ## Cutting the replica into parts
 
 Seeds gave equal traces before and after the cut, but a seed has one thread and meets no strange entries. So a reviewer who had not made the cut

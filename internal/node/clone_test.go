@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -118,12 +119,7 @@ func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
 	b.expectOriginals()
 
 	// Nor does a node that has rebooted, and so is new to both, bring them together.
-	b.Kill(0)
-	rebooted := t.TempDir()
-	must(t, os.CopyFS(rebooted, os.DirFS(b.Dir(0))))
-	b.Wipe(0)
-	must(t, os.CopyFS(b.Dir(0), os.DirFS(rebooted)))
-	b.Restart(0)
+	reboot(t, b.Cluster, 0)
 	b.expectOriginals()
 	if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
 		t.Errorf("the copies: got %q, %v", got.Value, err)
@@ -159,4 +155,32 @@ func TestStoreDamagedInAPowerCutIsGoneOnceAPeerAnswers(t *testing.T) {
 		})
 	})
 	check()
+}
+
+func TestOustedOriginalBelievesPeersThatHaveRebooted(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	original, backup := c.Node(0).StoreID(), t.TempDir()
+	c.Kill(0)
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	copied, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer copied.Close()
+	c.WaitStatus("the copy to take over", func(s *seampb.StatusResponse) bool { return admin.Addr(s, original) == copied.Addr() })
+	reboot(t, c, 1)
+	reboot(t, c, 2)
+	_, err = connect(t, c.Endpoints()[1:], nil).Put(t.Context(), []byte("k"), nil)
+	must(t, err)
+	c.Restart(0)
+	eventually(t, "the original to be set aside", func() bool { return c.Node(0).StoreID() != original })
+}
+
+// reboot has a node start in a new incarnation, by putting a copy in the place of its folder.
+func reboot(t *testing.T, c *testcluster.Cluster, i int) {
+	c.Kill(i)
+	folder := t.TempDir()
+	must(t, os.CopyFS(folder, os.DirFS(c.Dir(i))))
+	c.Wipe(i)
+	must(t, os.CopyFS(c.Dir(i), os.DirFS(folder)))
+	c.Restart(i)
 }
