@@ -636,3 +636,7 @@ A damaged backup at its old address took half a second without an answer for pro
 ## A recovery cleared the survivors that it passed over (`TestSurvivorsThatArePassedOverAreCopied`, `TestReplicaThatARecoveryPassesOverIsCopied`)
 
 A diverged replica lost to any sound one, however old, and was then cleared. Each replica that is not chosen now saves a copy first.
+## A drain wrote to a buffer that an iterator was copying (`TestDrainWritesNothingThatAnIteratorReads`)
+
+The drain kept scratch space inside the list of changes, and an iterator copies that list without waiting for the drain. The iterator never used the field, so no answer was wrong.
+But a node that was built with the race detector stopped within seconds of a storm's start, which hid any other race. The scratch space is now the drain's own.

@@ -31,7 +31,8 @@ type Batch struct {
 	vacant   []byte
 	vacantAt int64
 	finder
-	stored, encoded []byte // scratch
+	stored, encoded []byte   // scratch
+	hashes          []uint64 // scratch
 }
 
 type clearing struct {
@@ -87,7 +88,7 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 		return err
 	}
 	position, err := b.e.position()
-	b.e.keysChanged(&b.changes, position)
+	b.hashes = b.e.keysChanged(&b.changes, position, b.hashes)
 	for _, c := range b.cleared {
 		b.e.tables.SpanChanged(c.span, position)
 		b.e.deleted.add(c.removal)

@@ -46,8 +46,10 @@ type buffer struct {
 	changes
 	// readers are looking through it without the lock.
 	readers sync.WaitGroup
-	batch   *pebble.Batch
-	order   []int32
+	// The rest is the drain's, which must not write to changes until the readers are done.
+	batch  *pebble.Batch
+	order  []int32
+	hashes []uint64
 }
 
 func (w *writeBehind) filling() *buffer { return w.buffers[len(w.buffers)-1] }
@@ -107,7 +109,7 @@ func (e *Engine) drain() error {
 	if err != nil {
 		return err
 	}
-	e.keysChanged(&full.changes, position)
+	full.hashes = e.keysChanged(&full.changes, position, full.hashes)
 
 	w.mu.Lock()
 	w.buffers = slices.Delete(w.buffers, 0, 1)

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -109,4 +111,22 @@ func TestBatchReadsItsOwnClearing(t *testing.T) {
 		}
 		check(t, e.Close())
 	}
+}
+
+// Only the race detector can fail this.
+func TestDrainWritesNothingThatAnIteratorReads(t *testing.T) {
+	e := openEngine(t, vfs.NewMem())
+	var done atomic.Bool
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for !done.Load() {
+			must(e.Pin(everything, Tombstones{})).Close()
+		}
+	})
+	for ts := int64(1); ts <= 300; ts++ {
+		fill(t, e, "k", 10, ts)
+		check(t, e.drain())
+	}
+	done.Store(true)
+	reader.Wait()
 }

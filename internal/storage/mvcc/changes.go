@@ -15,7 +15,6 @@ type changes struct {
 	keys, values []byte
 	// The index: chains of positions in list, newest first, counted from 1.
 	heads, next []int32
-	hashes      []uint64 // scratch
 }
 
 type change struct {

@@ -40,14 +40,16 @@ func (e *Engine) spanChanged(span keys.Span) error {
 }
 
 // keysChanged tells the direct table reader of changes that Pebble has been given.
-func (e *Engine) keysChanged(cs *changes, position int64) {
-	cs.hashes = cs.hashes[:0]
+// hashes is scratch space, which it returns for the next call.
+func (e *Engine) keysChanged(cs *changes, position int64, hashes []uint64) []uint64 {
+	hashes = hashes[:0]
 	for i := range cs.list {
 		if c := &cs.list[i]; cs.keys[c.key] == dataPrefix {
-			cs.hashes = append(cs.hashes, c.hash)
+			hashes = append(hashes, c.hash)
 		}
 	}
-	e.tables.KeysChanged(position, cs.hashes...)
+	e.tables.KeysChanged(position, hashes...)
+	return hashes
 }
 
 // filterHash returns the hash by which the key filter knows a stored entry.
