@@ -163,6 +163,7 @@ func TestOustedOriginalBelievesPeersThatHaveRebooted(t *testing.T) {
 	original, backup := c.Node(0).StoreID(), t.TempDir()
 	c.Kill(0)
 	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	must(t, os.Remove(filepath.Join(backup, "WITNESS"))) // as on another machine, it leaves the original's sync counter alone
 	copied, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	defer copied.Close()
