@@ -137,6 +137,9 @@ func (n *Node) FailEngineSync(kind Crash) {
 
 // Disarm cancels CrashAt, FailAt and FailEngineSync.
 func (n *Node) Disarm() {
+	if p := n.process; p != nil && !p.alive() {
+		p.run(func() {}) // the trap has sprung during another node's call, and is yet to be noticed
+	}
 	n.disk.Set(nil)
 	n.trap = nil
 }
