@@ -640,3 +640,7 @@ A diverged replica lost to any sound one, however old, and was then cleared. Eac
 
 The drain kept scratch space inside the list of changes, and an iterator copies that list without waiting for the drain. The iterator never used the field, so no answer was wrong.
 But a node that was built with the race detector stopped within seconds of a storm's start, which hid any other race. The scratch space is now the drain's own.
+## A new leader dropped a sound voter for a store that it had not heard of (`TestNext`)
+
+A node set its store aside and came back as a new one, which was made a learner. Leadership then moved to a store that gossip had told of neither event. It took the learner to be
+in a zone of its own, and gave up its own vote for it. Two of three voters were then on one bad disk, and the range was lost with the second. Such a promotion now waits for the gossip.

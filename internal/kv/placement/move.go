@@ -60,6 +60,9 @@ func (p *plan) promote(learner *store) Step {
 	}
 	with := *p
 	with.voters = append(slices.Clone(p.voters), learner)
+	if slices.ContainsFunc(with.voters, func(s *store) bool { return p.c.byID[s.ID] == nil && p.reachable(s) }) {
+		return Step{} // until gossip tells where that store is, it may share a disk with another voter
+	}
 	spare := with.spare()
 	if spare == learner {
 		return Step{Action: Remove, Store: learner.ID, Reason: "the range is better off without it"}

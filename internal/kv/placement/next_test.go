@@ -134,6 +134,7 @@ func TestNext(t *testing.T) {
 
 		{"waits for a learner", "a1 b2 c3:dead c4 c5", "1 2 3? 4L<", nil, ""},
 		{"also one not heard from yet", "a1 b2 c3:dead c4 c5", "1 2 3? 4L?", nil, ""},
+		{"and one that gossip has not told of", "a1 b2 c3", "1 2 3 9L", nil, ""},
 		{"gives up on a silent learner", "a1 b2 c3:dead c4:silent c5", "1 2 3? 4L?", nil, "R4! A5! J5/3! L! R3!"},
 		{"a move for balance serves as repair", "a1 b2 c3:dead c4", "1 2 3? 4L", nil, "J4/3! L! R3!"},
 		{"the leader's replica goes", "a1 b2 c3 a4", "1 2< 3< 4L", nil, "J4/1 T4! L! R1!"},
