@@ -517,3 +517,8 @@ The benchmark keeps its own launcher. It also starts etcd and older builds, pins
 `TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites` and `TestCopyOutlastsARecoveryOfItsKeys` each also demanded that data from after the recovery be deleted.
 [That is no longer promised](copies.md#what-is-kept). The second now demands that it stays. The first used that deletion to know that the node had looked at its folders, and
 now waits for two such looks, seven seconds, before the same check. This has not had a second reader.
+## The time to balance with stale facts
+
+`TestGrowWithStalerFactsAndSlowSnapshots` ran one seed of the placement model, and wanted balance in 240 s. Making promotions wait for gossip took that seed from 203 s to 275 s.
+Over 32 seeds the mean was 234 s before and 228 s after, with 8 and 5 seeds over the bound. The mean of the moves was 2,485 and 2,486, with one seed over their bound of 2,700 each time.
+So the test passed or failed by luck. It now runs seeds 1 to 9, and holds the medians to the same bounds. That is weaker in one way: a single bad run no longer fails it.

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -11,7 +12,11 @@ import (
 // leaders were even, and the replicas moved.
 func (m *model) expect(name string, within float64, seconds, moves int) {
 	m.t.Helper()
-	m.expectGoal(name, func() bool { return m.even(replicas, within) && m.even(leaders, 2*within) }, seconds, moves)
+	m.expectGoal(name, m.evenWithin(within), seconds, moves)
+}
+
+func (m *model) evenWithin(share float64) func() bool {
+	return func() bool { return m.even(replicas, share) && m.even(leaders, 2*share) }
 }
 
 func (m *model) expectGoal(name string, goal func() bool, seconds, moves int) {
@@ -64,11 +69,27 @@ func TestGrowAndShrink(t *testing.T) {
 	}
 }
 
+// The time to balance varies by a fifth from run to run, so it is the medians that are bounded.
 func TestGrowWithStalerFactsAndSlowSnapshots(t *testing.T) {
 	m := threeStores(t, 3, 1000)
-	m.staleness, m.snapshots, m.inFlight = 10, 2, math.MaxInt
-	m.addStores(9, 3)
-	m.expect("12 stores", 0.1, 240, 2250*1.2)
+	var seconds, moves []int
+	for seed := uint64(1); seed <= 9; seed++ {
+		if seed > 1 {
+			m = newModel(t, seed)
+			m.addStores(3, 3)
+			m.addRanges(1000)
+			m.run(m.evenWithin(0.05))
+		}
+		m.staleness, m.snapshots, m.inFlight = 10, 2, math.MaxInt
+		m.addStores(9, 3)
+		o := m.run(m.evenWithin(0.1))
+		seconds, moves = append(seconds, o.balanced), append(moves, o.moves)
+	}
+	slices.Sort(seconds)
+	slices.Sort(moves)
+	if middle := len(seconds) / 2; seconds[middle] > 240 || moves[middle] > 2250*1.2 {
+		t.Errorf("balance took %v seconds and %v moves, want medians within 240 and 2700", seconds, moves)
+	}
 }
 
 func TestUnequalZonesComeToRest(t *testing.T) {
