@@ -512,6 +512,15 @@ cluster to count elections. `fold` has every range on the same stores, and `scat
 The benchmark keeps its own launcher. It also starts etcd and older builds, pins them, and accounts for their CPU and memory, so it shares only about 30 lines' worth with
 `internal/ops/local`. Its module also builds etcd, and importing Seam's would move etcd from gRPC 1.83.2 to 1.86.0, which changes what Seam is measured against.
 
+### The first runs
+
+Each ran once with seed 1, on three or four cores of a busy machine. All 16 `Quick` scenarios passed at their small size, and the ten joined ones and `undecided` at full size.
+Seven runs met a machine whose own disk had filled, and were made again. Two scenarios that were not joined failed, and neither test was changed.
+
+- **`corrupt`** stopped at its last step. The wrong replica was found within seconds, but the range stayed disputed and nobody was named. Another replica had been refilled by snapshot
+  three seconds before, so this looks like R22: no agreeing check had yet made the two good copies independent. That cause is not confirmed.
+- **`zone`** had 26 ranges called unavailable as its third outage healed. Its twelve nodes shared three cores with another cluster, and writes took up to 5 s. No request failed. The cause is not known.
+
 ## When rebuilt ranges stopped releasing what was kept
 
 `TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites` and `TestCopyOutlastsARecoveryOfItsKeys` each also demanded that data from after the recovery be deleted.
