@@ -19,7 +19,10 @@ type bufferedFS struct{ vfs.FS }
 // Buffered returns a disk that writes tables in large pieces, for those that are made outside Pebble.
 func Buffered(disk vfs.FS) vfs.FS { return bufferedFS{disk} }
 
-func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+// isTable takes blob files for tables too, as they are written and deleted alike.
+func isTable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || isBlob(name)
+}
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 

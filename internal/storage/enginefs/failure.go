@@ -14,13 +14,17 @@ func NewFailure(report func(error)) *Failure {
 	return &Failure{done: make(chan struct{}), report: report}
 }
 
-// Set fails the engine, unless err is nil. It returns err.
+// Set fails the engine, unless err is nil. It returns the first error, as a later one
+// may only follow from that, or nil if err is.
 func (f *Failure) Set(err error) error {
-	if err != nil && f.err.CompareAndSwap(nil, new(err)) {
+	if err == nil {
+		return nil
+	}
+	if f.err.CompareAndSwap(nil, new(err)) {
 		close(f.done)
 		f.report(err)
 	}
-	return err
+	return f.Err()
 }
 
 // Err returns nil until the engine has failed.

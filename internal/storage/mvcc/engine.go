@@ -78,6 +78,7 @@ type Engine struct {
 
 	// Upkeep.
 	removed, deleted removals
+	blobs            blobs
 	janitor          janitor
 	prefaulted       sync.Once
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
