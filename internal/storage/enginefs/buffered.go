@@ -19,10 +19,7 @@ type bufferedFS struct{ vfs.FS }
 // Buffered returns a disk that writes tables in large pieces, for those that are made outside Pebble.
 func Buffered(disk vfs.FS) vfs.FS { return bufferedFS{disk} }
 
-// isTable takes blob files for tables too, as they are written and deleted alike.
-func isTable(name string) bool {
-	return strings.HasSuffix(name, ".sst") || isBlob(name)
-}
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 

@@ -87,9 +87,6 @@ func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (
 		fs.unlisted[name] = true
 		fs.mu.Unlock()
 	}
-	if err == nil && isBlob(name) {
-		f = blobOutput{f, fs.failure}
-	}
 	return f, err
 }
 
@@ -101,9 +98,6 @@ func (fs *failStopFS) createFlushed(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, fs.failure.Set(err)
 	}
-	if isBlob(name) {
-		return f, nil
-	}
 	return flushOutput{f, fs.failure}, nil
 }
 
@@ -112,9 +106,6 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 		if f, err := fs.limbo.Open(fs.PathBase(name)); err == nil {
 			return f, nil
 		}
-	}
-	if isBlob(name) {
-		return openBlob(fs.FS, name, fs.failure, opts)
 	}
 	f, err := fs.FS.Open(name, opts...)
 	if err != nil {
@@ -194,12 +185,7 @@ type flushOutput struct {
 
 func (f flushOutput) Sync() error     { return f.failure.Set(f.File.Sync()) }
 func (f flushOutput) SyncData() error { return f.failure.Set(f.File.SyncData()) }
-
-// Close also answers for the table's blob file, which was closed before it.
-func (f flushOutput) Close() error {
-	_ = f.failure.Set(f.File.Close())
-	return f.failure.Err()
-}
+func (f flushOutput) Close() error    { return f.failure.Set(f.File.Close()) }
 
 func (f flushOutput) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)

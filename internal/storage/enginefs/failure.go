@@ -14,17 +14,13 @@ func NewFailure(report func(error)) *Failure {
 	return &Failure{done: make(chan struct{}), report: report}
 }
 
-// Set fails the engine, unless err is nil. It returns the first error, as a later one
-// may only follow from that, or nil if err is.
+// Set fails the engine, unless err is nil. It returns err.
 func (f *Failure) Set(err error) error {
-	if err == nil {
-		return nil
-	}
-	if f.err.CompareAndSwap(nil, new(err)) {
+	if err != nil && f.err.CompareAndSwap(nil, new(err)) {
 		close(f.done)
 		f.report(err)
 	}
-	return f.Err()
+	return err
 }
 
 // Err returns nil until the engine has failed.

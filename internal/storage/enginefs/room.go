@@ -13,7 +13,6 @@ const roomEvery = 1 << 20
 const (
 	forFlush      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	forCompaction vfs.DiskWriteCategory = "pebble-compaction"
-	forRewrite    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 )
 
 // roomFS fails a compaction, which Pebble tries again, once the disk is nearly full.
@@ -42,7 +41,7 @@ func (fs roomFS) check() error {
 }
 
 func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category != forCompaction && category != forRewrite {
+	if category != forCompaction {
 		return fs.FS.Create(name, category)
 	}
 	fs.backoff.wait() // Pebble holds no lock here
@@ -50,8 +49,8 @@ func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 		return nil, err
 	}
 	f, err := fs.FS.Create(name, category)
-	if err != nil || isBlob(name) { // a blob file cannot be stopped once it is begun: see blobOutput
-		return f, err
+	if err != nil {
+		return nil, err
 	}
 	return &compactionOutput{File: f, fs: fs}, nil
 }

@@ -197,7 +197,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	if err != nil {
 		return nil, false, err
 	}
-	c := cursor{it: it, tables: b.e.tables}
+	c := cursor{it: it}
 	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
 			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
@@ -220,8 +220,7 @@ func (b *Batch) Clear(span keys.Span) error {
 	var size int64
 	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
 		stored = append(stored, bytes.Clone(it.Key()))
-		value := it.LazyValue()
-		size += int64(len(it.Key()) + value.Len())
+		size += int64(len(it.Key()) + len(it.Value()))
 	}
 	if err := it.Close(); err != nil {
 		return err

@@ -78,7 +78,6 @@ type Engine struct {
 
 	// Upkeep.
 	removed, deleted removals
-	blobs            blobs
 	janitor          janitor
 	prefaulted       sync.Once
 	// writtenAtReclaim is how much had been logged at the last Reclaim.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,28 +91,15 @@ func TestFailedDiskFailsEveryLaterWrite(t *testing.T) {
 }
 
 func TestCorruptTableIsNeverServed(t *testing.T) {
-	// Small values stay in their tables.
-	t.Run("table", func(t *testing.T) { testCorruptFile(t, ".sst", 50, pebble.IsCorruptionError) })
-	t.Run("blob file", func(t *testing.T) {
-		testCorruptFile(t, ".blob", 100, func(err error) bool { return errors.Is(err, ErrDamaged) })
-	})
-}
-
-func testCorruptFile(t *testing.T, kind string, valueSize int, isDamage func(error) bool) {
 	fs := vfs.NewMem()
 	e := must(Open(fs, "db", Options{}))
 	fill(t, e, "a", 2*rebuildAtOpen, 1) // so that Open does not get as far
 	check(t, flush(e))
 	lower, upper := storedSpan(everything)
 	check(t, e.db.Compact(t.Context(), lower, upper, false))
-	fillSized(t, e, "k", 1000, 1, valueSize)
+	fill(t, e, "k", 1000, 1)
 	check(t, flush(e))
-	top := must(e.db.SSTables())[0]
-	table := top[slices.IndexFunc(top, func(t pebble.SSTableInfo) bool { return t.Smallest.UserKey[0] == dataPrefix })]
-	damaged := fmt.Sprintf("db/%s.sst", table.BackingSSTNum)
-	if kind == ".blob" {
-		damaged = fmt.Sprintf("db/%06d.blob", uint64(table.GetBlobReferenceFiles()[0]))
-	}
+	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables())[0][0].BackingSSTNum)
 	check(t, e.Close())
 	must(fs.UnsafeGetFileDataBuffer(damaged))[50_000] ^= 1 // past the first block, which any scan loads
 
@@ -126,13 +112,13 @@ func testCorruptFile(t *testing.T, kind string, valueSize int, isDamage func(err
 		item, err = e.Get(numbered("k", i), 1, Tombstones{})
 		equal(t, item == nil, err != nil)
 	}
-	equal(t, isDamage(err), true)
+	equal(t, pebble.IsCorruptionError(err), true)
 	v := must(e.Pin(span("k", ""), Tombstones{}))
 	defer v.Close()
 	_, _, err = v.SplitKey(1, 1<<20)
-	equal(t, isDamage(err), true)
+	equal(t, pebble.IsCorruptionError(err), true)
 	_, _, err = v.Export(1 << 20)
-	equal(t, isDamage(err), true)
+	equal(t, pebble.IsCorruptionError(err), true)
 	equal(t, fatal.Load(), 1)
 }
 
@@ -210,7 +196,13 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			equal(t, e.Metrics().TableBytes > 4*n*100, true)
 
 			c.remove(t, e)
-			reclaimUntil(t, e, func() bool { return e.Metrics().TableBytes <= c.leftKeys*150+4096 })
+			check(t, e.Reclaim(t.Context())) // finds the engine busy
+			check(t, e.Reclaim(t.Context()))
+			e.Tidy()
+			e.Tidy()
+			if left := e.Metrics().TableBytes; left > c.leftKeys*150+4096 {
+				t.Errorf("%d keys take %d bytes", c.leftKeys, left)
+			}
 			equal(t, e.Overloaded(), false)
 		})
 	}

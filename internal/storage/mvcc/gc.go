@@ -101,7 +101,7 @@ func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err err
 	defer func() { s.tally.StoredBytes -= g.exported }()
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
-		if err := s.visit(&v.cursor, v.tombstones, opts, g); err != nil {
+		if err := s.visit(v.it.Iterator, v.tombstones, opts, g); err != nil {
 			return nil, false, err
 		}
 		ok = v.it.Next()
@@ -129,9 +129,9 @@ func (v *View) Tally() Tally {
 
 // visit reads the value only of a live version. Pebble keeps the others' values
 // in blocks of their own, which garbage collection then need not load.
-func (s *gcPass) visit(c *cursor, tombstones Tombstones, opts GCOptions, g *Garbage) error {
-	lazy := c.it.LazyValue()
-	stored, size := c.it.Key(), lazy.Len()
+func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
+	lazy := it.LazyValue()
+	stored, size := it.Key(), lazy.Len()
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *gcPass) visit(c *cursor, tombstones Tombstones, opts GCOptions, g *Garb
 	switch {
 	case e.kind == kindVersion:
 		if end := s.visitVersion(stored, size, tombstones, opts.GCThreshold, g); e.timestamp <= opts.Closed && opts.Closed < end {
-			v, err := c.version()
+			v, err := versionAt(it)
 			s.tally.LiveBytes += LiveSize(s.key, v.Value)
 			return err
 		}

@@ -53,11 +53,7 @@ func numbered(prefix string, i int) []byte { return fmt.Appendf(nil, "%s%06d", p
 
 // fill writes n keys with 100 bytes that do not compress.
 func fill(t testing.TB, e *Engine, prefix string, n int, ts int64) {
-	fillSized(t, e, prefix, n, ts, 100)
-}
-
-func fillSized(t testing.TB, e *Engine, prefix string, n int, ts int64, size int) {
-	b, rnd, value := e.NewBatch(), rand.NewChaCha8([32]byte{byte(ts)}), make([]byte, size)
+	b, rnd, value := e.NewBatch(), rand.NewChaCha8([32]byte{byte(ts)}), make([]byte, 100)
 	for i := range n {
 		_, _ = rnd.Read(value)
 		b.Put(numbered(prefix, i), Version{Timestamp: ts, Created: ts, Count: 1, Value: value})
@@ -124,6 +120,4 @@ func collect(t testing.TB, e *Engine, s keys.Span, tombstones Tombstones, opts G
 	}
 }
 
-func isTable(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
-}
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -180,7 +180,6 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.tuning.BytesPerSync})
 	// Not the options of the bottom level, which mark deletions as obsolete.
 	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
-	opts.BlockSize = 8 << 10 // it has its values in it
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
 }
 

@@ -1,16 +1,14 @@
 package mvcc
 
-import "github.com/cockroachdb/pebble/v2"
-
 // Metrics describe an engine's size and its backlog.
 type Metrics struct {
-	// DiskBytes counts every file, and TableBytes the tables and blob files in use.
+	// DiskBytes counts every file, and TableBytes the tables in use.
 	DiskBytes, TableBytes int64
 	L0Sublevels           int
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
-	// WrittenBytes is what flushes, compactions and rewrites of blob files have written.
+	// WrittenBytes is what flushes and compactions have written.
 	WrittenBytes int64
 	// Of the reads of one key that missed the cache, DirectReads counts those that
 	// went straight to the tables, and Lookups those that only Pebble could answer.
@@ -22,23 +20,21 @@ type Metrics struct {
 // Metrics is meant to be called about once a second, not for each request.
 func (e *Engine) Metrics() Metrics {
 	m := e.db.Metrics()
-	total := m.Total() // it counts the log as flushed, and flushed blob files also as compacted
+	total := m.Total()
 	return Metrics{
 		DiskBytes:      int64(m.DiskSpaceUsage()),
-		TableBytes:     tableBytes(m),
+		TableBytes:     total.TablesSize,
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
 		Flushes:        m.Flush.Count,
 		Compactions:    m.Compact.Count,
-		WrittenBytes:   int64(total.TableBytesFlushed+total.TableBytesCompacted+total.BlobBytesCompacted-total.TableBytesIn) + e.blobs.rewritten.Load(),
+		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn),
 		DirectReads:    e.directReads.Load(),
 		Lookups:        e.lookups.Load(),
 		BlockHits:      m.BlockCache.Hits,
 		BlockMisses:    m.BlockCache.Misses,
 	}
 }
-
-func tableBytes(m *pebble.Metrics) int64 { return m.Total().TablesSize + int64(m.BlobFiles.LiveSize) }
 
 // Overloaded reports whether writes are about to stall. It is cheap: it asks
 // Pebble only after a flush or a compaction, and not through Metrics, which

@@ -36,9 +36,6 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		err = e.checkReceipts()
 	}
 	if err == nil {
-		err = e.checkBlobs()
-	}
-	if err == nil {
 		e.fs.AllowDeleting()
 		e.fs.Backoff.Allow()
 		e.cache, e.filter = pointread.NewCache(e.opts.versionCacheBytes()), pointread.NewKeyFilter(e.opts.keyFilterBytes())

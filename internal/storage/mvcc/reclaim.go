@@ -85,46 +85,39 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	}
 	e.prepareMemory()
 	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
-	written := int64(m.WAL.BytesIn) - e.writtenAtReclaim.Swap(int64(m.WAL.BytesIn))
-	if err := e.shedLogs(written, int64(m.WAL.Size)); err != nil {
+	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
 		return err
 	}
-	var compacted int64
 	compact := func(rs *removals, share int64, waits int) error {
-		enough := max(tableBytes(m)/share, memTable/256)
-		bytes, err := e.compact(ctx, rs, rs.take(enough, int64(m.WAL.BytesIn), memTable/8, waits), share)
-		compacted += bytes
-		return err
+		enough := max(m.Total().TablesSize/share, memTable/256)
+		return e.compact(ctx, rs, rs.take(enough, int64(m.WAL.BytesIn), memTable/8, waits), share)
 	}
-	err := errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
-	return errors.Join(err, e.reclaimBlobs(compacted, written))
+	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
 }
 
-// compact puts back the removals that are less than one part in share of their spans, and
-// returns the size of the others.
-func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) (compacted int64, _ error) {
+// compact puts back the removals that are less than one part in share of their spans.
+func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) error {
 	for i, r := range taken {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
 		if err == nil && r.bytes < int64(onDisk)/share {
 			rs.add(r)
 		} else if err == nil {
 			err = e.db.Compact(ctx, r.lower, r.upper, false)
-			compacted += r.bytes
 		}
 		if err != nil {
 			for _, r := range taken[i:] {
 				rs.add(r)
 			}
-			return compacted, err
+			return err
 		}
 	}
-	return compacted, nil
+	return nil
 }
 
 // shedLogs gives back the room that write-ahead logs take, once writes have all but stopped.
 func (e *Engine) shedLogs(written, logged int64) error {
 	memTable := e.opts.MemTableBytes
-	if written > memTable/256 {
+	if written-e.writtenAtReclaim.Swap(written) > memTable/256 {
 		return nil
 	}
 	if reused := e.fs.DropSpareLog(); reused || logged > memTable/32 {

@@ -45,7 +45,7 @@ func (o Options) keyFilterBytes() int64    { return o.CacheBytes / 16 }
 // openTableBytes is the most that open tables may take out of the block cache.
 func (o Options) openTableBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
 
-// pebbleOptions holds the choices measured in journal/engine-tuning.md, steady-state.md and value-separation.md.
+// pebbleOptions holds the choices measured in journal/engine-tuning.md and steady-state.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
 	var failures atomic.Uint64
@@ -53,14 +53,14 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		FS:                          e.fs,
 		Cleaner:                     enginefs.NoRecycling{},
 		Comparer:                    comparer,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
 		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*memTable), // Pebble takes its memtables out of this
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
-		LBaseMaxBytes:               4 * memTable,
+		LBaseMaxBytes:               8 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		MaxOpenFiles:                10_000,
@@ -74,10 +74,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Set(info.Details) },
 			FlushEnd:       e.flushEnded,
-			BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
-				e.blobs.rewriteEnded(info)
-				e.tables.Reshaped()
-			},
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.reshaped.Store(true)
 				e.tables.Reshaped()
@@ -88,16 +84,12 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
+		o.TargetFileSizes[level] = max(memTable/8, 256<<10)
 	}
-	o.Levels[0].BlockSize = 2 << 10      // also for new blob files, of which a reader wants one value
-	o.Levels[1].BlockSize = 4 << 10      // the other levels follow
-	o.Levels[0].IndexBlockSize = 8 << 20 // so that a table has only one, as the direct table reader needs
+	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
+	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the direct table reader needs
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
-	o.Experimental.LevelMultiplier = 6
-	o.Experimental.ValueSeparationPolicy = e.blobs.policy
-	o.Experimental.SpanPolicyFunc = dataOnly
 	o.EnsureDefaults()
 	return o
 }

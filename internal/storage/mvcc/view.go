@@ -7,7 +7,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // View is a span as it was when it was pinned, whatever is cleared or installed
@@ -35,7 +34,7 @@ func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &View{e: e, cursor: cursor{it: it, tables: e.tables}, span: span, tombstones: tombstones, gap: gap}, nil
+	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones, gap: gap}, nil
 }
 
 // Close releases the view. It may be called again.
@@ -119,9 +118,8 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 
 // cursor walks an iterator key by key.
 type cursor struct {
-	it                 iterator
-	tables             *pointread.Tables
-	key, target, value []byte // scratch
+	it          iterator
+	key, target []byte // scratch
 	// newer is set if the present key has a version later than the time asked for.
 	newer bool
 }
@@ -146,7 +144,7 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		}
 		var v Version
 		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
-			if v, err = c.version(); err != nil {
+			if v, err = versionAt(c.it.Iterator); err != nil {
 				return err
 			}
 		}
@@ -157,15 +155,6 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		ok = ok && c.advance()
 	}
 	return c.it.Error()
-}
-
-// version decodes the version that the cursor is on.
-func (c *cursor) version() (Version, error) {
-	var ok bool
-	if c.value, ok = c.tables.AppendValue(c.value[:0], c.it.LazyValue()); ok {
-		return decodeVersion(timestampOf(c.it.Key()), c.value)
-	}
-	return versionAt(c.it.Iterator)
 }
 
 // versionAt decodes the version that an iterator is on.

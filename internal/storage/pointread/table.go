@@ -30,16 +30,10 @@ type tableFile struct {
 
 	reader      *sstable.Reader
 	filterBlock block.BufferHandle
-	held
-}
-
-// held is the memory of an open file, which is taken out of Pebble's cache until release.
-type held struct {
-	size    int64
+	size        int64
+	// release gives that much memory back to Pebble's cache.
 	release func()
 }
-
-func hold(c *TablesConfig, size int64) held { return held{size, c.Options.Cache.Reserve(int(size))} }
 
 // openTable returns nil for a table that is not plain, or that cannot be read. If
 // that is because of damage, Pebble will say so when it is asked instead.
@@ -58,15 +52,15 @@ func openTable(c *TablesConfig, info pebble.SSTableInfo) *tableFile {
 		return nil
 	}
 	t.buffers.Init(4)
-	if err := t.load(info); err != nil {
+	if err := t.load(); err != nil {
 		t.close()
 		return nil
 	}
-	t.held = hold(c, t.size)
+	t.release = c.Options.Cache.Reserve(int(t.size))
 	return t
 }
 
-func (t *tableFile) load(info pebble.SSTableInfo) error {
+func (t *tableFile) load() error {
 	ctx, r := context.Background(), t.reader
 	if r.Attributes.Has(sstable.AttributeRangeDels) || r.Attributes.Has(sstable.AttributeTwoLevelIndex) {
 		return errNotPlain
@@ -99,7 +93,6 @@ func (t *tableFile) load(info pebble.SSTableInfo) error {
 	t.it, err = r.NewPointIter(ctx, sstable.IterOptions{
 		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
 		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &t.buffers}},
-		BlobContext:          sstable.TableBlobContext{References: newReferences(info.GetBlobReferenceFiles())},
 		ReaderProvider:       sstable.MakeTrivialReaderProvider(r),
 	})
 	return err
@@ -137,7 +130,7 @@ func (t *tableFile) mayHave(prefix []byte) bool {
 
 // seek returns the timestamp of the table's first entry for f's target, or 0, and
 // whether that is a version. If so, and it is later than best, f has its bytes.
-func (t *table) seek(l *listing, f *Lookup, prefix []byte, best int64) (ts int64, plain bool, err error) {
+func (t *table) seek(f *Lookup, prefix []byte, best int64) (ts int64, plain bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	kv := t.it.SeekGE(f.Target, 0)
@@ -152,9 +145,7 @@ func (t *table) seek(l *listing, f *Lookup, prefix []byte, best int64) (ts int64
 		return 0, false, errNotPlain
 	}
 	ts, plain = t.config.TimestampOf(stored), kv.Kind() == pebble.InternalKeyKindSet || kv.Kind() == pebble.InternalKeyKindSetWithDelete
-	if plain && ts > best && inBlob(kv.LazyValue()) {
-		f.Found, err = l.appendValue(f.Found[:0], kv.LazyValue())
-	} else if plain && ts > best {
+	if plain && ts > best {
 		var value []byte
 		value, _, err = kv.Value(nil)
 		f.Found = append(f.Found[:0], value...)

@@ -59,7 +59,6 @@ type listing struct {
 	through int64 // they hold every change up to this position
 	// A stretch begins wherever a table does.
 	stretches []stretch
-	blobs     map[uint64]*blobFile // by ID; nil if only Pebble can read it
 	listed    bool
 }
 
@@ -131,7 +130,7 @@ func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 		if t.tableFile == nil {
 			return 0, false
 		}
-		if found, isPlain, err := t.seek(l, f, prefix, ts); err != nil {
+		if found, isPlain, err := t.seek(f, prefix, ts); err != nil {
 			return 0, false
 		} else if found > 0 && found >= ts {
 			ts, plain = found, isPlain && found > ts
@@ -153,10 +152,6 @@ func (s *Tables) Refresh(db *pebble.DB) {
 	if err != nil {
 		return // the last listing is still good
 	}
-	blobs, err := ListBlobs(db)
-	if err != nil {
-		return
-	}
 	infos := slices.Concat(levels...)
 	slices.SortFunc(infos, func(a, b pebble.SSTableInfo) int { return bytes.Compare(s.startOf(a), s.startOf(b)) })
 
@@ -176,19 +171,6 @@ func (s *Tables) Refresh(db *pebble.DB) {
 		overlapping = append(overlapping, &table{file, info.Smallest.UserKey, info.Largest.UserKey, info.Virtual})
 		next.stretches = append(next.stretches, stretch{start, slices.Clone(overlapping)})
 	}
-	next.blobs = make(map[uint64]*blobFile, len(blobs))
-	for _, b := range blobs {
-		if room <= 0 {
-			break
-		}
-		file := s.listing.blobs[b.ID]
-		if file == nil || file.name != b.Name {
-			file = openBlob(&s.config, b.Name)
-		}
-		if next.blobs[b.ID] = file; file != nil {
-			room -= file.size
-		}
-	}
 	s.replace(next, open)
 }
 
@@ -200,14 +182,8 @@ func (s *Tables) startOf(info pebble.SSTableInfo) []byte {
 // replace puts a listing in use, and closes the files that it does not need.
 func (s *Tables) replace(next listing, open map[uint64]*tableFile) {
 	s.mu.Lock()
-	last := s.listing
 	s.listing = next
 	s.mu.Unlock()
-	for id, file := range last.blobs {
-		if next.blobs[id] != file {
-			file.close()
-		}
-	}
 	for number, file := range s.open {
 		if open[number] == nil {
 			file.close()

@@ -54,9 +54,9 @@ type harm struct {
 	before, after []byte
 }
 
-// mend undoes the harm to a table or a blob file that is still as it was left. Every other file is read at start-up.
+// mend undoes the harm to a table that is still as it was left. Every other file is read at start-up.
 func (h harm) mend() error {
-	if now, err := os.ReadFile(h.path); err != nil || !slices.Contains([]string{".sst", ".blob"}, filepath.Ext(h.path)) || !bytes.Equal(now, h.after) {
+	if now, err := os.ReadFile(h.path); err != nil || filepath.Ext(h.path) != ".sst" || !bytes.Equal(now, h.after) {
 		return nil
 	}
 	return os.WriteFile(h.path, h.before, 0)
