@@ -56,23 +56,49 @@ func list(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) error
 	if read.MaxBytes > 0 {
 		room = int(min(read.MaxBytes, maxScanBytes))
 	}
+	var kept itemArena
+	out.Items = slices.Grow(out.Items, min(int(read.Limit), 128))
 	return v.Scan(at, func(item *seampb.Item) bool {
 		if room <= 0 || read.Limit > 0 && out.Count == uint64(read.Limit) {
 			out.Resume, out.More = bytes.Clone(item.Key), true
 			return false
 		}
-		kept := &seampb.Item{Modified: item.Modified, Created: item.Created, Version: item.Version}
 		if read.Shape == seampb.Read_KEYS {
-			kept.Key = bytes.Clone(item.Key)
-		} else {
-			both, n := slices.Concat(item.Key, item.Value), len(item.Key)
-			kept.Key, kept.Value = both[:n:n], both[n:]
+			item.Value = nil
 		}
-		out.Items = append(out.Items, kept)
+		out.Items = append(out.Items, kept.clone(item))
 		out.Count++
-		room -= len(kept.Key) + len(kept.Value) + itemOverhead
+		room -= len(item.Key) + len(item.Value) + itemOverhead
 		return true
 	})
+}
+
+// itemArena copies items into allocations that each hold many, and grow as it does.
+type itemArena struct {
+	items []seampb.Item
+	bytes []byte
+}
+
+func (a *itemArena) clone(item *seampb.Item) *seampb.Item {
+	if len(a.items) == cap(a.items) {
+		a.items = make([]seampb.Item, 0, min(max(2*cap(a.items), 8), 32))
+	}
+	if size := len(item.Key) + len(item.Value); size > cap(a.bytes)-len(a.bytes) {
+		a.bytes = make([]byte, 0, max(size, min(max(2*cap(a.bytes), 1<<10), 4<<10)))
+	}
+	a.items = a.items[:len(a.items)+1]
+	c := &a.items[len(a.items)-1]
+	c.Key, c.Value = a.copy(item.Key), a.copy(item.Value)
+	c.Modified, c.Created, c.Version = item.Modified, item.Created, item.Version
+	return c
+}
+
+func (a *itemArena) copy(b []byte) []byte {
+	if b == nil {
+		return nil
+	}
+	a.bytes = append(a.bytes, b...)
+	return slices.Clip(a.bytes[len(a.bytes)-len(b):])
 }
 
 // digestOf hashes an item. A span's digest is the sum of its items', so it does
