@@ -45,7 +45,7 @@ func (o Options) keyFilterBytes() int64    { return o.CacheBytes / 16 }
 // openTableBytes is the most that open tables may take out of the block cache.
 func (o Options) openTableBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
 
-// pebbleOptions holds the choices measured in journal/engine-tuning.md and steady-state.md.
+// pebbleOptions holds the choices measured in journal/engine-tuning.md, steady-state.md and value-separation.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
 	var failures atomic.Uint64
@@ -60,7 +60,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
-		LBaseMaxBytes:               8 * memTable,
+		LBaseMaxBytes:               4 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		MaxOpenFiles:                10_000,
@@ -84,12 +84,13 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = max(memTable/8, 256<<10)
+		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the direct table reader needs
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
+	o.Experimental.LevelMultiplier = 5
 	o.EnsureDefaults()
 	return o
 }
