@@ -35,6 +35,9 @@ The writer was a goroutine, so every message woke a thread before it left, and o
 milliseconds. Now the sender makes the system call itself, without blocking; only what the kernel does not take is left to a
 goroutine (`socket/eager.go`). That sits under TLS, so both kinds of connection have it. Senders that meet still share a write.
 It went in with two other changes, and [was measured only with them](tail-latency.md#asking-what-a-slow-write-overlapped).
+Later `BenchmarkEcho` measured it alone, against handing every write to a goroutine, three times in turn on a busy machine. A lone round trip took 30 µs
+(median) against 54 to 60, and 4 KiB messages 25 to 27 µs of CPU against 47 to 56. But one sender of 256 small messages at a time paid 17 to 18 µs each
+against 2 to 3, since nothing gathers them. Stores send whole batches, so it stays.
 
 ## Noticing a dead connection
 After a partition TCP stays quiet for about as long as the partition lasted, as it doubles its pauses. `TCP_USER_TIMEOUT`
