@@ -644,3 +644,8 @@ But a node that was built with the race detector stopped within seconds of a sto
 
 A node set its store aside and came back as a new one, which was made a learner. Leadership then moved to a store that gossip had told of neither event. It took the learner to be
 in a zone of its own, and gave up its own vote for it. Two of three voters were then on one bad disk, and the range was lost with the second. Such a promotion now waits for the gossip.
+
+## A folder from before Seam's own Raft was called corrupt (`TestRecordsChangeOnlyWithTheFormatVersion`)
+
+Log entries lost their type, and messages between stores were renumbered, but no version was raised. A node that was started on the previous build's folder said "the record at position 306
+is malformed", which a node with peers takes as a reason to set its store aside. The versions of the log, the store and the peers' protocol are now raised, and a test ties the log's records to its version.

@@ -73,6 +73,28 @@ func TestCallsAreAnsweredWhenTheLogCannotBeRead(t *testing.T) {
 	answersAllAsItFails(t, c, broken, func() *seampb.Request { n++; return put("a", fmt.Sprint(n)) })
 }
 
+// After a restart, the entries that are yet to be applied are only in the log's files.
+func TestStoreFailsWhenAnEntryToApplyCannotBeRead(t *testing.T) {
+	c, broken := unreadable(t, "/log/")
+	c.ask(put("a", "applied"))
+	s := c.stores[0]
+	c.tap = func(b *wire.Batch) {
+		if b.To == s.ID() {
+			b.Messages = nil
+		}
+	}
+	s.Submit([]*seampb.Request{put("a", "logged")}, responder(func(*seampb.Response) {}))
+	c.run(5 * time.Millisecond)
+	s, c.tap = c.restart(0), func(*wire.Batch) {}
+	applied := c.info(s, 1).Applied
+	broken.Store(true)
+	c.run(5 * time.Second)
+	broken.Store(false)
+	if !errors.Is(s.failure, errorfs.ErrInjected) || c.info(s, 1).Applied != applied {
+		t.Errorf("the store failed with %v, and went from entry %d to %d", s.failure, applied, c.info(s, 1).Applied)
+	}
+}
+
 func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
 	const keys = 200
 	c, broken := unreadable(t, ".sst")

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 2
+const format = 3
 
 var identityKey = []byte("identity")
 

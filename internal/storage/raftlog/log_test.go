@@ -256,6 +256,22 @@ func TestDamageAfterOpenIsNeverServedOrCopied(t *testing.T) {
 	}
 }
 
+// A log whose records are misread looks damaged, and its store would be set aside.
+func TestRecordsChangeOnlyWithTheFormatVersion(t *testing.T) {
+	l := open(t, vfs.NewMem(), "log", 0)
+	defer l.Close()
+	b, r := l.NewBatch(), l.Range(1)
+	b.SetMeta(r, Meta{Replica: 2, Term: 3, Vote: 4, Commit: 5, Generation: 6, Start: []byte("a")})
+	b.Reset(r, 7, 3)
+	b.Append(r, 8, 3, []byte("b"), nil)
+	b.SetCommit(r, 8)
+	b.Drop(r)
+	const want = "version 3: 010100000000000000000101000002030405060161020107030203040506016104010803020162000301080601"
+	if got := fmt.Sprintf("version %d: %x", formatVersion, b.records); got != want {
+		t.Errorf("got %s, want %s; if the records have changed, raise the version", got, want)
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	l, disk := fiveSegments(t)
 	must(t, l.Close())
