@@ -41,14 +41,14 @@ trigger changed neither that nor the bytes (one run each). What may help is a fi
 
 ## Blob files
 
-The commit "mvcc: keep values in Pebble's blob files" has them, and the next takes them out. The direct table reader reads them, for scans too.
+Commit `f6a4126` has them, and the next takes them out. The direct table reader reads them, for scans too.
 The *depth* is how many blob files neighboring values may be scattered over before a compaction gathers them. Single runs, with 6 million accounts:
 
 | | bytes a write | CPU µs a request | µs a scan | stored (MiB) |
 | --- | --- | --- | --- | --- |
 | values in the tables, as before; two batches | 1,614, 1,591 | 24.0, 20.0 | 483, 407 | 1,944, 1,935 |
 | depth 24 | 706 | 18.5 | 259 | 2,582 |
-| depth 48; ten tunings of the tree | 571 to 713 | 16.9 to 19.0 | 250 to 284 | 2,517 to 2,730 |
+| depth 48; nine tunings of the tree | 571 to 713 | 16.9 to 19.0 | 250 to 284 | 2,517 to 2,730 |
 
 The blob rows come from other batches, and have larger tables, which alone gave 18.0 µs and 314 µs a scan in one run. So the bytes are sure, and the rest is not.
 With values of 4 to 10 KB and a depth of 100, a request took 37 µs against 107 in the same batch, and a scan 612 µs against 1,899.
