@@ -531,3 +531,9 @@ now waits for two such looks, seven seconds, before the same check. This has not
 `TestGrowWithStalerFactsAndSlowSnapshots` ran one seed of the placement model, and wanted balance in 240 s. Making promotions wait for gossip took that seed from 203 s to 275 s.
 Over 32 seeds the mean was 234 s before and 228 s after, with 8 and 5 seeds over the bound. The mean of the moves was 2,485 and 2,486, with one seed over their bound of 2,700 each time.
 So the test passed or failed by luck. It now runs seeds 1 to 9, and holds the medians to the same bounds. That is weaker in one way: a single bad run no longer fails it.
+
+## A wrong replica just after a refill
+
+`corrupt` made one replica wrong three seconds after another had been refilled by snapshot, and demanded that the wrong one be named and rebuilt. Under R22 the refilled
+replica is no second opinion until a check has agreed, so the range is rightly left disputed. A leader does ask for a check after each snapshot, but checks are paced at 4 MB a second.
+The scenario now waits for three checks a range before that last step. Its demands are the same.

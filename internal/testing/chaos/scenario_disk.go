@@ -289,6 +289,7 @@ func corruptScript() Script {
 				func() error { return r.damageFiles(nodes[1], "state/*.sst") },
 				func() error { return r.damageSnapshots(nodes[2], "x4001 ") },
 				func() error { return r.damageEntry(nodes[1], n+1) },
+				r.awaitChecks,
 				func() error { return r.damageReplica(nodes[0], n) },
 			)
 		})
@@ -329,6 +330,15 @@ func (r *run) damageSnapshots(n *local.Node, bytes string) error {
 	// One that was installed would also keep the node from being whole, until a consistency check found it.
 	installed := !incomplete || r.total(r.cluster.Nodes(), divergedCount) > 0
 	return errors.Join(err, rebuilt, expect(refused > 0, "no frame was refused"), expect(!installed, "a garbled snapshot was installed"))
+}
+
+// awaitChecks waits for three consistency checks a range. Until one has agreed, a replica that
+// came by snapshot is no second opinion, and a difference can only leave its range disputed (R22).
+func (r *run) awaitChecks() error {
+	nodes := r.cluster.Nodes()
+	ranges, err := r.ranges(r.ctx)
+	_, unchecked := r.timed(r.reaches(nodes, checkCount, r.total(nodes, checkCount)+3*len(ranges)))
+	return errors.Join(err, unchecked)
 }
 
 const badFrames = "seam_peer_bad_frames_total"
