@@ -649,3 +649,7 @@ in a zone of its own, and gave up its own vote for it. Two of three voters were 
 
 Log entries lost their type, and messages between stores were renumbered, but no version was raised. A node that was started on the previous build's folder said "the record at position 306
 is malformed", which a node with peers takes as a reason to set its store aside. The versions of the log, the store and the peers' protocol are now raised, and a test ties the log's records to its version.
+## A leap of the monotonic clock expired a request ID early (`TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID`)
+
+An ID is forgotten once both the range's marks and the cluster's clock say that it is old. A leap of the leader's monotonic clock made every mark old, and also put its view of the cluster's clock a second ahead
+until its peers corrected it. An add that was repeated in the last second of `request.keep` was applied twice. The cluster's clock must now say two seconds more. Seed 139367 found it.

@@ -23,7 +23,7 @@ Every replica times the marks from when it applied them, and the leader logs the
 so an ID may last longer than promised but never less. A range without records logs nothing.
 
 A merge is the weak point. It must take the later of the two horizons, because a replica may already have swept up to its own, and then one range's marks
-expire the other's records. Two things keep those safe from one wrong clock. A horizon is never later than the cluster's clock was `request.keep` ago.
+expire the other's records. Two things keep those safe from one wrong clock. A horizon is never later than the cluster's clock was `request.keep` ago, less two seconds for a leader whose monotonic clock has just leapt.
 And while two clocks disagree and neither can be outvoted, versions take the earlier time but records the later. A horizon for each part of a merged range
 would be exact whatever the clocks do; it was not built, since an archival makes hundreds of parts.
 

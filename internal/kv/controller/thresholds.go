@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -67,8 +68,9 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		return nil
 	}
 	marks, expired := ageMarks(marks, elapsed, keep, d.Closed)
-	// A merge gives the threshold to a neighbor, whose records these marks say nothing of.
-	return &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep)), RequestMarks: marks}
+	// A merge gives the threshold to a neighbor, whose records these marks say nothing of,
+	// and a leap of the monotonic clock makes every mark old. So the cluster's clock must agree.
+	return &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+peers.Overrun)), RequestMarks: marks}
 }
 
 // ageMarks returns the marks as they are after some time, with one for the closed timestamp if that

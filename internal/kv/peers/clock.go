@@ -23,6 +23,8 @@ const (
 	floorStep = int64(5 * time.Millisecond)
 	// longestGap is the most time that counts between one vote and the next.
 	longestGap = time.Second
+	// Overrun is how far ahead of the others a leap of its monotonic clock may put one store, until they correct it.
+	Overrun = longestGap + time.Duration(jump)
 	// floorRunsFrom is further ahead of the vote than one wrong clock can put the floor.
 	floorRunsFrom = int64(2 * time.Second)
 )

@@ -54,11 +54,10 @@ func (c *Cluster) chooseWrongClock() {
 	c.clock.rnd = rand.New(rand.NewPCG(c.config.Seed, 3))
 }
 
-// leap moves a running node's monotonic clock forwards: with its wall clock, if that is
-// ahead, as a broken oscillator would.
-func (c *Cluster) leap(n *Node) {
-	n.process.leapt += n.Skew.Abs()
-	c.Logf("%s: its monotonic clock leaps by %v", n.Name, n.Skew.Abs())
+// Leap moves a running node's monotonic clock forwards.
+func (n *Node) Leap(by time.Duration) {
+	n.process.leapt += by
+	n.c.Logf("%s: its monotonic clock leaps by %v", n.Name, by)
 }
 
 // resetClock is for a node that is about to start.

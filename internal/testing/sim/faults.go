@@ -182,7 +182,7 @@ func (s *storm) clockJump(n *Node) func() {
 	if wrong := s.c.clock.node; wrong != nil {
 		wrong.Skew = s.c.wrongBy()
 		if wrong.process != nil && s.c.clock.rnd.IntN(2) == 0 {
-			s.c.leap(wrong)
+			wrong.Leap(wrong.Skew.Abs()) // with its wall clock, if that is ahead, as a broken oscillator would
 		}
 		return func() { wrong.Skew = 0 }
 	}

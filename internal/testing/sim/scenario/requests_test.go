@@ -68,6 +68,24 @@ func TestNoClockExpiresARequestID(t *testing.T) {
 	}
 }
 
+// A leap makes every mark old at once, and puts the leader's own idea of the cluster's
+// time ahead until its peers have corrected it.
+func TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID(t *testing.T) {
+	const keep = 10 * time.Second
+	for left := 200 * time.Millisecond; left < 2*time.Second; left += 300 * time.Millisecond {
+		s := keepingRequests(keep)
+		do(t, s, "transfer a A", "run 20s")
+		namedAdd(s, "z~", "rent")
+		s.RunFor(keep - left)
+		s.Nodes[0].Leap(time.Hour)
+		s.RunFor(left - 50*time.Millisecond)
+		if again := namedAdd(s, "z~", "rent"); again.Total != 70 {
+			t.Errorf("after a leap with %v left, got %v", left, again)
+		}
+		finish(t, s)
+	}
+}
+
 func TestRequestIDsExpireThoughNoNodeStaysUpForLong(t *testing.T) {
 	s := keepingRequests(time.Minute)
 	defer finish(t, s)
