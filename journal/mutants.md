@@ -37,10 +37,13 @@ survived tests that still passed. A second run, a few commits later, had one mor
 
 The old scripts were left as they were. None of the survivors was a bug in Seam, and `make test` showed none of them: run all the mutants after any large change.
 
-**Open, since Seam has had its own Raft.** Only the mutants of `raftgroup` have been run again, and three survived.
+**Replacing the Raft library blinded four more.** None was a sign of a bug. Not all the mutants have been run again since.
 
-- `R18 align` is no longer seen by the crashes during an install. It now names a script that rebuilds a range, which needs the same step.
-- `R19 withheld` had become too mild: it passed off a word as the last recorded incarnation's, which stops counting once another is logged. It now counts a plain majority, as it used to, and is caught.
-- `members take-over` survives its test. Whether the test is blind or the guard is now a spare is not known.
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `R10 own-term` | An append now has entries of one term. The script drops the one with the first decision, so the second was never sent while it counted. | It counts again once the first is through. |
+| `members take-over` | A leader repeats its request with each acknowledgement. The mutant dropped 6 requests in that test, and no transfer timed out. | A unit test. The guard still keeps a replica with a backlog from taking over. |
+| `R18 align` | The crashes still leave a log behind its state, but Raft no longer needs the two to agree in order to start, and the run ends well. | A unit test, and a script that rebuilds a range. |
+| `R19 withheld` | It had become too mild: it passed off a word as the last recorded incarnation's, which stops counting once another is logged. | It counts a plain majority, as it used to. |
 
-A full run leaves every mutant's packages in Go's build cache: 55 mutants left 2 GB. Give it a `GOCACHE` of its own.
+Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and three full runs helped to fill a disk. So `make mutants` has a cache of its own, which it deletes.

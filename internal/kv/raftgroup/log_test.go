@@ -1,8 +1,12 @@
 package raftgroup
 
 import (
+	"math"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
@@ -22,5 +26,25 @@ func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	g.env.Settings.LogMaxBytes = 0
 	if g.Truncate(); g.log.FirstIndex() != last+1 {
 		t.Errorf("over the budget, the log starts at %d", g.log.FirstIndex())
+	}
+}
+
+// A crash between an install and the reset of the log leaves the old log under the new state (R18).
+func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
+	for name, ahead := range map[string]uint64{"ends before the state": 10, "has another entry in its place": 1} {
+		old, host := ofThree(t)
+		at := old.applied
+		hear(old, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil, nil}})
+		host.sync(math.MaxInt)
+
+		g, installed := &Group{}, rangestate.Position{Index: at.Index + ahead, Term: 7}
+		g.Init(old.env, host, host, old.clock, old.rangeID)
+		g.SetState(old.state)
+		if err := g.Load(installed); err != nil {
+			t.Fatal(err)
+		}
+		if last := g.lastEntry(); last.Index != installed.Index || last.Term != installed.Term || g.meta.Term != installed.Term {
+			t.Errorf("a log that %s now ends at %v, in term %d", name, last, g.meta.Term)
+		}
 	}
 }

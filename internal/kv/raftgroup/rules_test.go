@@ -97,3 +97,19 @@ func TestLeaderSendsOnlySoMuchWithoutAnAnswer(t *testing.T) {
 		t.Errorf("after an interruption it is %+v", f)
 	}
 }
+
+func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
+	for name, entry := range map[string][]byte{"a change of members": wire.EncodeAfter(changeTag, addLearner), "another entry": nil} {
+		g, host := ofThree(t)
+		at := g.applied
+		hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}, Commit: at.Index + 1})
+		host.sync(math.MaxInt)
+		if hear(g, &wire.Message{Kind: wire.Message_TIMEOUT_NOW, From: 2, Term: 5}); g.meta.Term != 5 {
+			t.Errorf("it campaigns with %s unapplied", name)
+		}
+		applyAll(g)
+		if g.Settle(false); g.ballot.term != 6 {
+			t.Errorf("it forgot the request while it applied %s", name)
+		}
+	}
+}
