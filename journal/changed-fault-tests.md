@@ -403,6 +403,11 @@ those include a majority of every range, which is all that a survey needs.
 | --- | --- |
 | the simulator's seeds with a wrong clock | Half of that clock's jumps also move the node's monotonic clock forwards. The choice has a random source of its own. It is one more fault, and no check or limit changed. |
 
+A second reader's verdict: **stricter, and it had found a bug that was then lost from sight.** Seed 139367 failed once the clocks leapt: a request ID was forgotten after 2.99 s of its 3.
+Replacing the Raft library gave every seed another story, and that one passed again with nothing fixed. Replayed on the older code, it led to
+[the bug](bugs.md#a-leap-of-the-monotonic-clock-expired-a-request-id-early-testleapoftheleadersmonotonicclockexpiresnorequestid), which now has a test that forces it.
+A leap wakes no worker that is asleep, so the timers that it makes due fire late in the simulator.
+
 ## When the outside check met clusters that change size
 
 | test | change |
@@ -422,7 +427,10 @@ A second reader, who wrote none of the four, judged them.
 | `fold`, `fold-one-down` | **The system was wrong, and the change is undone.** Both had passed with 1 MiB before history counted toward a range's size. The cap now [has a floor](archival.md#one-size-that-is-never-too-small), and both pass with 1 MiB. |
 
 The floor changes what three tests of the cap accept. The simulator's check of merges and `TestArchivalWhileAFollowerIsAway` read the cap from the code, so in the latter it is now half the budget, 32 KiB, where it was 16.
-`TestHistoryCapsAMerge` gets its old limit from the budget, and has four more cases. `TestRequestRecordsSplitARange` keeps its old limit. These changes have had no second reader.
+`TestHistoryCapsAMerge` gets its old limit from the budget, and has four more cases. `TestRequestRecordsSplitARange` keeps its old limit.
+
+A second reader found the two tests right: each follows the cap that is documented, and the mutants `size merged` and `size joined` are still caught. **The simulator's check had become weaker.**
+Its old limit had also bounded live data and request records, which still may not exceed twice `range.max-bytes`. It checks that again.
 
 One run each of `fold-one-down` and `scattered-one-down` failed with the floor, while other work had filled the machine's disk: the nodes logged that, and refused writes. Both passed with the same seed once it had room.
 
@@ -434,6 +442,9 @@ No seed, rate, limit or setting changed, and `.ci/run` plays what it did, and on
 
 A second reader compared every line that the change removed with every line that it added, and found it as strict (read). No limit, rate or setting differs, each story keeps its
 steps and its ending, and `go test` plays the same ones at the same sizes.
+
+Another went through the old and the new code case by case, and agrees (read). All 48 are there. `make test` plays the 15 that it did and `forgetful-wiped`, and `make test-system` the same four at full size, with the
+same seed and rate. The only differences are those in the tables below. `fsync` now also reads the ledger back when it cannot make syncs fail.
 
 ### The stories that were joined
 
@@ -525,7 +536,11 @@ Seven runs met a machine whose own disk had filled, and were made again. Two sce
 
 `TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites` and `TestCopyOutlastsARecoveryOfItsKeys` each also demanded that data from after the recovery be deleted.
 [That is no longer promised](copies.md#what-is-kept). The second now demands that it stays. The first used that deletion to know that the node had looked at its folders, and
-now waits for two such looks, seven seconds, before the same check. This has not had a second reader.
+now waits for two such looks, seven seconds, before the same check.
+
+A second reader found both right. The mutants `R21 kept-past-recovery` and `operator copy-outlasts-a-recovery` are still caught. On a starved machine the seven seconds could pass without a look,
+and the first test would then pass and show nothing; the second does not depend on time.
+
 ## The time to balance with stale facts
 
 `TestGrowWithStalerFactsAndSlowSnapshots` ran one seed of the placement model, and wanted balance in 240 s. Making promotions wait for gossip took that seed from 203 s to 275 s.
@@ -537,3 +552,13 @@ So the test passed or failed by luck. It now runs seeds 1 to 9, and holds the me
 `corrupt` made one replica wrong three seconds after another had been refilled by snapshot, and demanded that the wrong one be named and rebuilt. Under R22 the refilled
 replica is no second opinion until a check has agreed, so the range is rightly left disputed. A leader does ask for a check after each snapshot, but checks are paced at 4 MB a second.
 The scenario now waits for three checks a range before that last step. Its demands are the same.
+A second reader agrees that one seed showed little, and that medians notice a general slowing better. But it was **weaker** as said, and seed 1 does not meet the old bound. Each run must now also
+stay within 360 s and 2,925 moves; those were chosen after seeing the nine, whose worst are 287 s and 2,733. The eight new runs also get the check that the first three stores balance in 15 s.
+
+## When messages and tasks were renamed
+
+Scripts find packets and tasks by their descriptions, so a new name could leave a rule that matches nothing, and a count of 0 that shows nothing. A second reader had every `hold`, `drop`, `watch` and `stall`
+note whether it ever matched, and ran the scripts and scenario tests just before the renaming and just after. Both times there were 182 distinct rules, and the same 14 never matched. Two of those are counts that must be 0, and their patterns fit what the simulator
+prints. The other twelve keep away things that do not happen in that run.
+
+`TestYoungClusterSpreadsAsItSplitsAndNoTransferFails` counts a reworded line of the log. With every request to take over ignored, it fails with 465 of them. **Nothing became weaker.**

@@ -78,11 +78,14 @@ func TestGrowWithStalerFactsAndSlowSnapshots(t *testing.T) {
 			m = newModel(t, seed)
 			m.addStores(3, 3)
 			m.addRanges(1000)
-			m.run(m.evenWithin(0.05))
+			m.expect("3 stores", 0.05, 15, 0)
 		}
 		m.staleness, m.snapshots, m.inFlight = 10, 2, math.MaxInt
 		m.addStores(9, 3)
 		o := m.run(m.evenWithin(0.1))
+		if o.balanced > 240*1.5 || o.moves > 2250*1.3 {
+			t.Errorf("seed %d is far outside the bounds: %+v", seed, o)
+		}
 		seconds, moves = append(seconds, o.balanced), append(moves, o.moves)
 	}
 	slices.Sort(seconds)

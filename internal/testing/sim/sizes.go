@@ -17,11 +17,14 @@ type sizes struct {
 	// largest is the largest snapshot that each store was offered.
 	largest map[uint64]int64
 	// asked is the least size with which one range has asked another to merge.
-	asked map[[2]uint64]int64
+	asked map[[2]uint64]mergeSize
 }
 
+// mergeSize is all that a range stores, and the part that does not go with its history.
+type mergeSize struct{ stored, lasting int64 }
+
 func newSizes() sizes {
-	return sizes{map[[2]uint64]int64{}, map[uint64]int64{}, map[[2]uint64]int64{}}
+	return sizes{map[[2]uint64]int64{}, map[uint64]int64{}, map[[2]uint64]mergeSize{}}
 }
 
 // sent is shown each batch as its store sends it.
@@ -57,18 +60,24 @@ func (z *sizes) checkTalks(c *wire.Control, to uint64, engine *mvcc.Engine, s *s
 	if stored, err := Stored(engine, desc.Span()); err == nil && stored > terms.StoredBytes {
 		return fmt.Errorf("%s stores %d bytes, and would merge as if it had %d", Describe(desc), stored, terms.StoredBytes)
 	}
+	size := mergeSize{terms.StoredBytes, terms.LiveBytes + terms.RecordBytes}
 	if terms == c.MergeQuestion {
 		pair := [2]uint64{desc.Id, to}
-		if least, ok := z.asked[pair]; !ok || terms.StoredBytes < least {
-			z.asked[pair] = terms.StoredBytes
+		if least, ok := z.asked[pair]; ok {
+			size = mergeSize{min(size.stored, least.stored), min(size.lasting, least.lasting)}
 		}
+		z.asked[pair] = size
 		return nil
+	}
+	other := z.asked[[2]uint64{to, desc.Id}]
+	if merged := other.lasting + size.lasting; !terms.ByHand && merged > 2*s.RangeMaxBytes {
+		return fmt.Errorf("%s agrees to a merge into %d bytes of live data and request records", Describe(desc), merged)
 	}
 	limit := placement.MaxStored(s)
 	if terms.ByHand {
 		limit = s.SnapshotBudget
 	}
-	if merged := z.asked[[2]uint64{to, desc.Id}] + terms.StoredBytes; merged > limit {
+	if merged := other.stored + size.stored; merged > limit {
 		return fmt.Errorf("%s agrees to a merge into %d bytes, and the limit is %d", Describe(desc), merged, limit)
 	}
 	return nil
