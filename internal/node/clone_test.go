@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -176,12 +177,13 @@ func TestOustedOriginalBelievesPeersThatHaveRebooted(t *testing.T) {
 	eventually(t, "the original to be set aside", func() bool { return c.Node(0).StoreID() != original })
 }
 
-// reboot has a node start in a new incarnation, by putting a copy in the place of its folder.
+// reboot has a node start in a new incarnation, by deleting its sync counter.
 func reboot(t *testing.T, c *testcluster.Cluster, i int) {
+	store := c.Node(i).StoreID()
 	c.Kill(i)
-	folder := t.TempDir()
-	must(t, os.CopyFS(folder, os.DirFS(c.Dir(i))))
-	c.Wipe(i)
-	must(t, os.CopyFS(c.Dir(i), os.DirFS(folder)))
+	note, err := os.ReadFile(filepath.Join(c.Dir(i), "WITNESS"))
+	must(t, err)
+	_, dir, _ := strings.Cut(string(note), "\n")
+	must(t, synccounter.Remove(dir, store))
 	c.Restart(i)
 }
