@@ -225,3 +225,18 @@ func TestRivalFounderWaitsForTheClusterThatIsBeingFounded(t *testing.T) {
 		}
 	}
 }
+
+func TestNewIncarnationWaitsWhileTheLastIsHeardElsewhere(t *testing.T) {
+	peer, original, successor := started(2, 2), started(1, 100), started(1, 101).Peer()
+	call(original, peer)
+	peer.Hear(facts(1, "here", 1))
+	for _, c := range []struct {
+		addr         string
+		heard, waits bool
+	}{{"elsewhere", true, true}, {"here", true, false}, {"elsewhere", false, false}} {
+		peer.SetAlive(1, "here", c.heard)
+		if successor.Addr = c.addr; peer.contests(successor) != c.waits || peer.contests(original.Peer()) {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
