@@ -42,3 +42,4 @@ A recovery still prefers an old sound replica to a new diverged one, since neith
 - Copies that first meet the cluster while their originals are down are restored disks, as far as anyone can tell.
 - An ousted original whose peers have all both rebooted and moved never believes them. It has no part in the cluster, and logs a warning or exits.
 - A store that is damaged within three seconds of a dispute's start may not have marked itself yet.
+- The rule that a peer waits while it hears the original has only a test of its own condition. Without it, the copy of a whole cluster still stayed apart in the one run of 20 s after a reboot.
