@@ -1,6 +1,7 @@
 TOOLS := bin/tools
 # No cached results: many tests build and run the program, which the cache cannot see.
-GOTEST := go test -count=1 -timeout 15m
+# No profile, which would have every package compiled twice.
+GOTEST := go test -pgo=off -count=1 -timeout 15m
 
 .PHONY: build demo test test-race test-system test-bench chaos sim model mutants lint generate
 

@@ -62,7 +62,7 @@ func buildWithSkew(ctx context.Context, dir string) (program string, err error) 
 	if err := errors.Join(err, os.WriteFile(overlay, text, 0o644)); err != nil {
 		return "", err
 	}
-	return program, command(ctx, "go", "build", "-overlay", overlay, "-o", program, "github.com/seamkv/seam/cmd/seam")
+	return program, command(ctx, "go", "build", "-pgo=off", "-overlay", overlay, "-o", program, "github.com/seamkv/seam/cmd/seam")
 }
 
 func command(ctx context.Context, name string, args ...string) error {

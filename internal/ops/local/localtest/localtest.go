@@ -34,7 +34,7 @@ var build = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(scratch, "seam")
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	out, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/seamkv/seam/cmd/seam").CombinedOutput()
+	out, err := exec.Command("go", "build", "-pgo=off", fmt.Sprint("-race=", race), "-o", path, "github.com/seamkv/seam/cmd/seam").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("building seam: %w\n%s", err, out)
 	}
