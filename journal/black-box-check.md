@@ -170,3 +170,16 @@ So do the limits on time: in `failover` one freeze took 5.2 s, and in `merge-pau
 `wide`, with 27 nodes on those cores, failed as well: it was not whole within a minute, and was stopped before its history was judged. Starvation is the likely cause, but was not shown.
 `load` was stopped unfinished, and the overload drills were not run. Every other scenario and drill passed, as did a storm with the fault `damage`. The drills `twitchy`, `spread`,
 `clocks`, `clocks-all`, `one-way`, `grow`, `sleepers` and both `scattered` ran at 500 requests a second. In `scattered` the emptied ranges took 130 s to merge, as they waited for their history to expire. That [was fixed](archival.md#not-moving-what-is-about-to-go) too.
+
+The six overload scenarios were then run once each at c95a3b2, on four cores of the same busy machine, which left their driver three. No answer was wrong, there was no failover where that
+is counted, and no node took more than 368 MiB. **Two failed,** and were not run again:
+
+| scenario | verdict |
+| --- | --- |
+| `overload` | Failed: the driver lagged by 1.2 s, and may by 0.25. The nodes served 111% of their peak. |
+| `overload-etcd` | Failed: the driver lagged by 1.7 s, which is longer than a request's timeout, and 6% of the peak was served. |
+| `overload-starved`; `overload-etcd-crowd` | Passed, with 133% and 108% of the peak. |
+| `overload-large`; `overload-large-etcd` | Passed. |
+
+As a control, `overload-etcd` was run on the same cores at ec0c6ba, where it had passed on 16. It failed alike, with a lag of 2.4 s and 10% of the peak. So three cores are too few for that
+driver, and these two runs say nothing either way about the later changes. Both scenarios still need a run on a larger, quiet machine.
