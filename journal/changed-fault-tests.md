@@ -562,3 +562,16 @@ note whether it ever matched, and ran the scripts and scenario tests just before
 prints. The other twelve keep away things that do not happen in that run.
 
 `TestYoungClusterSpreadsAsItSplitsAndNoTransferFails` counts a reworded line of the log. With every request to take over ignored, it fails with 465 of them. **Nothing became weaker.**
+
+## When Seam's own Raft replaced the library
+
+A reviewer who had not written the change read these, and ran the old script on the new code.
+
+| change | verdict |
+| --- | --- |
+| `returning_disks`: two refusals say "no majority is reachable", and not "it has no leader" | As strict. A leader used to step down when a follower had forgotten entries, since the library could not forget them too. Now it stays, and still refuses the write. |
+| `returning_disks`: snapshot offers are dropped in one story, and a step is added | Stricter. The leader that stays sends a snapshot, so the old script no longer met an uninitialized replica. Dropping the offers restores that case, and the new step expects just what the old script now prints. The three mutants that name the script are caught. |
+| `halt_test` has no entry of an unknown type | As strict: entries have no type. An unknown first byte and an unknown kind of member change are still tried. |
+| raftlog's tests no longer read outside the log, or give entries types | As strict for what remains. Reading outside the log is now the caller's bug, and each of the three callers checks its bounds. The model still compares every term and every byte after a crash. |
+| The mutant `R19 released` is gone | Sound. One function now counts acknowledgements, early or late, and `R19 withheld` covers it and is caught. |
+| The mutant `R19 new-term` is gone | Sound. The leader now forgets what an earlier incarnation matched, which `R19 match` covers and is caught. |

@@ -151,3 +151,25 @@ read the old code against the new, function by function. Two differences mattere
 
 The reading also covered which goroutine touches each field that moved, the leader's state after a term ends, installing, and rebuilding a range from
 its survivor. The short tests of `internal/kv` passed under the race detector.
+
+## Seam's own Raft
+
+A reviewer who had not written the code read package `raftgroup` against the adapter that it replaced, and aimed at what the simulator cannot see.
+No fault was found in Raft's rules. Two were found beside them, and [bugs.md](bugs.md) has both.
+
+- The formats of the log and of messages had changed and their versions had not, so the previous build's folder was called corrupt.
+- The engine had a harmless data race, which stopped any node that was built with the race detector.
+
+**What held.**
+
+- Three storms on real processes, of 2 to 3 minutes, with 195,000 operations and 2,500 splits in all. Two had the race detector, as did the scenarios `snapshot` and `large-values`.
+- `FuzzReceive` for 345,000 inputs and the log's `FuzzOpen` for 169,000. In 1,839 more runs, one message in twelve had its numbers or its kind altered, and nothing panicked.
+- A follower whose appends or answers were lost, late or reversed, with values of 100 bytes to 900 KiB. While it was deaf it was sent at most 4.6 MB, and it caught up from the log within 0.25 s of simulated time.
+- A failed read or a wrong checksum in an entry that was to be applied, and a failed read in one that was to be sent. The store stops.
+
+Recycled messages, the log's reads without a lock, stepping down inside the controller, transfers of leadership, catching up over many terms and wake-ups were read, and had no test of their own beyond the storms.
+
+These come from reading alone, and neither bears on safety.
+
+- A leader that has applied its own demotion retries its parked calls before it steps down, so it may log an entry that it never sends.
+- After a restart, entries that wait to be applied are read from the files one at a time, where the library read up to 1 MiB at once. The cost was not measured.

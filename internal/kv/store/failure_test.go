@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -75,23 +77,46 @@ func TestCallsAreAnsweredWhenTheLogCannotBeRead(t *testing.T) {
 
 // After a restart, the entries that are yet to be applied are only in the log's files.
 func TestStoreFailsWhenAnEntryToApplyCannotBeRead(t *testing.T) {
-	c, broken := unreadable(t, "/log/")
-	c.ask(put("a", "applied"))
-	s := c.stores[0]
-	c.tap = func(b *wire.Batch) {
-		if b.To == s.ID() {
-			b.Messages = nil
+	const value = "logged, and not applied"
+	for _, want := range []error{errorfs.ErrInjected, ErrCorrupt} {
+		c, broken := unreadable(t, "/log/")
+		c.ask(put("a", "applied"))
+		s := c.stores[0]
+		c.tap = func(b *wire.Batch) {
+			if b.To == s.ID() {
+				b.Messages = nil
+			}
+		}
+		s.Submit([]*seampb.Request{put("a", value)}, responder(func(*seampb.Response) {}))
+		c.run(5 * time.Millisecond)
+		s, c.tap = c.restart(0), func(*wire.Batch) {}
+		applied := c.info(s, 1).Applied
+		if want == ErrCorrupt {
+			overwriteInLog(t, s.fs, value)
+		} else {
+			broken.Store(true)
+		}
+		c.run(5 * time.Second)
+		broken.Store(false)
+		if !errors.Is(s.failure, want) || c.info(s, 1).Applied != applied {
+			t.Errorf("the store failed with %v, want %v, and went from entry %d to %d", s.failure, want, applied, c.info(s, 1).Applied)
 		}
 	}
-	s.Submit([]*seampb.Request{put("a", "logged")}, responder(func(*seampb.Response) {}))
-	c.run(5 * time.Millisecond)
-	s, c.tap = c.restart(0), func(*wire.Batch) {}
-	applied := c.info(s, 1).Applied
-	broken.Store(true)
-	c.run(5 * time.Second)
-	broken.Store(false)
-	if !errors.Is(s.failure, errorfs.ErrInjected) || c.info(s, 1).Applied != applied {
-		t.Errorf("the store failed with %v, and went from entry %d to %d", s.failure, applied, c.info(s, 1).Applied)
+}
+
+// overwriteInLog changes a byte of some text in a store's log files.
+func overwriteInLog(t *testing.T, fs vfs.FS, text string) {
+	names, _ := fs.List("store/log")
+	for _, name := range names {
+		f, err := fs.OpenReadWrite("store/log/"+name, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		content, _ := io.ReadAll(f)
+		if at := bytes.Index(content, []byte(text)); at >= 0 {
+			_, _ = f.WriteAt([]byte{0}, int64(at))
+		}
+		_ = f.Close()
 	}
 }
 
