@@ -166,11 +166,14 @@ func (n *network) relayDatagrams(to *proxy) {
 
 func (n *network) accept(to *proxy) {
 	for {
-		conn, err := to.tcp.Accept()
-		if err != nil {
+		switch conn, err := to.tcp.Accept(); {
+		case errors.Is(err, net.ErrClosed):
 			return
+		case err != nil: // out of descriptors, which must not cut the node off for good
+			time.Sleep(10 * time.Millisecond)
+		default:
+			go n.relayStream(conn, to)
 		}
-		go n.relayStream(conn, to)
 	}
 }
 
