@@ -552,6 +552,9 @@ So the test passed or failed by luck. It now runs seeds 1 to 9, and holds the me
 `corrupt` made one replica wrong three seconds after another had been refilled by snapshot, and demanded that the wrong one be named and rebuilt. Under R22 the refilled
 replica is no second opinion until a check has agreed, so the range is rightly left disputed. A leader does ask for a check after each snapshot, but checks are paced at 4 MB a second.
 The scenario now waits for three checks a range before that last step. Its demands are the same.
+
+A second reader finds it right, and as strict (read): the old step demanded what R22 forbids. The wait counts checks in all ranges together, so it does not prove that each had one; if one did not, the
+scenario fails rather than passes. No real process now plays a wrong replica beside an unchecked copy. The script `copy_is_no_second_opinion` plays a case of that rule.
 A second reader agrees that one seed showed little, and that medians notice a general slowing better. But it was **weaker** as said, and seed 1 does not meet the old bound. Each run must now also
 stay within 360 s and 2,925 moves; those were chosen after seeing the nine, whose worst are 287 s and 2,733. The eight new runs also get the check that the first three stores balance in 15 s.
 
