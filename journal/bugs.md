@@ -656,3 +656,21 @@ until its peers corrected it. An add that was repeated in the last second of `re
 
 **The fault tests' proxy stopped accepting.** In `wide`, five of 27 nodes stayed unreachable after the network had healed, and the kernel counted 525,000 overflows of a
 listener's backlog. The address that timed out was a proxy's, whose loop ended at any error of `Accept`. It had probably run out of its 20,000 descriptors. It now tries again.
+## A backup could still have its original set aside (`internal/node/clone_test.go`)
+
+Four ways, each shown with nodes in one process. Two originals lost so are a range's majority.
+
+- `seam range recover` on one restored backup declared the other two stores gone. When it could reach them later, they believed it. A store now doubts that word from a peer whose original it hears.
+- A copy that had started once without peers, and was then found damaged, passed for the store's last run. Its tenure was also left in `PEERS`, for the folder's next store to spread.
+  A peer must now know the folder's own incarnation, and the tenure is dropped.
+- A damaged copy of a running folder, with the same `--advertise`, declared the original gone though it answered at that very address. It is now asked.
+- A damaged copy that had also lost `CLUSTER` asked nobody.
+
+## Damaged stores were deleted on another cluster's word (`TestDamagedStoreIsNotDeletedOnAnotherClustersWord`)
+
+With every file damaged, `CLUSTER` too, three nodes set their stores aside and were in no cluster. After `seam init`, the new and empty ranges were fully replicated, so all three stores were deleted.
+A folder that is in no cluster now holds whatever it has set aside for the operator.
+
+## The copy from a dispute was deleted by itself (`TestCopyFromADisputeIsTheOperatorsToDelete`)
+
+A replica that leaves a dispute may be the only right one, and saves a copy for that reason. The mark that holds such a store did not cover the copies in it. Now it does.

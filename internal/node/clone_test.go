@@ -187,3 +187,57 @@ func reboot(t *testing.T, c *testcluster.Cluster, i int) {
 	must(t, synccounter.Remove(dir, store))
 	c.Restart(i)
 }
+
+func TestRecoveryOfABackupSparesTheOriginals(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.startCopy(0, "127.0.0.1:0")
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	must(t, operator.Recover(t.Context(), b.stores[1:], nil))
+	b.openDoors()
+	b.expectOriginals()
+}
+
+func TestCopyThatIsDamagedAfterItsFirstStartSparesTheOriginal(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.startCopy(0, "127.0.0.1:0")
+	eventually(t, "the copy to note its address", func() bool {
+		peers, _ := os.ReadFile(filepath.Join(b.backups[0], "PEERS"))
+		return strings.Contains(string(peers), copied.Addr())
+	})
+	copied.Close()
+	scribble(t, filepath.Join(b.backups[0], "store"))
+	b.openDoors()
+	b.startCopy(0, copied.Addr())
+	b.expectOriginals()
+}
+
+func TestDamagedCopyWithItsOriginalsAddressSparesIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	original, backup := c.Node(0).StoreID(), t.TempDir()
+	eventually(t, "a copy of the running folder", func() bool {
+		return os.RemoveAll(backup) == nil && os.CopyFS(backup, os.DirFS(c.Dir(0))) == nil
+	})
+	scribble(t, filepath.Join(backup, "store"))
+	n, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Advertise: c.Node(0).Addr(), Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer n.Close()
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if c.Node(0).StoreID() != original {
+			t.Fatal("the original was set aside")
+		}
+	}
+}
+
+func TestCopyThatHasLostItsClustersNameSparesTheOriginal(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	scribble(t, filepath.Join(b.backups[0], "store"))
+	scribble(t, filepath.Join(b.backups[0], "CLUSTER"))
+	b.openDoors()
+	b.startCopy(0, b.oldAddrs[0])
+	b.expectOriginals()
+}

@@ -136,3 +136,27 @@ func TestReplicaThatARecoveryPassesOverIsCopied(t *testing.T) {
 		t.Errorf("got %s, %v", copied, err)
 	}
 }
+
+func TestDamagedStoreIsNotDeletedOnAnotherClustersWord(t *testing.T) {
+	t.Parallel()
+	disk := &sizedDisk{FS: vfs.Default}
+	disk.free.Store(20 << 30)
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	write(t, c)
+	for i := range 3 {
+		c.Kill(i)
+	}
+	for i := range 3 {
+		scribble(t, c.Dir(i))
+		c.Restart(i)
+	}
+	_, err := c.Admin(0).Init(t.Context(), &seampb.InitRequest{})
+	must(t, err)
+	c.WaitHealthy()
+	time.Sleep(7 * time.Second) // room is short, so the folders are due
+	for i := range 3 {
+		if _, err := os.Stat(filepath.Join(c.Dir(i), "store.aside")); err != nil {
+			t.Errorf("the old cluster's data was deleted: %v", err)
+		}
+	}
+}

@@ -92,12 +92,14 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	if n.holdsCurrent(saved) {
-		if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
-			return err
+	if !membership.Fences(cause) {
+		if n.holdsCurrent(saved) {
+			if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
+				return err
+			}
+		} else {
+			n.undeclared.Store(saved)
 		}
-	} else if !membership.Fences(cause) {
-		n.undeclared.Store(saved)
 	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
@@ -113,10 +115,9 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	return nil
 }
 
-// holdsCurrent asks the peers about a store that would not open. One that has run here was
-// checked as it started.
+// holdsCurrent asks the peers whether the folder's store is the one that they know.
 func (n *Node) holdsCurrent(saved *membership.Saved) bool {
-	return n.instance.Load() != nil || saved.Identity() == nil || saved.Store() == 0 || membership.Current(membership.Config{
+	return saved.Store() == 0 || membership.Current(membership.Config{
 		Saved: saved, Endpoint: n.port.Attach(saved.Store(), n.addr), Self: membership.Self{Seeds: n.cfg.Join}, Logger: n.cfg.Logger,
 	})
 }

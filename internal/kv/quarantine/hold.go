@@ -19,9 +19,24 @@ const holdFile = "HOLD"
 
 var errHeld = errors.New("it may hold writes that the cluster does not have, so only an operator may delete it")
 
-// Hold marks the running store as the operator's to delete, should it ever be set aside. It is for
+// Hold marks the running store as the operator's to delete, should it ever be set aside, and its copies too. It is for
 // one in a dispute, which ends when the store is gone though it may have had the only right replica.
 func (f Folder) Hold() error { return f.writeHold("") }
+
+// HoldEarlier leaves the stores that were set aside to the operator, unless they name their cluster.
+// It is for a folder that is in no cluster, since the next that it joins may be another.
+func (f Folder) HoldEarlier() error {
+	earlier, err := f.asides()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, a := range earlier {
+		if !f.held(a.path, "") {
+			err = errors.Join(err, Folder{f.FS, a.path}.Hold())
+		}
+	}
+	return err
+}
 
 // hold comes before the folder is renamed, so that no crash leaves it set aside without the file.
 func (f Folder) hold(v *Verdict) error {

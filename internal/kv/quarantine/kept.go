@@ -91,7 +91,11 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
-	if !strings.HasSuffix(k.Path, store.DivergedSuffix) && f.held(k.Path, ranges[0].Route.Range.Cluster) {
+	holder := k.Path
+	if strings.HasSuffix(k.Path, store.DivergedSuffix) {
+		holder = f.Store // one that left a dispute may have had the only right replica
+	}
+	if f.held(holder, ranges[0].Route.Range.Cluster) {
 		return errHeld
 	}
 	return f.FS.RemoveAll(k.Path)

@@ -182,3 +182,20 @@ func TestStoreThatWasInADisputeIsTheOperatorsToDelete(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyFromADisputeIsTheOperatorsToDelete(t *testing.T) {
+	tiling := inquiry.NewTiling()
+	tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
+		Id: 1, Generation: 1,
+		Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
+	}}}})
+	f := Folder{vfs.NewMem(), "data/store"}
+	create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", "{}")
+	if err := f.Hold(); err != nil {
+		t.Fatal(err)
+	}
+	all, _ := f.Kept()
+	if err := f.Delete(all[0], tiling, func(uint64) bool { return true }); err == nil {
+		t.Error("it was deleted")
+	}
+}

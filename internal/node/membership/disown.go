@@ -1,7 +1,8 @@
 package membership
 
-// A folder whose store will not open may be a bad backup of a store that is well. So its node
-// declares the store gone only once a peer has answered, and knows of no later start.
+// A folder with a damaged store may be a bad backup of a store that is well, even if it has run for
+// a while. So its node declares the store gone only once a peer knows it in the folder's own
+// incarnation and of no later start, and no other process answers for it.
 
 // Current reports whether a peer bears out that the folder is the last to have run its store.
 // Silence does not. The endpoint must be that store's, and is closed.
@@ -9,7 +10,13 @@ func Current(cfg Config) bool {
 	m := newMembership(cfg)
 	defer m.Close()
 	later, answered := m.askOfStore(cfg.Saved.succeededIn)
-	return answered && later == nil
+	return answered && later == nil && !m.runsElsewhere(m.self.store, m.self.addr)
+}
+
+// admittedIn reports whether a record shows the folder's store in the incarnation that the
+// folder last ran. That of a copy which nobody let in is in no peer's record.
+func (s *Saved) admittedIn(r *Record) bool {
+	return r.GetTenure() != nil && r.Tenure.Incarnation == s.record(s.Store()).GetTenure().GetIncarnation()
 }
 
 // succeededIn reports whether a record shows the folder's store to have started since.
@@ -20,17 +27,13 @@ func (s *Saved) succeededIn(r *Record) bool {
 
 // DisownLate does for a store that this node has set aside what Folder.Disown would have done,
 // had a peer answered in time. old is what the folder held then. It reports whether the
-// matter is settled, which takes news from a store that the folder knew.
+// matter is settled, which takes a peer's news of that store's tenure.
 func (m *Membership) DisownLate(old *Saved) bool {
 	m.mu.Lock()
-	now, answered := m.protocol.record(old.Store()), false
-	for _, r := range old.records.Records {
-		heard := r.Store != old.Store() && m.protocol.record(r.Store).Facts.GetVersion() > r.Facts.GetVersion()
-		answered = answered || heard
-	}
+	now := m.protocol.record(old.Store())
 	m.mu.Unlock()
 	if old.succeededIn(now) || old.record(old.Store()).GetFacts().GetAddr() != m.self.addr {
 		return true
 	}
-	return answered && m.Mark(old.Store(), Mark_GONE) == nil
+	return old.admittedIn(now) && (m.runsElsewhere(old.Store(), m.self.addr) || m.Mark(old.Store(), Mark_GONE) == nil)
 }

@@ -162,7 +162,7 @@ func (m *Membership) hearOfSelf(p Peer, own *Record, dialed string) {
 	defer m.mu.Unlock()
 	if m.protocol.kin(p) && m.protocol.doubts(p, own, dialed) {
 		m.doubted.Do(func() {
-			m.cfg.Logger.Warn("a copy of this store is running among nodes that may be copies too; they will not mix with this one, so stop one side", "node", p.Addr)
+			m.cfg.Logger.Warn("a node that may be a copy says that this store was replaced or is gone; they will not mix, so stop one side", "node", p.Addr)
 		})
 		return
 	}

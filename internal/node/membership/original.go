@@ -16,7 +16,7 @@ import (
 //
 //   - Until it has been connected to a peer, it looks for its original, and stops if that answers.
 //   - A peer that hears the original does not admit the copy.
-//   - Copies admit each other, so the original does not take a copy's word that it was ousted.
+//   - Copies admit each other, so the original does not take a copy's word that it is ousted or gone.
 //
 // Each of these only withholds a step. None is needed for the tenure's own guarantee.
 
@@ -65,20 +65,23 @@ func (m *Membership) checkOriginalAgain(own *Record) error {
 
 // checkAbsent fails if another process answers for the store at addr.
 func (m *Membership) checkAbsent(addr string) error {
-	if addr == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, briefly)
-	defer cancel()
-	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, m.self.store, addr)
-	if err != nil {
-		return nil
-	}
-	c.Close()
-	if peerOf(c.Peer).Credentials.GetTenure().GetBoot() == m.cfg.Self.Boot {
+	if addr == "" || !m.runsElsewhere(m.self.store, addr) {
 		return nil
 	}
 	return fmt.Errorf("%w of the folder of store %d, which is running at %s: start a new node with an empty folder", ErrCopy, m.self.store, addr)
+}
+
+// runsElsewhere reports whether another process answers for a store at addr. That may be this
+// node's own address, if it was given another machine's --advertise.
+func (m *Membership) runsElsewhere(store uint64, addr string) bool {
+	ctx, cancel := context.WithTimeout(m.ctx, briefly)
+	defer cancel()
+	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, store, addr)
+	if err != nil {
+		return false
+	}
+	c.Close()
+	return peerOf(c.Peer).Credentials.GetTenure().GetBoot() != m.cfg.Self.Boot
 }
 
 // contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
@@ -98,13 +101,18 @@ func (s *Protocol) knows(p Peer) bool {
 // doubts reports whether a peer says that the process was ousted, and may be a copy itself.
 // It is none if it has answered at the address of the store that it claims to be. dialed is
 // empty if the peer was the one to call.
+//
+// A store that is gone must stop soon, so that word is doubted only while the peer's original is heard.
 func (s *Protocol) doubts(p Peer, own *Record, dialed string) bool {
+	if own.GetMark().GetKind() == Mark_GONE {
+		return s.contests(p)
+	}
 	inPlace := dialed != "" && dialed == s.record(p.Store).Facts.GetAddr()
-	return own.GetTenure().ends(s.tenure) && !own.gone() && !s.knows(p) && !inPlace
+	return own.GetTenure().ends(s.tenure) && !s.knows(p) && !inPlace
 }
 
 // askOfStore returns the first peer's record of the store that is wanted, or nil, and
-// whether any peer knew the store.
+// whether any peer knew the store in the folder's last incarnation.
 func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record, answered bool) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
@@ -119,7 +127,7 @@ func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record, answe
 			peer, w, _ := m.greet(ctx, addr, &Greeting{Locate: true})
 			mu.Lock()
 			defer mu.Unlock()
-			answered = answered || w.GetYours().GetTenure() != nil && m.cfg.Saved.record(peer.Store) != nil
+			answered = answered || m.cfg.Saved.admittedIn(w.GetYours()) && m.cfg.Saved.record(peer.Store) != nil
 			if found == nil && wanted(w.GetYours()) {
 				found = w.Yours
 				cancel()

@@ -73,7 +73,13 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 // has. So each of its incarnations is a history of its own, until a second node joins.
 func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
-		s.Hear(s.saved.records.Records...)
+		for _, r := range s.saved.records.Records {
+			if r.Store == s.saved.Store() && r.Store != s.self.Store {
+				// The folder's last store may have been a copy, whose tenure would oust the original.
+				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark}
+			}
+			s.hear(r)
+		}
 		s.roster.saved = s.roster.position
 	}
 	if s.tenure.Epoch == 0 && s.fenced == nil {
