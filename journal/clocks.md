@@ -76,5 +76,6 @@ One seed in four has [a wrong clock](../docs/testing.md#a-wrong-clock). These ar
 - While only two nodes that have just started can talk and one is slow, the cluster's clock is behind by up to the time for which they were down or idle.
 - A node that restarts forgets whom it doubted.
 - While the cluster is ahead of the wall clocks for another reason, a monotonic clock that is over a seventh too fast keeps it there.
-- A monotonic leap still inflates the ages that a leader logs for request IDs. The second guard, that the cluster's clock must show them to be as old, is then the only one.
+- A monotonic clock that runs fast, or leaps by less than a second, inflates the ages that a leader logs for request IDs. The second guard, that the cluster's clock must show them
+  to be as old, is then the only one. It is no guard on a lone node, or after the cluster has been started ahead.
 - The simulator's monotonic clocks leap, but never run at the wrong rate. Only the unit test has that.

@@ -22,6 +22,17 @@ oldest records is refused, and reported as unknown. One key's records are bounde
 Every replica times the marks from when it applied them, and the leader logs their new ages each quarter of `request.keep`, or each hour. Time that nobody measured does not count,
 so an ID may last longer than promised but never less. A range without records logs nothing.
 
+Nor does a gap of over a second between two of the store's votes on the clock count, since a leap looks just like a pause. At first it did, and the cluster's clock was
+trusted to hold the horizon back. About one simulator seed in 5,000 showed that it cannot (6402083, 6242063, 6381103, 6393031 and 6432131 at the time). In each, a node
+that nobody could outvote restarted with its wall clock over a year ahead, so that by the cluster's clock every record was old. Then its monotonic clock leapt, which made every mark old too.
+
+| Option | Why not |
+| --- | --- |
+| Exempt it, since both clocks were wrong | The store can see that it missed its ticks, so the case is not undecidable. |
+| Expire nothing until a store has been up for `request.keep`, or ten minutes | A leap after those ten minutes does the same harm. |
+| Count a second of each gap, as the cluster's clock does | Each leap would still cost a second, and a lone node has no peer to take it back. |
+| **Count none of it** | Chosen. A real pause makes IDs last longer by its length. |
+
 A merge is the weak point. It must take the later of the two horizons, because a replica may already have swept up to its own, and then one range's marks
 expire the other's records. Two things keep those safe from one wrong clock. A horizon is never later than the cluster's clock was `request.keep` ago, less two seconds for a leader whose monotonic clock has just leapt.
 And while two clocks disagree and neither can be outvoted, versions take the earlier time but records the later. A horizon for each part of a merged range

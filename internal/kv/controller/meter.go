@@ -38,14 +38,14 @@ type Meter struct {
 	countedAt, hotSince      time.Duration
 	splitAt, largeAt, busyAt time.Duration
 	large                    bool
-	// markedAt is when the replica learned of the request marks. checkAt is when the
-	// replicas' consistency is next checked, if this one leads then.
+	// markedAt is when the replica learned of the request marks, in witnessed time. checkAt is
+	// when the replicas' consistency is next checked, if this one leads then.
 	markedAt, checkAt time.Duration
 }
 
 // Begin starts a zero Meter.
-func (m *Meter) Begin(now time.Duration) {
-	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt = now, now, now, now, never
+func (m *Meter) Begin(now, witnessed time.Duration) {
+	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt = now, now, now, witnessed, never
 }
 
 // Count takes a request. It may be called from anywhere.
@@ -134,4 +134,4 @@ func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
 func (m *Meter) NoteMerge(right *Meter) { m.busyAt = max(m.busyAt, right.busyAt) }
 
 // NoteMarks records that the replica has just learned of the range's request marks.
-func (m *Meter) NoteMarks(now time.Duration) { m.markedAt = now }
+func (m *Meter) NoteMarks(witnessed time.Duration) { m.markedAt = witnessed }

@@ -40,7 +40,7 @@ func (ctl *Controller) raiseThresholds() bool {
 // when that is, since any clock may have been wrong. So a range that has records
 // logs marks: "the closed timestamp was here at least so long ago". Every replica times them on its
 // monotonic clock, and the leader now and then logs the new ages, so that they
-// outlast restarts and moves. Time that nobody measured does not count.
+// outlast restarts and moves. Time that nobody witnessed does not count: a pause looks just like a leap.
 //
 // A key's records cannot be split apart, so they are bounded too. Those of dated IDs
 // go early, oldest first, which is safe because a retry gives away its age. Others
@@ -63,13 +63,13 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 			return &wire.Thresholds{Dated: to}
 		}
 	}
-	marks, elapsed := ctl.state().RequestMarks, ctl.clock.Now()-ctl.meter.markedAt
+	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
 	if d.RequestsSince == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil
 	}
 	marks, expired := ageMarks(marks, elapsed, keep, d.Closed)
 	// A merge gives the threshold to a neighbor, whose records these marks say nothing of,
-	// and a leap of the monotonic clock makes every mark old. So the cluster's clock must agree.
+	// and a monotonic clock that gains a little at a time ages the marks unseen. So the cluster's clock must agree.
 	return &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+peers.Overrun)), RequestMarks: marks}
 }
 

@@ -56,6 +56,25 @@ func (s *stopwatch) wind(mono time.Duration) time.Duration {
 	return elapsed
 }
 
+// witness is the monotonic clock, less the whole of every gap between votes that was over
+// longestGap. The stopwatch gains on each leap and relies on peers to correct it; this needs none.
+type witness struct {
+	missed, votedAt time.Duration
+}
+
+func (w *witness) at(mono time.Duration) time.Duration {
+	if mono-w.votedAt > longestGap {
+		mono = w.votedAt
+	}
+	return mono - w.missed
+}
+
+func (w *witness) noteVote(mono time.Duration) {
+	if mono > w.votedAt {
+		w.missed, w.votedAt = mono-w.at(mono), mono
+	}
+}
+
 // clock is the cluster's clock, as one store sees it. A timestamp cannot be taken
 // back, so the clock errs on the early side, and is the later of two things:
 //
@@ -85,6 +104,7 @@ type clock struct {
 	// The rest is under Table.mu. settled is set once two machines have agreed on the time.
 	settled bool
 	steady  steadiness // of the machine's own wall clock
+	witness witness
 }
 
 // slowed is the pace of the floor, which lets the wall clocks gain on it.
@@ -191,7 +211,16 @@ func (t *Table) Floor() int64 {
 // RaiseFloor takes what Floor returned on another store, however long ago.
 func (t *Table) RaiseFloor(to int64) { t.clock.raiseFloor(to, t.clock.elapsed()) }
 
-// Ago is no later than what Now was so long ago, so nothing ages by a jump.
+// Witnessed counts the time that this store has seen pass, so neither a pause nor a leap of over a
+// second. It may step back by a second when one of those begins. Only differences have a meaning.
+func (t *Table) Witnessed() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.clock.witness.at(t.clock.source.Mono())
+}
+
+// Ago is no later than what Now was so long ago, so nothing ages by a jump. For a time before
+// the store started, it takes the word of the clocks that it has known since.
 func (t *Table) Ago(d time.Duration) int64 {
 	c := &t.clock
 	then, lead := int64(c.elapsed()-d), c.lead.Load()
@@ -216,6 +245,7 @@ func (c *clock) agree(peers []vote, now time.Duration) {
 	wall, elapsed := c.source.Wall(), c.watch.wind(now)
 	own, offset := wall-int64(elapsed), c.offset.Load()
 	c.steady.note(wall-int64(now), now)
+	c.witness.noteVote(now)
 	doubted := now < c.steady.doubtedUntil
 	if len(peers) > 0 {
 		c.accompanied.Store(true)

@@ -166,7 +166,7 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 	case c.Members != nil:
 		r.raft.MembersChanged(c.Members)
 	case c.Thresholds != nil:
-		r.meter.NoteMarks(r.host.Now())
+		r.meter.NoteMarks(r.env.Peers.Witnessed())
 	case c.Abort != nil && r.raft.Leads():
 		r.env.Counters.MergeAborts.Add(1)
 		r.logger().Info("merge aborted", "right", c.Abort.Right)

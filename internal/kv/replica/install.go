@@ -36,7 +36,7 @@ func (r *Replica) beginInstall(w metaWriter, in installation) {
 	r.become(Installing)
 	r.setRangeState(in.state)
 	r.data, r.gc.collectedTo = in.data, 0
-	r.meter.NoteMarks(r.host.Now())
+	r.meter.NoteMarks(r.env.Peers.Witnessed())
 	r.restrict()
 	r.saveAll(w)
 	r.requests.release()

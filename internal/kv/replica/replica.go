@@ -70,7 +70,7 @@ func newReplica(env *Env, host Host, rangeID uint64) *Replica {
 	r := &Replica{env: env, host: host, rangeID: rangeID}
 	r.clock = storeenv.NewAlarm(host, r.tick)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
-	r.meter.Begin(host.Now())
+	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())
 	r.requests.replica, r.gc.replica, r.checker.replica = r, r, r
 	return r
 }

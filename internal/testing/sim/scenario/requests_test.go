@@ -68,8 +68,7 @@ func TestNoClockExpiresARequestID(t *testing.T) {
 	}
 }
 
-// A leap makes every mark old at once, and puts the leader's own idea of the cluster's
-// time ahead until its peers have corrected it.
+// A leap puts the leader's own idea of the cluster's time ahead until its peers have corrected it.
 func TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID(t *testing.T) {
 	const keep = 10 * time.Second
 	for left := 200 * time.Millisecond; left < 2*time.Second; left += 300 * time.Millisecond {
@@ -83,6 +82,45 @@ func TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID(t *testing.T) {
 			t.Errorf("after a leap with %v left, got %v", left, again)
 		}
 		finish(t, s)
+	}
+}
+
+// A leap of under a second passes for time, both in the marks' ages and on the leader's clock.
+func TestSmallLeapsExpireNoRequestID(t *testing.T) {
+	const keep = 3 * time.Second
+	for every := 200 * time.Millisecond; every < 500*time.Millisecond; every += 30 * time.Millisecond {
+		s := keepingRequests(keep)
+		do(t, s, "transfer a A", "run 20s")
+		for began := s.Now(); s.Now()-began < keep-50*time.Millisecond; s.RunFor(every) {
+			if again := namedAdd(s, "z~", "rent"); again.Total != 70 {
+				t.Errorf("after %v with a leap every %v, got %v", s.Now()-began, every, again)
+			}
+			s.Nodes[0].Leap(850 * time.Millisecond)
+		}
+		finish(t, s)
+	}
+}
+
+// Nodes that all start with clocks that are ahead cannot know it, so only the marks protect the ID.
+func TestLeapAfterAWrongStartExpiresNoRequestID(t *testing.T) {
+	const keep = 20 * time.Second
+	s := keepingRequests(keep)
+	defer finish(t, s)
+	began := s.Now()
+	namedAdd(s, "z~", "rent")
+	do(t, s, "run 2s", "crash A,B,C kill", "skew A 8760h", "skew B 8760h", "skew C 8760h", "start A,B,C", "run 2s")
+	for s.Now()-began < keep-2*time.Second {
+		for _, n := range s.Nodes {
+			n.Leap(time.Hour)
+		}
+		s.RunFor(time.Second)
+	}
+	if again := namedAdd(s, "z~", "rent"); again.Total != 70 || s.Now()-began >= keep {
+		t.Errorf("after %v, got %v", s.Now()-began, again)
+	}
+	s.RunFor(2 * keep)
+	if again := namedAdd(s, "z~", "rent"); again.Total != 140 {
+		t.Errorf("the ID never expired: %v", again)
 	}
 }
 
