@@ -13,10 +13,12 @@ const (
 	busyFor = 5 * time.Second
 	// If one range in busyShare is busy, the rest are unlikely to stay quiet.
 	busyShare = 4
-	// A fence lifts by itself after a time that grows with the number of fences, and
-	// doubles with each attempt. Only a caller that stalls keeps writers that long.
-	firstHold   = 25 * time.Millisecond
-	holdPerSpan = 100 * time.Microsecond
+	// A fence lifts by itself after a time that grows with the number of fences and with how
+	// long a round of questions takes, and doubles with each attempt.
+	// Only a caller that stalls keeps writers that long.
+	firstHold     = 25 * time.Millisecond
+	holdPerSpan   = 100 * time.Microsecond
+	roundsPerHold = 4
 	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
 	promptSeals = 16
 	sealGap     = 100 * time.Microsecond
@@ -49,7 +51,9 @@ func Fix(c Cluster, spans ...keys.Span) (int64, error) {
 }
 
 func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, err error) {
+	began := c.Now()
 	pieces, rest, err := look(c, spans)
+	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
 	}
@@ -63,7 +67,7 @@ func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, e
 			return 0, false, err
 		}
 	}
-	if busy, err = fence(c, busy, (firstHold+holdPerSpan*time.Duration(len(busy)))<<attempt); err != nil {
+	if busy, err = fence(c, busy, (firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second))<<attempt); err != nil {
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first

@@ -65,6 +65,8 @@ type Range interface {
 	// nil split if there is no such key, and generation 0 if it could not look.
 	FindSplit(halveLive func() bool, report func(found *wire.Split, generation uint64))
 
+	// Fenced reports whether a scan is holding the range still.
+	Fenced() bool
 	// FlushWrites proposes all the writes that wait, fenced or not. RetryCalls gives
 	// parked calls another try.
 	FlushWrites()
@@ -120,13 +122,15 @@ type Config struct {
 
 // Controller holds what a leader's decisions depend on, for one term.
 type Controller struct {
-	env     *storeenv.Env
-	pacing  *Pacing
-	host    Host
-	clock   *storeenv.Alarm
-	group   Group
-	replica Range
-	meter   *Meter
+	// fencedAt is when it began to put off changes for scans, or 0.
+	fencedAt time.Duration
+	env      *storeenv.Env
+	pacing   *Pacing
+	host     Host
+	clock    *storeenv.Alarm
+	group    Group
+	replica  Range
+	meter    *Meter
 
 	// since is when the term began.
 	since, reconcileAt time.Duration

@@ -81,7 +81,22 @@ func (ctl *Controller) reconcile() (idle bool) {
 		ctl.driveMerge()
 		return false
 	}
-	return ctl.beginChange()
+	return !ctl.yieldsToScans() && ctl.beginChange()
+}
+
+// yieldsToScans puts off changes while the range is fenced. A split or a transfer would lose
+// the fence, and a scan of a hundred ranges that keep changing would never find them all still.
+func (ctl *Controller) yieldsToScans() bool {
+	now := ctl.clock.Now()
+	if !ctl.replica.Fenced() {
+		ctl.fencedAt = 0
+		return false
+	}
+	if ctl.fencedAt == 0 {
+		ctl.fencedAt = now
+	}
+	ctl.ReconcileIn(retrySoon / 4)
+	return now < ctl.fencedAt+reconcileInterval
 }
 
 // beginChange does the most urgent thing that the range needs: restore its replicas, split,

@@ -81,6 +81,10 @@ func (f *fences) lift(id uint64) {
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id })
 }
 
+func (f *fences) any(now time.Duration) bool {
+	return slices.ContainsFunc(f.list, func(e fence) bool { return e.until > now })
+}
+
 func (f *fences) blocking() bool { return f.blockedAt != 0 }
 
 func (f *fences) rest(now time.Duration) time.Duration { return max(f.restUntil-now, 0) }

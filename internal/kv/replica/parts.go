@@ -79,6 +79,8 @@ func (c forController) SplitsAsked() [][]byte   { return c.r.requests.splitsAske
 func (c forController) RetryCalls()             { c.r.requests.unpark() }
 func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
 
+func (c forController) Fenced() bool { return c.r.leading.fences.any(c.r.host.Now()) }
+
 func (c forController) FlushWrites() {
 	c.r.leading.fences = fences{}
 	c.r.requests.proposeWaitingWrites()

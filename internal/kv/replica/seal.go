@@ -48,13 +48,17 @@ func (q *requests) handleLook(c Call) {
 }
 
 func (q *requests) handleFence(c Call) {
-	fix := c.Request.Read.Fix
+	r, fix := q.replica, c.Request.Read.Fix
+	hold := q.commits.hold(time.Duration(fix.Hold))
+	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
-	case !q.replica.leading.fences.put(fix.Fence, c.since, q.commits.hold(time.Duration(fix.Hold)), q.replica.host.Now()):
+	case !r.leading.fences.put(fix.Fence, c.since, hold, r.host.Now()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
+	case changing && !r.clock.Due(c.since+min(hold, maxHold)/2): // the fence may not outlive the change
+		q.park(c, "it is changing")
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
