@@ -144,7 +144,12 @@ shared four cores with five other clusters. One caller took 1.0 to 3.6 s, and th
 first waits about a second for the writers' rest, and then fails if any one fence has run out or was lost with its leader.
 
 The first guess was that fences ran out too soon for so slow a machine. But holding them for twice as long as the last attempt had taken
-left one caller at 2.5 to 5.2 s, so that change was dropped. Not tried: looking at the ranges again after the rest, and handing a fence on to the right half of a split.
+left one caller at 2.5 to 5.2 s, so that change was dropped.
+
+On 8 cores of its own `wide` then failed for this reason: of 136 current counts 13 succeeded, where the unsafe scans before them had managed 349 of 363. With 130 ranges and some 60
+changes a second, nearly every attempt lost a fence. So a fenced range now begins no change for up to a second, a fence waits for a change that is under way, and its hold grows with the time
+that the first round took. With the same seed, on three machines, 154 of 203, 206 of 239 and 252 of 278 counts succeeded, and the splits and merges were as many as before.
+The three were tried together, so which of them matters most is not known.
 
 ## After the new rule for returning disks
 
@@ -183,3 +188,12 @@ is counted, and no node took more than 368 MiB. **Two failed,** and were not run
 
 As a control, `overload-etcd` was run on the same cores at ec0c6ba, where it had passed on 16. It failed alike, with a lag of 2.4 s and 10% of the peak. So three cores are too few for that
 driver, and these two runs say nothing either way about the later changes. Both scenarios still need a run on a larger, quiet machine.
+
+## On separate machines, with Seam's own Raft
+
+At `7c5e3a9`, five servers of 2 cores were recorded for five minutes while their power was cut: one machine twice, three machines once, and all five three times. Each cut dropped
+what was not synced, and cleared shared memory. There was also a partition and a pause. In 494,601 operations, 5,953 splits and 5,802 merges no answer was wrong, no write was lost and no node crashed.
+The run failed on status alone, where [the check was wrong](changed-fault-tests.md#a-cluster-in-two-parts-and-a-client-that-reaches-both).
+
+A few commits earlier each scenario was played once at full size, with a random seed, on 8 cores of its own. The three with clocks ran on another machine. All passed but `wide`,
+which met [the slow scans](#wide-scans-in-a-storm) and [a fault in its own proxies](bugs.md).

@@ -654,7 +654,9 @@ is malformed", which a node with peers takes as a reason to set its store aside.
 An ID is forgotten once both the range's marks and the cluster's clock say that it is old. A leap of the leader's monotonic clock made every mark old, and also put its view of the cluster's clock a second ahead
 until its peers corrected it. An add that was repeated in the last second of `request.keep` was applied twice. The cluster's clock must now say two seconds more. Seed 139367 found it.
 
-**The fault tests' proxy stopped accepting.** In `wide`, five of 27 nodes stayed unreachable after the network had healed, and the kernel counted 525,000 overflows of a
+## The fault tests' proxy stopped accepting
+
+In `wide`, five of 27 nodes stayed unreachable after the network had healed, and the kernel counted 525,000 overflows of a
 listener's backlog. The address that timed out was a proxy's, whose loop ended at any error of `Accept`. It had probably run out of its 20,000 descriptors. It now tries again.
 ## A backup could still have its original set aside (`internal/node/clone_test.go`)
 

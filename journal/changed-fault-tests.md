@@ -578,3 +578,9 @@ A reviewer who had not written the change read these, and ran the old script on 
 | raftlog's tests no longer read outside the log, or give entries types | As strict for what remains. Reading outside the log is now the caller's bug, and each of the three callers checks its bounds. The model still compares every term and every byte after a crash. |
 | The mutant `R19 released` is gone | Sound. One function now counts acknowledgements, early or late, and `R19 withheld` covers it and is caught. |
 | The mutant `R19 new-term` is gone | Sound. The leader now forgets what an earlier incarnation matched, which `R19 match` covers and is caught. |
+
+## A cluster in two parts, and a client that reaches both
+
+On five machines, with two cut off from the other three for 12 s, the check on status failed: every node said that ranges were unavailable, and the client read them all. Each side had
+the majority of some ranges, and the client alone could reach both. No node could have known better. The check now excuses that alarm only while every node counts at least two of the
+nodes that answer as not live. With one node cut off or any number dead, it demands what it did.

@@ -29,11 +29,13 @@ type truth struct {
 	err     error
 }
 
-// claims are whether each node that answered said that some range is unavailable.
-func (t *truth) compare(now time.Time, served bool, claims map[string]bool) {
+// claims are whether each node that answered said that some range is unavailable. mostLive is the
+// most nodes that any of them counts as live. If each misses two that answered, the cluster is in
+// parts which only the client can join, and every node is cut off from some range's majority.
+func (t *truth) compare(now time.Time, served bool, claims map[string]bool, mostLive int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	comfort, alarmed := map[string]time.Time{}, served && len(claims) > 0
+	comfort, alarmed := map[string]time.Time{}, served && len(claims) > 0 && mostLive > len(claims)-2
 	for node, unavailable := range claims {
 		if alarmed = alarmed && unavailable; served || unavailable {
 			continue
@@ -61,9 +63,10 @@ func (r *run) checkStatus() (verdict func() error) {
 		ctx, cancel := context.WithTimeout(r.playing, probeTimeout)
 		defer cancel()
 		var (
-			mu     sync.Mutex
-			wg     sync.WaitGroup
-			claims = map[string]bool{}
+			mu       sync.Mutex
+			wg       sync.WaitGroup
+			claims   = map[string]bool{}
+			mostLive int
 		)
 		for _, m := range r.meters[:min(len(r.meters), atOnce)] {
 			wg.Go(func() {
@@ -72,12 +75,13 @@ func (r *run) checkStatus() (verdict func() error) {
 					mu.Lock()
 					defer mu.Unlock()
 					claims[m.url] = now[unavailableRanges] > 0
+					mostLive = max(mostLive, int(now[`seam_cluster_nodes{state="live"}`]))
 				}
 			})
 		}
 		_, _, err := r.goClients[0].Count(ctx, []byte(r.prefix), []byte(r.prefix+"~"), client.Snapshot())
 		wg.Wait()
-		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims)
+		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims, mostLive)
 	})
 	return func() error {
 		t.mu.Lock()

@@ -21,10 +21,22 @@ func TestOnlyALastingUntruthFails(t *testing.T) {
 	} {
 		var truth truth
 		for second := range c.seconds {
-			truth.compare(time.Unix(int64(second), 0), c.served, map[string]bool{"a": c.first, "b": c.second})
+			truth.compare(time.Unix(int64(second), 0), c.served, map[string]bool{"a": c.first, "b": c.second}, 1)
 		}
 		if (truth.err != nil) != c.fails {
 			t.Errorf("%s: %v", name, truth.err)
+		}
+	}
+}
+
+func TestAllMayBelieveTheWorstOnlyIfEachIsCutOffFromTwo(t *testing.T) {
+	for mostLive, fails := range map[int]bool{3: true, 2: true, 1: false} {
+		var truth truth
+		for second := range 20 {
+			truth.compare(time.Unix(int64(second), 0), true, map[string]bool{"a": true, "b": true, "c": true}, mostLive)
+		}
+		if (truth.err != nil) != fails {
+			t.Errorf("with at most %d live: %v", mostLive, truth.err)
 		}
 	}
 }
