@@ -195,5 +195,5 @@ At `7c5e3a9`, five servers of 2 cores were recorded for five minutes while their
 what was not synced, and cleared shared memory. There was also a partition and a pause. In 494,601 operations, 5,953 splits and 5,802 merges no answer was wrong, no write was lost and no node crashed.
 The run failed on status alone, where [the check was wrong](changed-fault-tests.md#a-cluster-in-two-parts-and-a-client-that-reaches-both).
 
-A few commits earlier each scenario was played once at full size, with a random seed, on 8 cores of its own. The three with clocks ran on another machine. All passed but `wide`,
-which met [the slow scans](#wide-scans-in-a-storm) and [a fault in its own proxies](bugs.md).
+A few commits earlier each scenario was played once at full size, with a random seed, on 8 cores of its own. The three with clocks ran on another machine. All passed but two. `wide`
+met [the slow scans](#wide-scans-in-a-storm) and [a fault in its own proxies](bugs.md). `corrupt` did not end; it was [not yet mended](changed-fault-tests.md#a-wrong-replica-just-after-a-refill) there.
