@@ -676,3 +676,8 @@ A folder that is in no cluster now holds whatever it has set aside for the opera
 ## The copy from a dispute was deleted by itself (`TestCopyFromADisputeIsTheOperatorsToDelete`)
 
 A replica that leaves a dispute may be the only right one, and saves a copy for that reason. The mark that holds such a store did not cover the copies in it. Now it does.
+
+## A leap of the clock ended a sole voter's wait (`TestLeapOfTheClockDoesNotEndASoleVotersWait`)
+
+One seed in 90,000 restored a founder from a copy that knew of no other node. It should have waited three seconds for the others to find it, but its monotonic clock leapt, and it
+answered a stale read after 90 ms. A pause of the process would have done the same. The wait is now fifteen rounds of 200 ms, and a leap uses up only one.

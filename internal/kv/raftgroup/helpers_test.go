@@ -24,11 +24,12 @@ type idle struct {
 	Owner
 	batch             *raftlog.Batch
 	allowance, awaits int
+	leapt             time.Duration
 	sent              []*wire.Message
 	afterLog          []func()
 }
 
-func (*idle) Now() time.Duration                      { return time.Second }
+func (h *idle) Now() time.Duration                    { return time.Second + h.leapt }
 func (*idle) Mono() time.Duration                     { return time.Second }
 func (*idle) Wall() int64                             { return int64(time.Hour) }
 func (*idle) Rand() *rand.Rand                        { return rand.New(rand.NewPCG(1, 1)) }

@@ -4,7 +4,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -110,6 +113,18 @@ func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 		applyAll(g)
 		if g.Settle(false); g.ballot.term != 6 {
 			t.Errorf("it forgot the request while it applied %s", name)
+		}
+	}
+}
+
+// The replica may be an old copy of a founder, whose later peers are about to find it (R19).
+func TestLeapOfTheClockDoesNotEndASoleVotersWait(t *testing.T) {
+	g, host := runningGroup(t)
+	g.env.Incarnation, g.env.Peers, g.env.Directory = 2, peers.NewTable(1, 2, 2, host), directory.New()
+	for round := 0; !g.quorumReachable(); round++ {
+		host.leapt += time.Hour
+		if g.tickSurvey(); g.survey.passed && round < aloneRounds || round > aloneRounds {
+			t.Fatalf("after %d rounds the survey is %+v", round, g.survey)
 		}
 	}
 }

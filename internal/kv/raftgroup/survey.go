@@ -20,15 +20,16 @@ const (
 	surveyResend = 200 * time.Millisecond
 	// maxSurveyShift bounds the doubling of surveyResend.
 	maxSurveyShift = 3
-	// aloneFor is how long a sole voter gives the stores that it has forgotten to find it.
-	aloneFor = 3 * time.Second
+	// aloneRounds of surveyResend is how long a sole voter gives the stores that it has forgotten
+	// to find it. Rounds are counted, so that neither a pause nor a leap of the clock uses them up.
+	aloneRounds = 15
 )
 
 // A survey holds for one generation, and for incarnations that had begun before it did.
 type survey struct {
 	nonce, generation uint64
 	heard             []quorum.Word
-	since, askAt      time.Duration
+	askAt             time.Duration
 	asked             int
 	clear             map[uint64]bool
 	// missing is how many stores were yet to answer when they were last counted.
@@ -50,7 +51,7 @@ func (g *Group) surveyed(words []quorum.Word) bool {
 			// Earlier incarnations stay: a replica's last word may be older than its store's heartbeat.
 			*s = survey{
 				nonce: g.clock.Rand().Uint64(), generation: generation, heard: append(s.heard, w),
-				since: g.clock.Now(), clear: map[uint64]bool{},
+				clear: map[uint64]bool{},
 			}
 			g.clock.WakeIn(0)
 		}
@@ -75,7 +76,12 @@ func (g *Group) tickSurvey() {
 		g.survey = nil
 		return
 	}
-	s.askAt, s.asked = g.clock.Now()+surveyResend<<min(s.asked, maxSurveyShift), s.asked+1
+	s.asked++
+	wait := surveyResend << min(s.asked-1, maxSurveyShift)
+	if g.waitsAlone() {
+		wait = surveyResend
+	}
+	s.askAt = g.clock.Now() + wait
 	g.clock.WakeAt(s.askAt)
 	for _, store := range g.unsurveyed() {
 		g.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: g.meta.Start}})
@@ -103,13 +109,17 @@ func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
 	}
 }
 
+func (g *Group) waitsAlone() bool {
+	return g.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
+}
+
 func (g *Group) concludeSurvey() {
 	s := g.survey
 	if s.missing = len(g.unsurveyed()); s.missing > 0 || g.env.Superseded(g.meta.Start, s.generation) != nil {
 		return
 	}
 	// A sole voter may have brought in stores that nobody here has heard of.
-	if g.env.Cluster().Len() <= 1 && g.env.Accompanied || g.members.Voters().Len() == 1 && !g.clock.Due(s.since+aloneFor) {
+	if g.env.Cluster().Len() <= 1 && g.env.Accompanied || g.waitsAlone() {
 		return
 	}
 	s.passed = true
