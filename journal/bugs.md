@@ -681,3 +681,12 @@ A replica that leaves a dispute may be the only right one, and saves a copy for 
 
 One seed in 90,000 restored a founder from a copy that knew of no other node. It should have waited three seconds for the others to find it, but its monotonic clock leapt, and it
 answered a stale read after 90 ms. A pause of the process would have done the same. The wait is now fifteen rounds of 200 ms, and a leap uses up only one.
+## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
+
+`seam node remove --force` asked the stores once, and then tried for ten seconds to record its mark, while gossip still had the node as live. Meanwhile that node returned, the one
+store that had been told of the command restarted, and a second command removed the third node. When the first node stopped again, the old answers were used. Each try now asks afresh.
+
+## A replica's second copy overwrote its first (`TestSecondCopyOfAReplicaLeavesTheFirst`)
+
+Copies were named by range and replica alone. A diverged replica that is overwritten by a snapshot keeps its ID, and would save the leader's data over its own if it were asked again after a restart.
+That path was read, and the overwriting was shown with two requests for a copy. A later copy now has a name of its own.

@@ -140,6 +140,32 @@ These come from reading alone.
 
 The copies, the dispute, the two points on recoveries and the wiped store in status were taken up afterwards: see [copies.md](copies.md). Nobody else has attacked those fixes yet.
 
+## Identity, recovery and what is kept, a third time
+
+A reviewer who had not written the code attacked the second review's fixes, with nodes in one process. **This review is not clean either.** It saw no wrong answer, but
+found eight ways to lose data. Each was reproduced, is fixed, and is in [bugs.md](bugs.md). Nobody else has attacked these fixes.
+
+| what happened | harm |
+|---|---|
+| Stores that were damaged along with `CLUSTER` were deleted once `seam init` had founded a new cluster in their folders. | the last copies deleted |
+| `seam range recover` on one restored backup had healthy originals set aside, once it could reach them. | a majority set aside; the documents did warn against connecting the two |
+| A copy that had started once without peers, and was then damaged, had its original set aside. | lost data, if a majority |
+| So did a damaged copy of a running folder, with the same `--advertise`. | the same |
+| So did a damaged copy that had lost `CLUSTER`. | the same |
+| Two forced removals, around a restart of the third node, declared two of three stores gone. | a majority gone |
+| The copy of a replica that had left a dispute was deleted by itself. Shown on the deleting code alone. | a way back lost |
+| A replica's second copy overwrote its first. Shown with two direct requests. | a way back lost |
+
+**What held**, in one or two runs each and with no load: two forced removals at once of nodes that were both down, which were both refused on three nodes and both allowed, with no loss, on five; three `seam init`
+at once; a client whose three addresses passed to a new cluster; and a copy of a whole cluster at the originals' `--join` addresses, while one original was down for ten seconds.
+
+**What remains.** Relayed batches were again only read, and nothing ran on real processes or with certificates. These come from reading alone.
+
+- A recovered backup that starts while its own original is down is admitted, and brings its word that the other stores are gone.
+- A new store in a copied cluster's folder still passes on the tenures of the *other* copies.
+- A store that was ousted, and is damaged before it hears so, gets no `HOLD`.
+- A forced removal is recorded on one node only, which may fail before it has told the others.
+
 ## Cutting the replica into parts
 
 Seeds gave equal traces before and after the cut, but a seed has one thread and meets no strange entries. So a reviewer who had not made the cut

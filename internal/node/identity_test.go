@@ -217,3 +217,44 @@ func TestCommandsHearOnlyOneCluster(t *testing.T) {
 		t.Error("a node that its ranges need was retired on another cluster's word")
 	}
 }
+
+func TestForcedRemovalThatWaitsAsksAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	operator := admin.New(c.Endpoints()[:1], nil)
+	defer operator.Close()
+	status, err := operator.Status(t.Context())
+	must(t, err)
+	first, _ := admin.Find(status, c.Node(1).Addr())
+	second, _ := admin.Find(status, c.Node(2).Addr())
+	for i := range 3 { // until then, the range may need both of its first two voters
+		eventually(t, "the last change of members to end", func() bool {
+			answer, err := c.Admin(i).Inspect(t.Context(), &seampb.InspectRequest{})
+			return err == nil && len(answer.Replicas) == 1 && len(answer.Replicas[0].Route.Range.Voters()) == 3 && !answer.Replicas[0].Route.Range.Joint()
+		})
+	}
+
+	// The first waits for gossip to miss its node. That returns, and the only witness forgets.
+	c.Kill(1)
+	waiting := make(chan error, 1)
+	go func() { waiting <- operator.DeclareGone(t.Context(), first) }()
+	eventually(t, "the first to be announced", func() bool {
+		if len(waiting) > 0 {
+			if err := <-waiting; err != nil {
+				t.Fatalf("the first was refused: %v", err)
+			}
+			waiting <- nil
+		}
+		answer, err := c.Admin(0).Inspect(t.Context(), &seampb.InspectRequest{Brief: true})
+		return err == nil && slices.Contains(answer.WrittenOff, first.Store)
+	})
+	time.Sleep(50 * time.Millisecond)
+	c.Restart(0)
+	c.Restart(1)
+	c.Kill(2)
+	err = operator.DeclareGone(t.Context(), second)
+	c.Kill(1)
+	if other := <-waiting; err == nil && other == nil {
+		t.Error("two of three stores were declared gone")
+	}
+}

@@ -160,3 +160,18 @@ func TestDamagedStoreIsNotDeletedOnAnotherClustersWord(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondCopyOfAReplicaLeavesTheFirst(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	for _, value := range []string{"first!", "second"} {
+		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+		_, err = c.Admin(0).Recover(t.Context(), &seampb.RecoverRequest{Store: c.Node(0).StoreID(), Keep: []uint64{1}})
+		must(t, err)
+	}
+	copied, err := os.ReadFile(filepath.Join(c.Dir(0), "store", "diverged", "range-1-replica-1.jsonl"))
+	if err != nil || !strings.Contains(string(copied), base64.StdEncoding.EncodeToString([]byte("first!"))) {
+		t.Errorf("got %s, %v", copied, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,12 @@ func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, a
 	if err := k.fs.MkdirAll(k.dir, 0o700); err != nil {
 		return "", err
 	}
-	path := k.fs.PathJoin(k.dir, fmt.Sprintf("range-%d-replica-%d%s", desc.Id, replica, DivergedSuffix))
+	name := k.fs.PathJoin(k.dir, fmt.Sprintf("range-%d-replica-%d", desc.Id, replica))
+	path := name + DivergedSuffix
+	if _, err := k.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		// A snapshot may have replaced the replica's data since the first copy.
+		path = fmt.Sprintf("%s-at-%d%s", name, at, DivergedSuffix)
+	}
 	f, err := k.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", err

@@ -89,7 +89,9 @@ func (c *Client) fence(ctx context.Context, status *seampb.StatusResponse, lost 
 	for _, n := range status.Nodes {
 		if n.State != seampb.NodeStatus_GONE && !slices.Contains(lost, n.Store) {
 			for _, store := range lost {
-				all.Go(func() error { return c.markGone(ctx, n.Addr, store, status) })
+				all.Go(func() error {
+					return untilMissed(ctx, func() error { return c.markGone(ctx, n.Addr, store, status) })
+				})
 			}
 		}
 	}

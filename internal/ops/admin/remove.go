@@ -214,11 +214,14 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 	if _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {
 		return err
 	}
-	status, err := c.mayDeclareGone(ctx, node.Store, node.Store)
-	if err != nil {
-		return err
-	}
-	return c.markGone(ctx, Addr(status, status.Store), node.Store, status)
+	// The answers age, and a store that restarts forgets what it was told, so each try has its own.
+	return untilMissed(ctx, func() error {
+		status, err := c.mayDeclareGone(ctx, node.Store, node.Store)
+		if err != nil {
+			return err
+		}
+		return c.markGone(ctx, Addr(status, status.Store), node.Store, status)
+	})
 }
 
 // mayDeclareGone asks a few times, since a store may answer in the midst of a split. It
@@ -239,12 +242,14 @@ func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*s
 	}
 }
 
-// markGone gives the node at addr time to notice that a store has stopped.
 func (c *Client) markGone(ctx context.Context, addr string, store uint64, status *seampb.StatusResponse) error {
-	req := &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)}
+	return c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)})
+}
+
+// untilMissed gives a node time to notice that a store has stopped.
+func untilMissed(ctx context.Context, mark func() error) error {
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
-		err := c.markAt(ctx, addr, req)
-		if Code(err) != codes.FailedPrecondition || time.Since(began) > missedWithin {
+		if err := mark(); Code(err) != codes.FailedPrecondition || time.Since(began) > missedWithin {
 			return err
 		}
 	}
