@@ -37,7 +37,19 @@ The product's code is 195 lines shorter.
 
 ## What it gained
 
-RESULTS
+A million accounts in 8,000 ranges, on three machines of 8 cores, with three drivers and 4,200 requests in flight, for 21 s. The builds took turns, and had no cgo. No answer was wrong.
+The third round was slower for all, as the machines' hosts were busier.
+
+| | thousands of ops/s | server CPU µs an op | write p99 ms |
+| --- | --- | --- | --- |
+| the library (`79ead17`) | 281, 251, 209 | 51, 51, 60 | 145, 186, 159 |
+| Seam's own Raft | 329, 334, 269 | 39, 40, 42 | 80, 77, 85 |
+| and profile-guided optimization | 342, 349, 276 | 38, 37, 41 | 62, 70, 80 |
+
+With one driver and one run each, 48 ranges went from 372,000 to 405,000 ops/s, and from 31 to 26 µs. Raft's part of the profile is now about 11%, and has no peak.
+The servers used only 11 to 14 of their 24 cores in these runs, and what else limits them was not found. The machines' network is emulated, and their disks are shared.
+
+With 60 million accounts in 8,000 ranges, one run of a minute with no archival reached 362,000 ops/s at 42 µs an op. It began 10 s after loading, with compaction owed.
 
 ## How it is checked
 
@@ -48,6 +60,8 @@ RESULTS
   sends a snapshot ([the change](changed-fault-tests.md)).
 
 ## Wrong guesses
+
+We forgot to raise the versions of the log and of the peers' protocol, so an older folder was called corrupt. [A review](reviews.md) found that, and nothing in Raft's rules.
 
 We expected days of work, and many transcripts to change. The simulator's first 12,000 seeds passed. The hard parts of Raft here, which are members,
 snapshots and timing, had been Seam's own code all along.
