@@ -35,6 +35,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | | the question |
 | --- | --- |
 | [baseline](baseline.md) | What did the first whole version do? Later ones are measured against it. |
+| [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? |
 | [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
 | [own-raft](own-raft.md) | Why does Seam implement Raft itself? |
 | [raft-log](raft-log.md) | Shared segment files for the logs, or Pebble? |
