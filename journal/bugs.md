@@ -680,7 +680,8 @@ A replica that leaves a dispute may be the only right one, and saves a copy for 
 ## A leap of the clock ended a sole voter's wait (`TestLeapOfTheClockDoesNotEndASoleVotersWait`)
 
 One seed in 90,000 restored a founder from a copy that knew of no other node. It should have waited three seconds for the others to find it, but its monotonic clock leapt, and it
-answered a stale read after 90 ms. A pause of the process would have done the same. The wait is now fifteen rounds of 200 ms, and a leap uses up only one.
+answered a stale read after 90 ms. In another seed a pause of four seconds did the same, and the copy acknowledged a write alone (`TestSoleVotersWaitDoesNotPassInAPause`).
+The wait is now fifteen rounds of 200 ms, and a leap uses up only one.
 ## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
 
 `seam node remove --force` asked the stores once, and then tried for ten seconds to record its mark, while gossip still had the node as live. Meanwhile that node returned, the one

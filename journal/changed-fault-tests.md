@@ -584,3 +584,7 @@ A reviewer who had not written the change read these, and ran the old script on 
 On five machines, with two cut off from the other three for 12 s, the check on status failed: every node said that ranges were unavailable, and the client read them all. Each side had
 the majority of some ranges, and the client alone could reach both. No node could have known better. The check now excuses that alarm only while every node counts at least two of the
 nodes that answer as not live. With one node cut off or any number dead, it demands what it did.
+
+A reviewer who had not written the change read it, and did not repeat the run. The old check was wrong for that case, and the new one still fails a node that says all is well
+when it is not. But it is **not quite as strict**: the evidence of two parts is the nodes' own count of live nodes, and not what the test did to the network. If a bug made every
+node count two healthy peers as not live, or the metric were renamed and so read as 0, the false alarm would now be excused. To close that, the test must know of the partition itself.

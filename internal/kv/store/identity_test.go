@@ -84,6 +84,21 @@ func TestSoleVoterGoesOnAloneUntilItHearsBetter(t *testing.T) {
 	}
 }
 
+func TestSoleVotersWaitDoesNotPassInAPause(t *testing.T) {
+	c, s := restoreSoleVoter(t)
+	c.gossip.announce(s.Store)
+	c.run(time.Second)
+	c.now += time.Minute
+	c.run(time.Second)
+	if response := s.get("a"); response.Error == nil {
+		t.Fatalf("it gave nobody time to find it: %v", response)
+	}
+	c.run(5 * time.Second)
+	if response := s.get("a"); response.Error != nil {
+		t.Fatalf("a cluster of one would never restart: %v", response)
+	}
+}
+
 // The old copy has heard only of a store that holds nothing, but that one knows of more.
 func TestSurveyGoesOnUntilTheStoresKnowOfTheSameStores(t *testing.T) {
 	c, s := restoreSoleVoter(t)
