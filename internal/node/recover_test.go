@@ -78,6 +78,9 @@ func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	for range 2 {
+		c.WaitStatus("the store to have joined", func(s *seampb.StatusResponse) bool {
+			return len(s.Nodes) == 3 && slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.GetStore() == c.Node(0).StoreID() })
+		})
 		c.WaitHealthy()
 		c.Stop(0)
 		scribble(t, filepath.Join(c.Dir(0), "store"))

@@ -202,7 +202,8 @@ func rebootInTurnScript(full bool) Script {
 		r.startWorkload()
 		r.startReshaping()
 		s := strike{run: r}
-		for turn := range sized(full, 8, 1) * nodes {
+		// Three reboots can be over in a second, which is too short for the workload to meet its demands.
+		for turn, until := 0, r.now()+5*time.Second; turn < sized(full, 8, 1)*nodes || r.now() < until; turn++ {
 			n, next := r.cluster.Node(turn%nodes), (turn+1)%nodes
 			r.kill(n)
 			inParallel(lanes, lanes, func(lane int) error {
