@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench chaos sim model mutants lint generate
+.PHONY: build demo test test-race test-system test-bench chaos threads sim model mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -34,6 +34,12 @@ CHAOS ?= run
 chaos: build
 	go build -o bin/seam-chaos ./cmd/seam-chaos
 	bin/seam-chaos $(CHAOS)
+
+# Storms on a build of seam that holds threads between statements. For one of them:
+# make threads AIMS=gate.
+AIMS ?= gate engine clearing lifecycle replication
+threads:
+	$(MAKE) chaos CHAOS='scenario $(addprefix threads-,$(AIMS))'
 
 # The harness in bench/, which is a module of its own, for Linux.
 test-bench: $(TOOLS)/buf

@@ -76,6 +76,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |
+| [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
 | [bugs](bugs.md) | What was found, and by what? |
 | [reviews](reviews.md) | What was attacked afterwards, and what held? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |

@@ -65,6 +65,8 @@ type Script struct {
 	direct bool
 	// build, if set, makes the program that the nodes run, in the given folder.
 	build func(ctx context.Context, dir string) (binary string, err error)
+	// env, if set, returns one more NAME=VALUE for the nodes' environment, given the same folder.
+	env func(dir string) string
 
 	demands checker.Demands
 	play    func(r *run) error
@@ -230,6 +232,9 @@ func (r *run) launch(script Script) (err error) {
 		Prepare: func(n *local.Node, cmd *exec.Cmd) {
 			// In a node built with the race detector, a race is then an unexpected exit.
 			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))
+			if script.env != nil {
+				cmd.Env = append(cmd.Env, script.env(r.cfg.Dir))
+			}
 			if script.cramped {
 				cramp(cmd)
 			}

@@ -67,6 +67,13 @@ var Scenarios = []Scenario{
 	{"forgetful-wiped-reboot-ledger", Manual, withLedger(forgetfulMajority(true, true)), underTheLedger},
 	{"undecided", Manual, withLedger(outage.undecided), "a rebooted node waits for a dead one, until that is declared gone"},
 
+	// Threads that are held between two statements.
+	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},
+	{"threads-engine", Manual, oneSize(threadsScript(engineAim)), "a storm that delays the engine's cache, buffers and tables"},
+	{"threads-clearing", Manual, oneSize(threadsScript(clearingAim)), "a storm that delays, for longer, the clearing of a replica's data"},
+	{"threads-lifecycle", Manual, oneSize(threadsScript(lifecycleAim)), "a storm that delays splits, merges, snapshots and removals"},
+	{"threads-replication", Manual, oneSize(threadsScript(replicationAim)), "a storm that delays Raft, its log and the workers' rounds"},
+
 	// Unusual callers in a storm.
 	{"wide", Quick, wideScript, "scans and counts of every range stay exact during a storm, on enough nodes to be relayed"},
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},

@@ -1,0 +1,138 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/seamkv/seam/internal/testing/checker"
+	"github.com/seamkv/seam/internal/testing/threads"
+	"github.com/seamkv/seam/internal/testing/threads/delay"
+)
+
+// An aim is where a storm delays threads, how many times a second on each node, and for how
+// long at most. Delays that are spread over the whole core seldom fall in any one window.
+type aim struct {
+	// sites each name a package, a file or a function, as in "replica/read.go:Read".
+	sites     []string
+	perSecond float64
+	longest   time.Duration
+}
+
+var (
+	gateAim   = aim{[]string{"replica/read.go:Read", "eval/read.go:Get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
+	engineAim = aim{[]string{"mvcc/get.go:committed", "mvcc/get.go:version", "mvcc/buffer.go:drain", "pointread/tables.go:Seek"}, 50, 50 * time.Millisecond}
+	// These few run seldom, so they can be held for long.
+	clearingAim = aim{[]string{"replica/destroy.go:destroy", "replica/destroy.go:clearData", "mvcc/pointreads.go:spanChanged",
+		"pointread/cache.go:Void"}, 10, 300 * time.Millisecond}
+	lifecycleAim = aim{[]string{"store/install.go", "store/reshape.go", "store/index.go", "mvcc/install.go", "mvcc/import.go", "staging",
+		"replica/install.go", "replica/destroy.go", "replica/merge.go", "replica/split.go", "replica/reshape.go"}, 30, 50 * time.Millisecond}
+	replicationAim = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/sync.go"}, 100, 20 * time.Millisecond}
+)
+
+// sitePattern matches the names of the sites in any of some packages, files and functions.
+func sitePattern(sites ...string) string { return "^(" + strings.Join(sites, "|") + ")[/:]" }
+
+// threadsScript is a short storm, with more races to lose than most, on nodes that hold their threads.
+func threadsScript(a aim) Script {
+	const seconds, delayLog, stopFile = 20, "delays.log", "delays.stop"
+	demands := workloadDemands(seconds)
+	demands.Counters = map[string]int64{splits: seconds, merges: seconds, snapshots: 1, followerReads: 10 * seconds}
+	env := func(dir string) string {
+		plan, _ := json.Marshal(delay.Plan{ // it always encodes
+			Sites: sitePattern(a.sites...), PerSecond: a.perSecond, Longest: a.longest,
+			Log: filepath.Join(dir, delayLog), Stop: filepath.Join(dir, stopFile),
+		})
+		return delay.Variable + "=" + string(plan)
+	}
+	return Script{nodes: 4, direct: true, settings: StormSettings, demands: demands, build: buildDelayed, env: env, play: func(r *run) error {
+		r.startWorkload()
+		r.startReshaping()
+		r.startCrowd()
+		stopDraining := r.startDraining()
+		err := r.dealNamed([]string{"kill", "pause"}, seconds*time.Second)
+		// The delays are a fault too, and end with the others.
+		if err := errors.Join(err, os.WriteFile(filepath.Join(r.cfg.Dir, stopFile), nil, 0o644), stopDraining()); err != nil {
+			return err
+		}
+		log, err := os.ReadFile(filepath.Join(r.cfg.Dir, delayLog))
+		delays := bytes.Count(log, []byte("\n"))
+		r.note("threads were delayed %d times", delays)
+		if err == nil && delays < seconds {
+			err = errors.New("too few threads were delayed")
+		}
+		return err
+	}}
+}
+
+// buildDelayed builds seam with the hooks. It needs Go, and a working folder within this module.
+func buildDelayed(ctx context.Context, dir string) (string, error) {
+	module, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env: %w", err)
+	}
+	copies, err := os.MkdirTemp("", "seam-threads")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(copies)
+	overlay, _, err := threads.Overlay(filepath.Dir(strings.TrimSpace(string(module))), copies)
+	if err != nil {
+		return "", err
+	}
+	program := filepath.Join(dir, "seam")
+	return program, command(ctx, "go", "build", "-overlay", overlay, "-o", program, "github.com/seamkv/seam/cmd/seam")
+}
+
+// startCrowd adds clients that all use one account in each lane, so that a thread that is
+// held over a key is likely to be overtaken by another. Each reads back what it writes.
+func (r *run) startCrowd() {
+	const clients = 24
+	for i := range clients {
+		w := &worker{r.workload, r.random(uint64(500 + i)), 500 + i, r.anyAPI(i)}
+		r.repeat(clients*time.Second/time.Duration(r.cfg.Rate), func() {
+			get := checker.Op{Kind: checker.Get, Key: w.laneKey(w.IntN(lanes), "account", int64(w.now()/time.Second)%accountsInLane)}
+			if w.IntN(4) > 0 {
+				w.send(w.someTime(get))
+			} else if put := w.send(checker.Op{Kind: checker.Put, Key: get.Key, Value: w.newLabel(w.IntN(2000))}); put.Outcome == checker.OK {
+				w.send(get)
+				get.At, get.Local = put.TS, true
+				w.send(get)
+			}
+		})
+	}
+}
+
+// startDraining drains one node after another, so that replicas are removed under their readers.
+// A command may fail while nodes do. The function that it returns ends every drain.
+func (r *run) startDraining() (stop func() error) {
+	ctx, cancel := context.WithCancel(r.playing)
+	nodes, done := r.cluster.Nodes(), make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := 0; ctx.Err() == nil; i++ {
+			for _, flags := range [][]string{nil, {"--cancel"}} {
+				turn, end := context.WithTimeout(ctx, 1500*time.Millisecond)
+				if r.seam(turn, nil, append([]string{"node", "drain", nodes[i%len(nodes)].Addr}, flags...)...) != nil || flags == nil {
+					<-turn.Done()
+				}
+				end()
+			}
+		}
+	}()
+	return func() (err error) {
+		cancel()
+		<-done
+		for _, n := range nodes {
+			err = errors.Join(err, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
+		}
+		return err
+	}
+}
