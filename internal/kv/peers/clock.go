@@ -318,15 +318,19 @@ func seconded(peers []vote) int64 {
 }
 
 // firstMedian is the vote when there is no time so far to go by. The earlier clock
-// wins a tie, and the outcome is settled only if two agree on it.
+// wins a tie, and the outcome is settled only if two agree on it. If none do, the earliest
+// wins: a machine that was just wiped has two votes until its old store falls silent.
 func firstMedian(votes []vote) (offset int64, settled bool) {
 	walls := make([]int64, len(votes))
 	for i, v := range votes {
 		walls[i] = v.wall
 	}
 	slices.Sort(walls)
-	offset = walls[(len(walls)-1)/2]
-	return offset, len(slices.DeleteFunc(walls, func(wall int64) bool { return apart(wall, offset) > jump })) > 1
+	earliest, offset := walls[0], walls[(len(walls)-1)/2]
+	if len(slices.DeleteFunc(walls, func(wall int64) bool { return apart(wall, offset) > jump })) > 1 {
+		return offset, true
+	}
+	return earliest, false
 }
 
 // ShortOfVotes reports whether fewer than ClockPeers peers answer, and will be watched for a while yet.

@@ -223,3 +223,9 @@ func TestPauseCountsOnceItIsVotedOn(t *testing.T) {
 		w.expectClocks(t, 0)
 	}
 }
+
+func TestEarliestOfThreeNewClocksThatDisagreeWins(t *testing.T) {
+	if offset, settled := firstMedian([]vote{{wall: int64(time.Minute)}, {wall: int64(month)}, {wall: 1}}); offset != 1 || settled {
+		t.Errorf("got %v, settled: %v", time.Duration(offset), settled)
+	}
+}
