@@ -197,3 +197,5 @@ The run failed on status alone, where [the check was wrong](changed-fault-tests.
 
 A few commits earlier each scenario was played once at full size, with a random seed, on 8 cores of its own. The three with clocks ran on another machine. All passed but two. `wide`
 met [the slow scans](#wide-scans-in-a-storm) and [a fault in its own proxies](bugs.md). `corrupt` did not end; it was [not yet mended](changed-fault-tests.md#a-wrong-replica-just-after-a-refill) there.
+
+The same faults and seed were recorded again at `4bfd114`, after that check was replaced. Every check held, over 516,984 operations, 6,018 splits and 5,854 merges.
