@@ -81,6 +81,9 @@ func (r *run) checkStatus() (verdict func() error) {
 		}
 		_, _, err := r.goClients[0].Count(ctx, []byte(r.prefix), []byte(r.prefix+"~"), client.Snapshot())
 		wg.Wait()
+		if r.cluster != nil { // the network is this run's own, and nothing is excused
+			mostLive = len(claims)
+		}
 		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims, mostLive)
 	})
 	return func() error {

@@ -1,3 +1,7 @@
+//go:build !race
+
+// It runs on one goroutine, so the race detector would only slow it down.
+
 package scenario
 
 import (
