@@ -691,3 +691,8 @@ store that had been told of the command restarted, and a second command removed 
 
 Copies were named by range and replica alone. A diverged replica that is overwritten by a snapshot keeps its ID, and would save the leader's data over its own if it were asked again after a restart.
 That path was read, and the overwriting was shown with two requests for a copy. A later copy now has a name of its own.
+
+## A call that expired before it was sent cost its connection (`TestPythonClient`)
+
+On a starved machine the Python client was sent GOAWAY after a call with a deadline of 1 ms, in 9 of about 50 runs. Seam took the reset of a stream that was never opened for a
+protocol error, as HTTP/2 says. It now ignores one, and 64 runs passed. That gRPC's C core sends such a reset is inferred from this; no packets were captured.

@@ -588,6 +588,8 @@ nodes that answer as not live. With one node cut off or any number dead, it dema
 A reviewer who had not written the change read it, and did not repeat the run. The old check was wrong for that case, and the new one still fails a node that says all is well
 when it is not. But it is **not quite as strict**: the evidence of two parts is the nodes' own count of live nodes, and not what the test did to the network. If a bug made every
 node count two healthy peers as not live, or the metric were renamed and so read as 0, the false alarm would now be excused. To close that, the test must know of the partition itself.
+So the excuse now holds only for `seam-chaos record`, whose faults somebody else makes. Every run with its own network demands what it did.
+
 ## Two tests that ended too soon
 
 The small `reboot-in-turn` was once over in 1.1 s, with one successful swap where it demands two. It now goes on rebooting for at least five seconds, with the same demands.

@@ -107,3 +107,14 @@ left. 600 seeds were run twice, and all replayed exactly.
 
 A later run of 100,000 new seeds (644 simulated hours, from 386c5dc to 1769a45) found one more bug: in seed 139367 a staged file outlived a disk error,
 which a4415f1 fixes. At 45576ac, 60,000 more (501 hours) all passed. The latest run is in [testing.md](../docs/testing.md#random-storms).
+
+## 280,000 seeds after the new rule for returning disks
+
+| commit | seeds | failed | why |
+| --- | --- | --- | --- |
+| `79ead17`, with the Raft library | 84,500 | 11 | leaders behind slow links (9), and a forced removal during a replay (2) |
+| `7c5e3a9`, with leaps of the monotonic clock | 91,000 | 10 | request IDs that expired early (8), and a restored sole voter that served too soon (2) |
+| `4bfd114` | 104,000 | 2 | a wiped machine's two votes on the time; and seed 2000400071 |
+
+All are fixed, and in [bugs.md](bugs.md), but the last. There a range that has lost a voter waits for ever for its survey, because its stores count another cluster's node,
+at a reused address, as one of their own. No answer was wrong. Whether the fault is Seam's or the simulator's is not known.

@@ -143,6 +143,10 @@ var scripts = map[string]struct {
 	}, "1 http 405"},
 	"a bad timeout": {func(p *peer) { p.open(1, "Echo", "grpc-timeout", "-1S") }, "1 status 13"},
 	"a deadline":    {func(p *peer) { p.open(1, "Stream", "grpc-timeout", "5m") }, "1 status 4, 1 NO_ERROR"},
+	"a reset of a stream never opened": {func(p *peer) {
+		p.WriteRSTStream(1, http2.ErrCodeCancel)
+		p.call(3, "Echo", "")
+	}, "3 data 5, 3 status 0"},
 	"frames for a closed stream": {func(p *peer) {
 		p.open(1, "Echo")
 		p.WriteRSTStream(1, http2.ErrCodeCancel)

@@ -223,8 +223,8 @@ func (r *reader) takeFrame(f http2.Frame, b *batch) (err error) {
 	case *http2.WindowUpdateFrame:
 		err = r.takeWindowUpdate(f)
 	case *http2.RSTStreamFrame:
-		var call *Call
-		if call, err = r.callOf(f.StreamID); call != nil {
+		// gRPC's C core may reset a stream that it never opened, if the deadline passes before the headers are sent.
+		if call := r.calls[f.StreamID]; call != nil {
 			call.close()
 		}
 	case *http2.SettingsFrame:
