@@ -117,4 +117,5 @@ which a4415f1 fixes. At 45576ac, 60,000 more (501 hours) all passed. The latest 
 | `4bfd114` | 104,000 | 2 | a wiped machine's two votes on the time; and seed 2000400071 |
 
 All are fixed, and in [bugs.md](bugs.md), but the last. There a range that has lost a voter waits for ever for its survey, because its stores count another cluster's node,
-at a reused address, as one of their own. No answer was wrong. Whether the fault is Seam's or the simulator's is not known.
+at a reused address, as one of their own. No answer was wrong. From reading, a node that knows of no other store notes any node to which it offers the cluster's identity (`letIn`), even one that then declines.
+An operator would have to declare that store gone.
