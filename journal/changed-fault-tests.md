@@ -590,8 +590,39 @@ when it is not. But it is **not quite as strict**: the evidence of two parts is 
 node count two healthy peers as not live, or the metric were renamed and so read as 0, the false alarm would now be excused. To close that, the test must know of the partition itself.
 So the excuse now holds only for `seam-chaos record`, whose faults somebody else makes. Every run with its own network demands what it did.
 
+A second reader read that last change, and ran nothing. A run that starts its own cluster is **as strict as at first**, since the excuse can never apply to it. `record` is still weaker
+in the way described: it trusts the nodes' own counts, and a missing metric excuses every false alarm.
+
 ## Two tests that ended too soon
 
 The small `reboot-in-turn` was once over in 1.1 s, with one successful swap where it demands two. It now goes on rebooting for at least five seconds, with the same demands.
 `TestSecondCopySetAsideSparesTheFirst` once took the old store's status for the new one's, and damaged a node that had yet to join. That node rightly refused to start. The test now waits
 for the new store. `TestForcedRemovalThatWaitsAsksAgain` likewise now waits for three voters that are not joint before it begins.
+
+A second reader read these three, and ran nothing. Each old test was wrong, and no assertion changed.
+
+- **`reboot-in-turn`** is as strict about safety, and reboots at least as often. Its minimum counts now have five seconds to be met, so as a floor on speed they are looser. They are there to show that the workload ran.
+- **`TestSecondCopySetAsideSparesTheFirst`** is as strict. It still demands two copies, and now also that the first replacement joins.
+- **`TestForcedRemovalThatWaitsAsksAgain`** is as strict. The wait comes before any fault, and a refusal of the first removal still fails the test. That the range was joint in the failed run is known only from the refusal's message.
+
+## A proxy that stopped accepting
+
+The fault tests' proxy stopped accepting connections for good at any error, so a node stayed cut off after the network had healed. It now stops only when it is closed, and otherwise tries again after 10 ms.
+
+A second reader read it, and ran nothing. The old loop was wrong, and the tests are **as strict**: no fault, limit or demand changed. But the error is not logged. That descriptors ran out is a guess,
+and if nodes opened too many connections, the proxy would now hide it.
+
+## The storms that delay threads
+
+The `threads-*` scenarios were [changed twice](delayed-threads.md#wrong-guesses) after failing, before they were first committed. A second reader read the present form and that account, since the earlier forms are not in the history, and ran nothing.
+
+- **The delays end with the other faults.** Right. Recovery is promised once faults end, and the delays are a fault. Answers given during them are still checked. Nothing shows that a count of all keys can finish while they last.
+- **The engine's aim has 50 delays a second, not 150, and memtables of 1 MiB, not 128 KiB.** The old form was wrong, since it failed for too little work, which says nothing about a race. The checker's minimum was kept.
+  But the new one is **not as strict**: it has a third of the delays, and fills its memtables less often. It caught each of its two planted races in one run of two, so a pass shows little.
+
+## The archival scenarios and the race detector
+
+`scenario/archive_test.go` now has the build tag `!race`. It uses `live` and `doAll` from `staging_test.go`, which has that tag, so the package's tests could not compile under the race detector.
+
+A second reader read it, and ran nothing. It is right, and **as strict**: `make test` runs these tests unchanged, and the package's other tests can be built with the detector again.
+The archival scenarios themselves are not run under it. Each simulation has one goroutine, so little is lost.
