@@ -619,6 +619,7 @@ The `threads-*` scenarios were [changed twice](delayed-threads.md#wrong-guesses)
 - **The delays end with the other faults.** Right. Recovery is promised once faults end, and the delays are a fault. Answers given during them are still checked. Nothing shows that a count of all keys can finish while they last.
 - **The engine's aim has 50 delays a second, not 150, and memtables of 1 MiB, not 128 KiB.** The old form was wrong, since it failed for too little work, which says nothing about a race. The checker's minimum was kept.
   But the new one is **not as strict**: it has a third of the delays, and fills its memtables less often. It caught each of its two planted races in one run of two, so a pass shows little.
+  The size of the memtables is set for half of the processes in all five scenarios, so that change is not the engine aim's alone.
 
 ## The archival scenarios and the race detector
 
