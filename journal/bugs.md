@@ -696,3 +696,8 @@ That path was read, and the overwriting was shown with two requests for a copy. 
 
 On a starved machine the Python client was sent GOAWAY after a call with a deadline of 1 ms, in 9 of about 50 runs. Seam took the reset of a stream that was never opened for a
 protocol error, as HTTP/2 says. It now ignores one, and 64 runs passed. That gRPC's C core sends such a reset is inferred from this; no packets were captured.
+
+## `seam init` could return too soon (`TestCommandsTellAWipedStoreFromItsSuccessor`)
+
+A test wiped a node as soon as `init` had returned, and the first range never found a leader. `init` counted three voters while the third was still joining, when the range needs
+both of the first two. It now waits for the joint configuration to end. The cause is inferred from this and one like failure, and was not forced.

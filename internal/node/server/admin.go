@@ -72,7 +72,8 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 		})
 		resp.Nodes, resp.Voters = uint32(nodes), uint32(voters)
 		gathered := nodes >= founding.Nodes || time.Since(founded) > gatherTime
-		return gathered && voters >= min(placement.Replication, nodes) && first.Leader != 0
+		settled := !first.Range.Joint() // or it still needs both of its first two voters
+		return gathered && settled && voters >= min(placement.Replication, nodes) && first.Leader != 0
 	})
 	if err != nil {
 		return nil, status.Errorf(codes.DeadlineExceeded, "the cluster was founded, but its first range has only %d voters so far", resp.Voters)
