@@ -37,7 +37,8 @@ Latency counts from when a request was scheduled, and a failed request counts as
 taking the whole --request-timeout.
 
 Each run writes under ledger/SEED/, with the seed in hexadecimal, and leaves its
-data there.
+data there. With --reuse and the same --seed, --accounts and --shards, a later run
+reads those accounts instead of loading them, and checks its answers from there on.
 
 To drive from several machines, give each the same flags, among them --seed,
 --shards and --json, and its own --shard. They start together, and rates and
@@ -62,6 +63,8 @@ func newLedger() *cobra.Command {
 			return invalid(fmt.Errorf("--api is native or etcd, not %q", api))
 		case cfg.Seed == 0 && cfg.Shards > 1:
 			return invalid(errors.New("shards need a --seed in common"))
+		case cfg.Seed == 0 && cfg.Reuse:
+			return invalid(errors.New("--reuse needs a --seed"))
 		case cfg.Seed == 0:
 			cfg.Seed = newSeed()
 		}
@@ -95,13 +98,16 @@ func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
 	f.Float64Var(&c.House, "house", c.House, "the fraction of writes that add to the one house account")
 	f.Float64Var(&c.HotRate, "hot-rate", c.HotRate, "adds a second to the house account on top of --rate, measured apart")
+	f.BoolVar(&c.RequestIDs, "request-ids", c.RequestIDs, "give every write a request ID; the house account's are dated")
 	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
 	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
 	f.Float64Var(&c.ArchiveRate, "archive-rate", c.ArchiveRate, "spans archived a second")
 	f.IntVar(&c.SpanEntries, "span-entries", c.SpanEntries, "entries in an old span, of about 220 bytes each (default: enough to keep pace with the inserts)")
 	f.DurationVar(&c.MergeAfter, "ask-merge-after", c.MergeAfter, "ask to merge an emptied range that is still there after this long; 0 is never")
-	f.Uint64Var(&c.Seed, "seed", 0, "determines the data; each run on a cluster needs a new one (default random)")
+	f.Uint64Var(&c.Seed, "seed", 0, "determines the data; each run on a cluster needs a new one, or --reuse (default random)")
+	f.BoolVar(&c.Reuse, "reuse", c.Reuse, "go on with the accounts that an earlier run of this seed has loaded, if any")
+	f.DurationVar(&c.Period, "period", c.Period, "with --json, also report the latencies of each period of this length")
 	f.IntVar(&c.Shards, "shards", c.Shards, "how many drivers share the run")
 	f.IntVar(&c.Shard, "shard", c.Shard, "which of them this is, from 0")
 }

@@ -18,12 +18,13 @@ const (
 	entry          // acct/ACCOUNT/j/N: a journal entry, inserted if absent
 	house          // house: the counter that all shards add to
 	old            // journal/SPAN/N: the backlog, loaded beforehand and archived
-	tail           // tail/SHARD/N: a journal entry at the moving tail
+	tail           // tail/DRIVER/N: a journal entry at the moving tail
 )
 
 const (
 	maxAccounts = 2_000_000_000
-	digits      = 10 // of every number in a key
+	maxSpans    = 10_000_000 // of one run
+	digits      = 10         // of every number in a key
 	keyRoom     = 64
 	minValue    = 100
 	maxValue    = 250
@@ -39,6 +40,7 @@ type layout struct {
 	shard, shards int64
 	first, count  int64 // the shard's accounts
 	spanEntries   int64
+	earlier       int64 // how many runs of the seed came before this one
 }
 
 func newLayout(c Config) layout {
@@ -66,10 +68,9 @@ func (l *layout) appendKey(b []byte, k oracle.Key) []byte {
 		account := l.first + int64(mix(l.seed+uint64(i))%uint64(l.count))
 		return appendNumber(appendNumber(b, "acct/", account), "/j/", i)
 	case old:
-		span := i/l.spanEntries*l.shards + l.shard
-		return appendNumber(appendNumber(b, "journal/", span), "/", i%l.spanEntries)
+		return appendNumber(appendNumber(b, "journal/", l.spanNumber(i/l.spanEntries)), "/", i%l.spanEntries)
 	case tail:
-		return appendNumber(appendNumber(b, "tail/", l.shard), "/", i)
+		return appendNumber(appendNumber(b, "tail/", l.driver()), "/", i)
 	}
 	return append(b, "house"...)
 }
@@ -90,9 +91,14 @@ func (l *layout) named(label string, n int64) []byte {
 
 // oldSpan returns the bounds of the shard's i-th old span.
 func (l *layout) oldSpan(i int64) (start, end []byte) {
-	span := i*l.shards + l.shard
+	span := l.spanNumber(i)
 	return l.named("journal/", span), l.named("journal/", span+1)
 }
+
+func (l *layout) spanNumber(i int64) int64 { return l.earlier*maxSpans + i*l.shards + l.shard }
+
+// driver numbers this shard among those of all the seed's runs.
+func (l *layout) driver() int64 { return l.earlier*l.shards + l.shard }
 
 // parseKey is the inverse of key, for the families that verification scans.
 func (l *layout) parseKey(key []byte) (k oracle.Key, ok bool) {

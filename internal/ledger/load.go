@@ -30,24 +30,11 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.enrol(ctx); err != nil {
 		return err
 	}
-	err := spread(ctx, l.count, func(ctx context.Context, from, to int64) error {
-		batch := int64(minBatch)
-		for from < to {
-			starts, next := r.accountRange(l.first + from)
-			if starts {
-				if err := r.split(ctx, l.key(oracle.NewKey(record, from))); err != nil {
-					return err
-				}
-			}
-			end := min(to, next-l.first)
-			if err := r.fill(ctx, record, from, end, &batch); err != nil {
-				return err
-			}
-			from = end
-		}
-		return nil
-	})
-	if err != nil {
+	accounts := r.loadAccounts
+	if l.earlier > 0 {
+		accounts = r.survey
+	}
+	if err := accounts(ctx); err != nil {
 		return err
 	}
 	if r.Archive {
@@ -66,6 +53,27 @@ func (r *run) load(ctx context.Context) error {
 			}
 		}
 		return err
+	})
+}
+
+func (r *run) loadAccounts(ctx context.Context) error {
+	l := &r.layout
+	return spread(ctx, l.count, func(ctx context.Context, from, to int64) error {
+		batch := int64(minBatch)
+		for from < to {
+			starts, next := r.accountRange(l.first + from)
+			if starts {
+				if err := r.split(ctx, l.key(oracle.NewKey(record, from))); err != nil {
+					return err
+				}
+			}
+			end := min(to, next-l.first)
+			if err := r.fill(ctx, record, from, end, &batch); err != nil {
+				return err
+			}
+			from = end
+		}
+		return nil
 	})
 }
 
@@ -161,21 +169,6 @@ func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 	return nil
 }
 
-// enrol claims this shard of the seed. Data left by an earlier run under the
-// same prefix would look like wrong answers.
-func (r *run) enrol(ctx context.Context) error {
-	claim := Request{Kind: Swap, Key: r.layout.named("shard/", r.layout.shard), Value: []byte(r.began.String())}
-	var res Result
-	err := r.persist(ctx, func(ctx context.Context) (err error) {
-		res, err = r.call(ctx, claim)
-		return err
-	})
-	if err == nil && res.Refused && !bytes.Equal(res.Item.Value, claim.Value) {
-		return fmt.Errorf("shard %d of seed %d has been run on this cluster before", r.Shard, r.Seed)
-	}
-	return err
-}
-
 // rendezvous waits until every shard has loaded, and the data is old enough for
 // a follower read.
 func (r *run) rendezvous(ctx context.Context) error {
@@ -183,15 +176,12 @@ func (r *run) rendezvous(ctx context.Context) error {
 	began := r.now()
 	r.timeline.sample(began)
 	sleep.For(ctx, max(r.MinAge, r.Settle))
-	ready := Request{Kind: Put, Key: r.layout.named("started/", r.layout.shard), Value: []byte("yes")}
-	err := r.persist(ctx, func(ctx context.Context) error {
-		_, err := r.call(ctx, ready)
-		return err
-	})
+	l := &r.layout
+	_, err := r.ask(ctx, Request{Kind: Put, Key: l.named("started/", l.driver()), Value: []byte("yes")})
 	for err == nil {
 		var items []Item
 		var ts int64
-		items, ts, err = r.scan(ctx, r.layout.named("started/", 0), r.layout.named("started/", r.layout.shards))
+		items, ts, err = r.scan(ctx, l.named("started/", l.earlier*l.shards), l.named("started/", (l.earlier+1)*l.shards))
 		// After a long wait, the load's last timestamp is older than the kept history.
 		if r.timeline.note(ts); r.now()-began > r.MaxAge {
 			r.timeline.sample(r.now() - r.MaxAge)

@@ -41,6 +41,9 @@ const (
 	followerRead
 	hotAdd
 	sendLag // from a request's scheduled time until the driver sent it
+	// These count some of the writes and current reads a second time.
+	popularWrite
+	popularRead
 	classes
 )
 
@@ -104,6 +107,8 @@ type monitor struct {
 	lanes       []*lane
 	total       *tally
 	minutes     []Latencies // the total as it stood at the end of each minute of traffic
+	period      *tally      // since the last of the periods ended
+	periods     []Latencies
 }
 
 // begin starts a phase. The work of Running is its duration.
@@ -127,6 +132,11 @@ func (m *monitor) show() {
 	recent, now, done := m.collect(), r.now(), m.done.Load()
 	if m.phase == Running && now-m.began >= time.Duration(len(m.minutes)+1)*time.Minute {
 		m.minutes = append(m.minutes, m.total.latencies())
+	}
+	if m.phase == Running && r.Period > 0 {
+		if m.period.add(recent); (now - m.began).Round(time.Second) >= time.Duration(len(m.periods)+1)*r.Period {
+			m.periods, m.period = append(m.periods, m.period.latencies()), newTally()
+		}
 	}
 	if r.Progress == nil {
 		return

@@ -17,21 +17,25 @@ type native struct {
 // Send implements Store.
 func (n native) Send(req *Request, done func(Result)) {
 	var op client.Op
+	c, id := n.clients[req.Sender%len(n.clients)], client.RequestID(req.ID)
+	if req.Busy {
+		id = client.DatedRequestID(req.ID, c.Now())
+	}
 	switch {
 	case req.Kind == Get && req.At == 0:
 		op = client.OpGet(req.Key)
 	case req.Kind == Get:
 		op = client.OpGet(req.Key, client.At(req.At))
 	case req.Kind == Put:
-		op = client.OpPut(req.Key, req.Value)
+		op = client.OpPut(req.Key, req.Value, id)
 	case req.Kind == Add:
-		op = client.OpAdd(req.Key, req.Delta)
+		op = client.OpAdd(req.Key, req.Delta, id)
 	case req.Expect == nil:
-		op = client.OpPutIfAbsent(req.Key, req.Value, client.WithPrevious())
+		op = client.OpPutIfAbsent(req.Key, req.Value, client.WithPrevious(), id)
 	default:
-		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious())
+		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious(), id)
 	}
-	n.clients[req.Sender%len(n.clients)].Go(context.Background(), op, func(r client.Result, err error) {
+	c.Go(context.Background(), op, func(r client.Result, err error) {
 		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
 		if r.ByFollower {
 			res.Source = Follower

@@ -33,6 +33,7 @@ type lane struct {
 	rate     float64 // over all shards; 0 in a closed loop
 	hot      bool    // it only adds to the house account
 	accounts zipf
+	named    int64 // how many request IDs it has made
 	end      time.Duration
 	slots    chan struct{} // in a closed loop, holds a token for each request in flight
 	pending  sync.WaitGroup
@@ -89,7 +90,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	report.Ranges, report.Merges = r.mergeCounter.result()
 	report.ArchivedSpans, report.MergesAsked = r.archive.archived.Load(), r.archive.asked.Load()
 	report.measure(r.monitor.result(), r.archive.failed.Load())
-	report.Minutes = r.monitor.minutes
+	report.Minutes, report.Periods = r.monitor.minutes, r.monitor.periods
 }
 
 func (r *run) newLanes(end time.Duration) []*lane {
@@ -103,7 +104,7 @@ func (r *run) newLanes(end time.Duration) []*lane {
 		i := len(lanes)
 		lanes = append(lanes, &lane{
 			run: r, index: i, rate: rate, end: end, open: map[int64]int{}, tally: newTally(),
-			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(r.Shard<<16+i)))),
+			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
 			accounts: newZipf(r.Accounts, r.Skew, r.layout.seed),
 		})
 		return lanes[i]
@@ -191,6 +192,9 @@ func (l *lane) finish(o *op, err error) {
 	}
 	l.count--
 	l.tally.record(o.class, took)
+	if o.popular && o.class != followerRead {
+		l.tally.record(popularWrite+o.class-write, took)
+	}
 	if err != nil {
 		l.tally.failed[o.class]++
 	} else if now <= l.end {

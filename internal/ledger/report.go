@@ -9,7 +9,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-const reportFormat = 2
+const reportFormat = 3
 
 // Report is the outcome of one shard of a run, or of several merged.
 type Report struct {
@@ -32,6 +32,8 @@ type Report struct {
 	Latencies
 	// Minutes has the latencies from the start of the traffic to the end of each minute.
 	Minutes []Latencies `json:"minutes,omitempty"`
+	// Periods has those of each Config.Period by itself.
+	Periods []Latencies `json:"periods,omitempty"`
 
 	// Driver is what the driver spent during the traffic: the client's work, and checking the answers.
 	Driver Cost `json:"driver"`
@@ -64,6 +66,10 @@ type Latencies struct {
 	FollowerRead Latency `json:"follower_read"`
 	// HotAdd is the adds of Config.HotRate, which Write leaves out.
 	HotAdd Latency `json:"hot_add"`
+	// PopularWrite and PopularRead are the part of Write and Read that went to the
+	// thousand most popular accounts, which should never wait for a disk.
+	PopularWrite Latency `json:"popular_write"`
+	PopularRead  Latency `json:"popular_read"`
 	// SendLag is the driver's own part in those latencies.
 	SendLag Latency `json:"send_lag"`
 }
@@ -86,7 +92,7 @@ type Answers struct {
 	Follower int64 `json:"follower"`
 }
 
-// House is what a shard added to the house account, and read there at the end.
+// House is what a shard added to the house account, and by how much that had grown at the end.
 type House struct {
 	Added   int64 `json:"added"`
 	InDoubt int64 `json:"in_doubt"`
@@ -101,7 +107,7 @@ func newReport(c Config, prefix string) *Report {
 }
 
 func (l *Latencies) byClass() [classes]*Latency {
-	return [classes]*Latency{&l.Write, &l.Read, &l.FollowerRead, &l.HotAdd, &l.SendLag}
+	return [classes]*Latency{&l.Write, &l.Read, &l.FollowerRead, &l.HotAdd, &l.SendLag, &l.PopularWrite, &l.PopularRead}
 }
 
 func (t *tally) latencies() (all Latencies) {
@@ -130,6 +136,15 @@ func pool(reports []*Report, of func(*Report) *Latencies) (Latencies, error) {
 	return all.latencies(), nil
 }
 
+// poolEach is pool for a series, as far as every report has it.
+func poolEach(reports []*Report, of func(*Report) []Latencies) (series []Latencies, err error) {
+	for i := 0; err == nil && !slices.ContainsFunc(reports, func(r *Report) bool { return len(of(r)) <= i }); i++ {
+		series = append(series, Latencies{})
+		series[i], err = pool(reports, func(r *Report) *Latencies { return &of(r)[i] })
+	}
+	return series, err
+}
+
 func (r *Report) measure(t *tally, failedArchivals int64) {
 	r.Answers = Answers{t.answers[Leader], t.answers[Follower]}
 	r.setLatencies(t.latencies())
@@ -151,7 +166,7 @@ func Merge(reports []*Report) (*Report, error) {
 	if len(reports) == 0 {
 		return nil, errors.New("no reports")
 	}
-	first, minutes := reports[0], len(reports[0].Minutes)
+	first := reports[0]
 	sum := &Report{
 		Format: reportFormat, Seed: first.Seed, Prefix: first.Prefix, Shards: first.Shards,
 		Accounts: first.Accounts, Rate: first.Rate, Started: first.Started, Seconds: first.Seconds,
@@ -165,7 +180,6 @@ func Merge(reports []*Report) (*Report, error) {
 		case r.VerifiedKeys == 0:
 			return nil, fmt.Errorf("shard %v did not finish its verification", r.Covers)
 		}
-		minutes = min(minutes, len(r.Minutes))
 		sum.add(r)
 	}
 	slices.Sort(sum.Covers)
@@ -177,11 +191,11 @@ func Merge(reports []*Report) (*Report, error) {
 		return nil, err
 	}
 	sum.setLatencies(all)
-	sum.Minutes = make([]Latencies, minutes)
-	for m := range minutes {
-		if sum.Minutes[m], err = pool(reports, func(r *Report) *Latencies { return &r.Minutes[m] }); err != nil {
-			return nil, err
-		}
+	if sum.Minutes, err = poolEach(reports, func(r *Report) []Latencies { return r.Minutes }); err != nil {
+		return nil, err
+	}
+	if sum.Periods, err = poolEach(reports, func(r *Report) []Latencies { return r.Periods }); err != nil {
+		return nil, err
 	}
 	// The shard that ended last read the total after every acknowledged add.
 	if h := sum.House; h.Total < h.Added || h.Total > h.Added+h.InDoubt {

@@ -51,6 +51,9 @@ type Request struct {
 	// Guess is the counter's likely total before an Add.
 	Guess    int64
 	Deadline time.Time
+	// ID is a write's request ID, if it has one. A key that is Busy needs it dated.
+	ID   string
+	Busy bool
 	// Sender tells apart the goroutines that send, so that a Store can give each
 	// a connection of its own.
 	Sender int
@@ -101,4 +104,13 @@ func (r *run) call(ctx context.Context, req Request) (Result, error) {
 	case <-ctx.Done():
 		return Result{}, ctx.Err()
 	}
+}
+
+// ask is call for a request that is safe to repeat, persistently.
+func (r *run) ask(ctx context.Context, req Request) (res Result, err error) {
+	err = r.persist(ctx, func(ctx context.Context) (err error) {
+		res, err = r.call(ctx, req)
+		return err
+	})
+	return res, err
 }

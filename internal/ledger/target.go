@@ -38,6 +38,9 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
+	if t.Etcd && cfg.RequestIDs {
+		return nil, errors.New("the etcd API has no request IDs")
+	}
 	lister := &lister{target: t}
 	defer lister.close()
 	_, err := lister.IDs(ctx)

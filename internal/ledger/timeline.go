@@ -25,14 +25,7 @@ type sample struct {
 	ts   int64
 }
 
-func (t *timeline) note(ts int64) {
-	for {
-		latest := t.latest.Load()
-		if ts <= latest || t.latest.CompareAndSwap(latest, ts) {
-			return
-		}
-	}
-}
+func (t *timeline) note(ts int64) { raise(&t.latest, ts) }
 
 func (t *timeline) sample(now time.Duration) {
 	t.mu.Lock()

@@ -25,6 +25,9 @@ const (
 	scanLength   = 16
 
 	maxDelta = 100
+
+	// popularAccounts are asked for so often that any cache should have them.
+	popularAccounts = 1000
 )
 
 // op is one request of the traffic, from its choice to its verdict.
@@ -36,9 +39,10 @@ type op struct {
 	second int64 // when it began, for lane.open
 	source Source
 
-	key    oracle.Key
-	repeat bool  // an if-absent write of a recent entry, rather than a new one
-	length int64 // how many old entries are read
+	key     oracle.Key
+	popular bool  // its account is one of the popularAccounts
+	repeat  bool  // an if-absent write of a recent entry, rather than a new one
+	length  int64 // how many old entries are read
 
 	read  oracle.Read
 	write oracle.Write
@@ -51,11 +55,12 @@ type op struct {
 func (l *lane) choose(o *op) (mine bool) {
 	family := l.chooseKind(o)
 	if family != record && family != balance {
-		o.key = oracle.NewKey(family, 0) // the index is settled as it is sent
+		o.key, o.popular = oracle.NewKey(family, 0), false // the index is settled as it is sent
 		return l.rand.IntN(l.Shards) == 0
 	}
-	i := l.accounts.account(l.rand.Float64()) - l.layout.first
-	o.key = oracle.NewKey(family, i)
+	rank := l.accounts.rank(l.rand.Float64())
+	i := l.accounts.account(rank) - l.layout.first
+	o.key, o.popular = oracle.NewKey(family, i), rank < popularAccounts
 	return 0 <= i && i < l.layout.count
 }
 
@@ -125,11 +130,22 @@ func (l *lane) send(o *op, due time.Duration) {
 		l.beginPut(o)
 	}
 	o.Key = l.layout.key(o.key)
+	if l.RequestIDs && o.Kind != Get {
+		o.ID, o.Busy = l.requestID(), o.key == houseKey
+	}
 	if o.length > 1 {
 		go o.scan()
 		return
 	}
 	l.store.Send(&o.Request, o.done)
+}
+
+// requestID returns a new one, which is as long as a UUID.
+func (l *lane) requestID() string {
+	l.named++
+	id := append(make([]byte, 0, 36), "id"...)
+	id = appendNumber(appendNumber(id, "-run-", l.layout.driver()<<10+int64(l.index)), "-request-", l.named)
+	return string(id)
 }
 
 // place picks the index of a journal key.

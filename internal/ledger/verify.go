@@ -67,35 +67,50 @@ func (r *run) verify(ctx context.Context, report *Report) error {
 
 // scanAll scans from a family's first key to beyond its last, step keys at a time.
 func (v *verifier) scanAll(ctx context.Context, family int, step int64) error {
-	return spread(ctx, v.found[family].size, func(ctx context.Context, from, to int64) error {
+	return v.scanFamily(ctx, family, v.found[family].size, step, func(k oracle.Key, item Item) error {
+		if k.Index() >= v.found[k.Family()].size {
+			return errStranger
+		}
+		v.found[k.Family()].add(k.Index())
+		return v.saw(v.oracle.BeginRead(k), item)
+	})
+}
+
+var errStranger = errors.New("nobody wrote this key")
+
+// scanFamily has check judge whatever lies among a family's first n keys.
+func (r *run) scanFamily(ctx context.Context, family int, n, step int64, check func(oracle.Key, Item) error) error {
+	return spread(ctx, n, func(ctx context.Context, from, to int64) error {
 		for ; from < to; from += step {
 			next := min(from+step, to)
-			start, end := v.layout.key(oracle.NewKey(family, from)), v.layout.key(oracle.NewKey(family, next))
-			items, _, err := v.scan(ctx, start, end)
+			start, end := r.layout.key(oracle.NewKey(family, from)), r.layout.key(oracle.NewKey(family, next))
+			items, _, err := r.scan(ctx, start, end)
 			if err != nil {
 				return err
 			}
 			for _, item := range items {
-				v.judge(item.Key, v.checkItem(item, start, end))
-				start = append(start[:0], item.Key...)
-				start = append(start, 0)
+				k, wrong := r.placeOf(item.Key, start, end)
+				if wrong == nil {
+					wrong = check(k, item)
+				}
+				r.judge(item.Key, wrong)
+				start = append(append(start[:0], item.Key...), 0)
 			}
-			v.monitor.done.Add(next - from)
+			r.monitor.done.Add(next - from)
 		}
 		return nil
 	})
 }
 
-func (v *verifier) checkItem(item Item, start, end []byte) error {
-	if bytes.Compare(item.Key, start) < 0 || bytes.Compare(item.Key, end) >= 0 {
-		return fmt.Errorf("returned by a scan that had only %q to %q left", start, end)
+func (r *run) placeOf(key, start, end []byte) (k oracle.Key, wrong error) {
+	if bytes.Compare(key, start) < 0 || bytes.Compare(key, end) >= 0 {
+		return 0, fmt.Errorf("returned by a scan that had only %q to %q left", start, end)
 	}
-	k, ok := v.layout.parseKey(item.Key)
-	if !ok || k.Index() >= v.found[k.Family()].size {
-		return errors.New("nobody wrote this key")
+	k, ok := r.layout.parseKey(key)
+	if !ok {
+		return 0, errStranger
 	}
-	v.found[k.Family()].add(k.Index())
-	return v.saw(v.oracle.BeginRead(k), item)
+	return k, nil
 }
 
 // checkAbsent judges the keys that no scan returned, and counts the others.
@@ -114,11 +129,7 @@ func (v *verifier) checkAbsent() (present int64) {
 
 func (r *run) checkHouse(ctx context.Context) (House, error) {
 	read := r.oracle.BeginRead(houseKey)
-	var res Result
-	err := r.persist(ctx, func(ctx context.Context) (err error) {
-		res, err = r.call(ctx, Request{Kind: Get, Key: r.layout.key(houseKey)})
-		return err
-	})
+	res, err := r.ask(ctx, Request{Kind: Get, Key: r.layout.key(houseKey)})
 	if err != nil {
 		return House{}, err
 	}
@@ -127,5 +138,5 @@ func (r *run) checkHouse(ctx context.Context) (House, error) {
 		wrong = r.oracle.Saw(read, seen)
 	}
 	r.judgeKey(houseKey, wrong)
-	return House{Added: r.houseAdded.Load(), InDoubt: r.houseOpen.Load(), Total: seen.Value}, nil
+	return House{Added: r.houseAdded.Load(), InDoubt: r.houseOpen.Load(), Total: seen.Value - r.houseBefore}, nil
 }

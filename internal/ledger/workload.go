@@ -2,7 +2,7 @@
 // checks every answer.
 //
 // A run loads accounts and a backlog of old journal spans under a prefix of its
-// own (load.go), sends the mix of requests (traffic.go) on a schedule (pace.go)
+// own (load.go), or takes over an earlier run's accounts (reuse.go). It sends the mix of requests (traffic.go) on a schedule (pace.go)
 // while archival empties the old spans (archive.go), and then reads everything
 // back (verify.go). Package oracle decides whether an answer is right.
 //
@@ -28,8 +28,10 @@ import (
 // except Concurrency.
 type Config struct {
 	// Seed determines the keys, the values and the choices. A cluster can be
-	// given each seed once.
-	Seed          uint64
+	// given each seed once, unless Reuse is set.
+	Seed uint64
+	// Reuse goes on with the accounts of the seed's earlier runs, if there were any.
+	Reuse         bool
 	Shard, Shards int
 
 	Accounts int64
@@ -41,6 +43,8 @@ type Config struct {
 	House float64
 	// HotRate is how many more adds a second go to it, in an open loop of their own.
 	HotRate float64
+	// RequestIDs gives each write of the traffic one. The house account's are dated.
+	RequestIDs bool
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
 	// requests are kept in flight.
@@ -65,6 +69,8 @@ type Config struct {
 	// merge is asked for. At 0 it never is.
 	MergeAfter time.Duration
 
+	// Period, if set, has the report give the latencies of each stretch of this length.
+	Period time.Duration
 	// Progress, if set, is called as each phase begins and then every second,
 	// never concurrently.
 	Progress func(Progress)
@@ -116,8 +122,9 @@ func (c Config) Validate() error {
 		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
 		{c.Concurrency > 0, "the concurrency must be positive"},
 		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
+		{c.Period == 0 || c.Period >= time.Second, "a period must last a second or more"},
 		{0 <= c.MinAge && c.MinAge <= c.MaxAge, "the age of follower reads must go from a lower bound to a higher one"},
-		{0 < c.ArchiveRate && c.ArchiveRate*c.Duration.Seconds() <= 1e7, "the archival rate must be positive, and give at most 10 million spans"},
+		{0 < c.ArchiveRate && c.ArchiveRate*c.Duration.Seconds() <= maxSpans, "the archival rate must be positive, and give at most 10 million spans"},
 		{0 <= c.SpanEntries && c.spanEntries() <= 100_000, "a span may have at most 100,000 entries: archive more spans a second"},
 	} {
 		if !rule.holds {
@@ -143,6 +150,7 @@ type run struct {
 
 	entries, tail         atomic.Int64 // how many of each kind of journal entry were begun
 	houseAdded, houseOpen atomic.Int64 // the sums of acknowledged adds, and of those in doubt
+	houseBefore           int64        // what earlier runs had added
 	wrongs, failures      complaints
 }
 
@@ -156,18 +164,18 @@ func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, 
 	r := &run{Config: cfg, store: store, ranges: ranges, layout: newLayout(cfg), began: time.Now()}
 	r.oracle = oracle.New(r.now)
 	r.archive = newArchive(r)
-	if cfg.Shards > 1 {
-		r.oracle.Share(houseKey)
-	}
 	if ranges != nil && cfg.Shard == 0 {
 		r.mergeCounter = &mergeCounter{ranges: ranges}
 	}
-	r.monitor.r, r.monitor.total = r, newTally()
+	r.monitor.r, r.monitor.total, r.monitor.period = r, newTally(), newTally()
 	defer r.monitor.stop()
 
 	report := newReport(cfg, string(r.layout.prefix))
 	if err := r.load(ctx); err != nil {
 		return nil, fmt.Errorf("loading: %w", err)
+	}
+	if cfg.Shards > 1 {
+		r.oracle.Share(houseKey)
 	}
 	report.LoadSeconds = r.now().Seconds()
 	if err := r.rendezvous(ctx); err != nil {

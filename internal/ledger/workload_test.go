@@ -68,6 +68,36 @@ func TestRightAnswersPass(t *testing.T) {
 	})
 }
 
+func TestALaterRunGoesOnWithTheSameAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, f := small(), newFake()
+		c.Reuse, c.RequestIDs, c.Period = true, true, 2*time.Second
+		var verified int64
+		for range 3 {
+			r := mustRun(t, c, f)
+			if r.WrongAnswers != 0 || r.Errors != 0 || r.House.Total != r.House.Added || r.VerifiedKeys <= verified {
+				t.Fatalf("wrong: %q, failed: %q, house: %+v, %d keys", r.Wrong, r.Failures, r.House, r.VerifiedKeys)
+			}
+			if len(r.Periods) != 2 || r.Periods[1].Write.Count > r.Write.Count/2 || r.PopularRead.Count == 0 {
+				t.Errorf("%d periods, %d popular reads", len(r.Periods), r.PopularRead.Count)
+			}
+			verified = r.VerifiedKeys
+		}
+		l := newLayout(c)
+		start := l.key(oracle.NewKey(record, 7))
+		if _, err := f.DeleteSpan(t.Context(), start, append(start, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if r := mustRun(t, c, f); r.WrongAnswers == 0 {
+			t.Error("an account was lost between two runs, unnoticed")
+		}
+		c.Accounts++
+		if _, err := Run(t.Context(), c, f, f); err == nil {
+			t.Error("a seed was reused with other accounts")
+		}
+	})
+}
+
 // An open loop sleeps in the kernel, so this takes real time.
 func TestHotKey(t *testing.T) {
 	c, f := small(), newFake()
@@ -257,7 +287,7 @@ func TestZipf(t *testing.T) {
 	for skew, top := range map[float64]float64{0: 1.0 / n, 0.99: 0.14, 1: 0.145} {
 		z, counts := newZipf(n, skew, 7), map[int64]float64{}
 		for i := range draws {
-			counts[z.account((float64(i)+0.5)/draws)]++
+			counts[z.account(z.rank((float64(i)+0.5)/draws))]++
 		}
 		if share := counts[z.account(0)] / draws; len(counts) != n || math.Abs(share/top-1) > 0.05 {
 			t.Errorf("skew %v: %d accounts drawn, the first %v of the time", skew, len(counts), share)

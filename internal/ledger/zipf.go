@@ -26,11 +26,12 @@ func newZipf(n int64, skew float64, seed uint64) zipf {
 	return z
 }
 
-// account maps a uniform number in [0, 1) to an account.
-func (z *zipf) account(u float64) int64 {
-	rank := int64(math.Exp(math.Log(z.low+u*z.width)*z.invert) - 0.5)
-	return (min(rank, z.n-1)*z.stride + z.offset) % z.n
+// rank maps a uniform number in [0, 1) to an account's place by popularity, from 0.
+func (z *zipf) rank(u float64) int64 {
+	return min(int64(math.Exp(math.Log(z.low+u*z.width)*z.invert)-0.5), z.n-1)
 }
+
+func (z *zipf) account(rank int64) int64 { return (rank*z.stride + z.offset) % z.n }
 
 func gcd(a, b int64) int64 {
 	for b != 0 {

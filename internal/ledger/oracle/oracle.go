@@ -92,6 +92,24 @@ func (o *Oracle) Share(k Key) {
 	s.activate(k).slack = math.MaxInt64 / 2
 }
 
+// Adopt declares the value that a key has long held, before any request about it.
+func (o *Oracle) Adopt(k Key, value int64) {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	if 0 <= value && value < isSlot {
+		s.set(k, uint32(value))
+	} else {
+		s.activate(k).versions[0].value = value
+	}
+}
+
+// Issued declares that a put has stored a value in a key, which no later one may use again.
+func (o *Oracle) Issued(k Key, value int64) {
+	s := o.lock(k)
+	defer s.mu.Unlock()
+	s.issued = max(s.issued, value)
+}
+
 // BeginRead must be called before a current read is sent.
 func (o *Oracle) BeginRead(k Key) Read {
 	s := o.lock(k)
