@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/seamkv/seam/internal/testing/checker/precedence"
 )
@@ -15,12 +16,14 @@ import (
 type lineage struct {
 	versions []*step
 	reads    []placedRead
+	// commute frees the versions from following one another, as a balance's adds are.
+	commute bool
 }
 
 type placedRead struct {
 	op *Op
-	// next is the first version that it did not see.
-	next int
+	// It saw so many versions, and next is the first that follows it. Any between are its transaction's own.
+	saw, next int
 }
 
 func (k *key) newLineage() (l lineage) {
@@ -31,6 +34,9 @@ func (k *key) newLineage() (l lineage) {
 		}
 	}
 	slices.SortStableFunc(l.versions, func(a, b *step) int { return cmp.Compare(a.ts, b.ts) })
+	upTo := func(ts int64) int {
+		return sort.Search(len(l.versions), func(i int) bool { return l.versions[i].ts > ts })
+	}
 	for _, s := range k.steps {
 		if !s.op.IsRead() || !s.op.isCurrent() || s.op.Snapshot {
 			continue
@@ -40,7 +46,7 @@ func (k *key) newLineage() (l lineage) {
 			at = math.MinInt64
 		}
 		if at != 0 {
-			l.reads = append(l.reads, placedRead{s.op, sort.Search(len(l.versions), func(i int) bool { return l.versions[i].ts > at })})
+			l.reads = append(l.reads, placedRead{s.op, upTo(at), upTo(cmp.Or(s.op.committed, at))})
 		}
 	}
 	return l
@@ -49,31 +55,61 @@ func (k *key) newLineage() (l lineage) {
 // checkAcrossKeys looks for one order of the writes and current reads of all keys that
 // agrees with real time. Each key may have one while a scan, which must take one place
 // in all of them, shows a write without another that returned before it was sent.
+// A transaction takes one place too, so that order makes them strictly serializable.
 func (v *Verdict) checkAcrossKeys(keys []*key) {
-	var g precedence.Graph[*Op]
-	reads := map[*Op]precedence.Op{}
+	g := &order{places: map[*Op]precedence.Op{}}
 	for _, k := range keys {
 		writes := make([]precedence.Op, len(k.lineage.versions))
 		for i, s := range k.lineage.versions {
-			if writes[i] = g.Add(s.op, int64(s.call), int64(s.ret)); i > 0 {
-				g.Order(writes[i-1], writes[i])
-			}
+			writes[i] = g.place(s.op, s.call, s.ret)
 		}
+		ends, starts := g.chain(writes, k.lineage.commute)
 		for _, r := range k.lineage.reads {
-			read, added := reads[r.op]
-			if !added {
-				read = g.Add(r.op, int64(r.op.Call), int64(r.op.Return))
-				reads[r.op] = read
-			}
-			if r.next > 0 {
-				g.Order(writes[r.next-1], read)
+			read := g.place(r.op, r.op.Call, r.op.Return)
+			if r.saw > 0 {
+				g.Order(ends[r.saw-1], read)
 			}
 			if r.next < len(writes) {
-				g.Order(read, writes[r.next])
+				g.Order(read, starts[r.next])
 			}
 		}
 	}
 	if ops := g.Contradiction(); ops != nil {
+		ops = slices.DeleteFunc(ops, func(op *Op) bool { return op == nil })
 		v.fail(AcrossKeys, "each of these must precede the next, and the last the first", ops...)
 	}
+}
+
+// An order gives each operation one place, whatever keys it has.
+type order struct {
+	precedence.Graph[*Op]
+	places map[*Op]precedence.Op
+}
+
+func (g *order) place(op *Op, call, ret time.Duration) precedence.Op {
+	p, placed := g.places[op.whole()]
+	if !placed {
+		p = g.Add(op.whole(), int64(call), int64(ret))
+		g.places[op.whole()] = p
+	}
+	return p
+}
+
+// chain orders a key's versions. Whatever follows ends[i] follows version i and all
+// before it, and whatever precedes starts[i] precedes it and all after it.
+func (g *order) chain(writes []precedence.Op, commute bool) (ends, starts []precedence.Op) {
+	ends, starts = writes, writes
+	if commute {
+		ends, starts = nil, nil
+		for i, w := range writes {
+			ends, starts = append(ends, g.Add(nil, math.MinInt64, math.MaxInt64)), append(starts, g.Add(nil, math.MinInt64, math.MaxInt64))
+			g.Order(starts[i], w)
+			g.Order(w, ends[i])
+		}
+	}
+	for i := 1; i < len(writes); i++ {
+		g.Order(ends[i-1], ends[i])
+		g.Order(starts[i-1], starts[i])
+	}
+	return ends, starts
 }

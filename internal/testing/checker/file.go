@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -82,8 +83,13 @@ func Read(r io.Reader) (*History, error) {
 }
 
 func (op *Op) valid() bool {
+	for _, l := range slices.Concat(op.If, op.Then, op.Else) {
+		if !slices.Contains([]Kind{Get, Scan, Put, Delete, DeleteSpan, Add}, l.Kind) {
+			return false
+		}
+	}
 	switch op.Kind {
-	case Put, Swap, Create, Delete, DeleteSpan, Add, Get, Scan:
+	case Put, Swap, Create, Delete, DeleteSpan, Add, Get, Scan, Txn:
 	default:
 		return false
 	}

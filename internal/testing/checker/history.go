@@ -6,10 +6,15 @@
 // key, a counter is changed only by adds, and the amounts added to a counter
 // are so scattered that no two sets of them have the same sum. Then every
 // answer names the writes that led to it, even those whose outcome was lost.
+//
+// Of transactions it asks two more. Each branch that writes puts a receipt, which nothing
+// overwrites or deletes, unless the transaction is repeated under a request ID until it
+// is answered. And the other adds to a counter that transactions add to are repeated likewise.
 package checker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -37,6 +42,7 @@ const (
 	Add        Kind = "add"
 	Get        Kind = "get"
 	Scan       Kind = "scan"
+	Txn        Kind = "txn"
 )
 
 // Outcome is what the client learned of an operation.
@@ -66,6 +72,11 @@ type Op struct {
 	Delta     int64  `json:"delta,omitempty"`
 	Floor     *int64 `json:"floor,omitempty"`
 	RequestID string `json:"request_id,omitempty"`
+	// A transaction runs Then if all of If holds, and is OK. Otherwise it runs Else, and is
+	// Refused. It is also Refused, and runs nothing, if an add would pass its floor.
+	If   []Leg `json:"if,omitempty"`
+	Then []Leg `json:"then,omitempty"`
+	Else []Leg `json:"else,omitempty"`
 	// Date makes the request ID a dated one.
 	Date  int64 `json:"date,omitempty"`
 	Limit int   `json:"limit,omitempty"`
@@ -94,6 +105,13 @@ type Op struct {
 	Previous *Row  `json:"previous,omitempty"`
 	Rows     []Row `json:"rows,omitempty"`
 	More     bool  `json:"more,omitempty"`
+	// Replayed means that the answer to a transaction says that it was given before.
+	Replayed bool `json:"replayed,omitempty"`
+
+	// An operation that stands for a leg has its transaction, and that one's timestamp.
+	txn       *Op
+	committed int64
+	noTotal   bool
 }
 
 // Row is one version of a key. An empty value means that the key is absent.
@@ -121,6 +139,10 @@ func (op *Op) Class() string {
 		class = "go " + string(op.Kind)
 	}
 	switch {
+	case slices.ContainsFunc(op.Then, func(l Leg) bool { return l.Kind == Add }):
+		class += "-transfer"
+	case op.Kind == Txn && !slices.ContainsFunc(op.Then, func(l Leg) bool { return !l.isRead() }):
+		class += "-read"
 	case op.Snapshot:
 		class += "-snapshot"
 	case op.Counted:
@@ -135,6 +157,7 @@ func (op *Op) Class() string {
 
 // String describes the operation on one line, leaving out a scan's rows.
 func (op *Op) String() string {
+	op = op.whole()
 	var b strings.Builder
 	field := func(present bool, format string, args ...any) {
 		if present {
@@ -142,6 +165,7 @@ func (op *Op) String() string {
 		}
 	}
 	field(true, "[%.6fs %.6fs] client %d via %s: %s %s", op.Call.Seconds(), op.Return.Seconds(), op.Client, op.Via, op.Kind, op.Key)
+	field(op.Kind == Txn, "%s", op.describeLegs(Leg.String))
 	field(op.Kind == Scan || op.Kind == DeleteSpan, "..%s", op.End)
 	field(op.Value != "", " = %s", op.Value)
 	field(op.Expect != "", " if %s", op.Expect)
@@ -158,7 +182,8 @@ func (op *Op) String() string {
 	field(op.Local, " local")
 	field(true, " -> %s", op.Outcome)
 	field(op.TS != 0, " @%d", op.TS)
-	answered := op.Outcome == OK || op.Outcome == Refused
+	field(op.Replayed, " replayed")
+	answered := op.answered()
 	field(answered && (op.Kind == Add || op.Counted), " total %d", op.Total)
 	field(answered && op.Kind == Scan, " %d rows", len(op.Rows))
 	field(answered && op.Kind == Get, " %v", op.row(op.Key))

@@ -29,6 +29,7 @@ const (
 	SpanDelete   Check = "span-delete"
 	Once         Check = "once"
 	Floor        Check = "floor"
+	Balanced     Check = "balanced"
 	Durable      Check = "durable"
 	// Undecided means that a search gave up, which is not a pass.
 	Undecided Check = "undecided"
@@ -40,6 +41,7 @@ const (
 	SelfCheck  Check = "self-check"
 	NoExit     Check = "no-exit"
 	Staged     Check = "staged"
+	Holds      Check = "holds"
 	Recovery   Check = "recovery"
 	Progress   Check = "progress"
 	Sufficient Check = "sufficient"
@@ -75,7 +77,7 @@ func Judge(h *History, timeout time.Duration) *Verdict {
 		v.Outcomes[class][op.Outcome]++
 	}
 	v.checkRun(h)
-	keys := byKey(v.checkReads(h))
+	keys := byKey(v.checkReads(h.Began, v.splitTxns(h.Ops)))
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -104,10 +106,10 @@ func (v *Verdict) OK() bool { return len(v.Violations) == 0 }
 // each check: later ones are often their consequences.
 func (v *Verdict) Print(w io.Writer) {
 	const shown = 3
-	fmt.Fprintf(w, "%-18s %9s %9s %9s %9s\n", "operation", OK, Refused, Failed, Unknown)
+	fmt.Fprintf(w, "%-20s %9s %9s %9s %9s\n", "operation", OK, Refused, Failed, Unknown)
 	for _, class := range slices.Sorted(maps.Keys(v.Outcomes)) {
 		n := v.Outcomes[class]
-		fmt.Fprintf(w, "%-18s %9d %9d %9d %9d\n", class, n[OK], n[Refused], n[Failed], n[Unknown])
+		fmt.Fprintf(w, "%-20s %9d %9d %9d %9d\n", class, n[OK], n[Refused], n[Failed], n[Unknown])
 	}
 	byCheck := map[Check][]Violation{}
 	for _, bad := range v.Violations {

@@ -124,6 +124,7 @@ var corruptions = []struct {
 	{"replicas disagree", SelfCheck, func(s story) { s.Aftermath.CheckFailure = "replicas disagree" }},
 	{"a node crashed", NoExit, func(s story) { s.Aftermath.Exits = []string{"node1: exit status 2"} }},
 	{"staged bytes leak", Staged, func(s story) { s.Aftermath.StagedBytes = 1 }},
+	{"a hold is left", Holds, func(s story) { s.Aftermath.Holds = 1 }},
 	{"the cluster stays down", Recovery, func(s story) { s.Aftermath.NotRecovered = "unavailable" }},
 	{"the cluster recovers late", Recovery, func(s story) { s.Aftermath.Recovery = time.Minute }},
 	{"the history is cut short", Recovery, func(s story) { s.Aftermath = nil }},

@@ -108,6 +108,10 @@ func (k *key) judge(timeout time.Duration) {
 	defer func() { k.touches, k.steps = nil, nil }()
 	k.makeSteps()
 	k.checkReadBack()
+	if k.isBalance() {
+		k.judgeBalance()
+		return
+	}
 	// The later checks rest on knowing which writes were applied.
 	if k.resolveAdds() && k.resolvePuts() {
 		k.checkTimeline()
@@ -157,7 +161,7 @@ func (k *key) newStep(t touch) *step {
 			s.seen = &Row{Value: op.Expect}
 		}
 	}
-	if op.Outcome == OK && op.Kind != DeleteSpan {
+	if op.Outcome == OK && (op.Kind != DeleteSpan || op.txn != nil) {
 		if op.TS == 0 {
 			k.fail(Timestamps, "an acknowledged write has no timestamp", op)
 		}
@@ -189,8 +193,8 @@ func (k *key) checkReadBack() {
 	for _, s := range k.steps {
 		if s.op.Final {
 			final = max(final, s.call)
-		} else if s.writes && s.certain && (last == nil || s.op.Return > last.Return) {
-			last = s.op
+		} else if s.writes && s.certain && (last == nil || s.op.whole().Return > last.Return) {
+			last = s.op.whole()
 		}
 	}
 	if last != nil && final < last.Return {

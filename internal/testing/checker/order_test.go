@@ -14,7 +14,7 @@ func TestFindsOrderAgreesWithTheGeneralSearch(t *testing.T) {
 	verdicts := map[bool]int{}
 	for seed := range uint64(1000) {
 		h, rng := modelHistory(seed, 200), rand.New(rand.NewPCG(seed, 1))
-		for _, k := range byKey(new(Verdict).checkReads(h)) {
+		for _, k := range byKey(new(Verdict).checkReads(time.Time{}, h.Ops)) {
 			if k.makeSteps(); !k.resolveAdds() || !k.resolvePuts() {
 				t.Fatalf("seed %d: %v", seed, k.violations)
 			}

@@ -10,9 +10,9 @@ const maxStaleness = time.Minute
 
 // checkReads judges what can be told from each read alone. It returns the
 // operations that the other checks should look at.
-func (v *Verdict) checkReads(h *History) []*Op {
-	kept := make([]*Op, 0, len(h.Ops))
-	for _, op := range h.Ops {
+func (v *Verdict) checkReads(began time.Time, ops []*Op) []*Op {
+	kept := make([]*Op, 0, len(ops))
+	for _, op := range ops {
 		if op.IsRead() {
 			if op.Outcome != OK {
 				continue
@@ -21,7 +21,7 @@ func (v *Verdict) checkReads(h *History) []*Op {
 				v.fail(Shape, flaw, op)
 				continue
 			}
-			if age := h.Began.Add(op.Call).Sub(time.Unix(0, op.TS)); op.Recent && age > maxStaleness {
+			if age := began.Add(op.Call).Sub(time.Unix(0, op.TS)); op.Recent && age > maxStaleness {
 				v.fail(Fresh, fmt.Sprintf("a recent read is %v old", age), op)
 			}
 		}
@@ -49,7 +49,7 @@ func (op *Op) misshapen() string {
 		return "the answer stops short of its limit"
 	case op.Counted && op.Total != int64(len(op.Rows)):
 		return "the count is not that of the rows at its timestamp"
-	case op.moment() == 0 && (op.Kind == Scan || op.Recent):
+	case op.moment() == 0 && (op.Kind == Scan || op.Recent || op.txn != nil):
 		return "the answer does not say which moment it shows"
 	}
 	return ""
@@ -61,7 +61,7 @@ func (op *Op) moment() int64 {
 	switch {
 	case op.At != 0:
 		return op.At
-	case op.Kind == Get && !op.Recent:
+	case op.Kind == Get && !op.Recent && op.txn == nil:
 		return 0
 	}
 	return op.TS
@@ -81,7 +81,7 @@ func (op *Op) exactness() Check {
 	switch {
 	case op.Final:
 		return Durable
-	case !op.IsRead():
+	case !op.IsRead() || op.txn != nil:
 		return Conditions
 	case op.isCurrent():
 		return Snapshot

@@ -36,6 +36,8 @@ type Aftermath struct {
 	Exits       []string         `json:"exits,omitempty"`
 	StagedBytes int64            `json:"staged_bytes"`
 	Counters    map[string]int64 `json:"counters,omitempty"`
+	// Holds counts those that transactions have left on keys, over all replicas.
+	Holds int64 `json:"holds"`
 }
 
 // Range is the span of one range. Empty strings are the keyspace's open ends.
@@ -86,6 +88,9 @@ func (v *Verdict) checkRun(h *History) {
 	}
 	if after.StagedBytes != 0 {
 		v.fail(Staged, fmt.Sprintf("%d bytes of snapshots are still staged", after.StagedBytes))
+	}
+	if after.Holds != 0 {
+		v.fail(Holds, fmt.Sprintf("transactions still have %d holds on keys", after.Holds))
 	}
 }
 
