@@ -3,7 +3,8 @@
 // A Client sends each request straight to a replica of its key's range, shares
 // one connection to each node among all goroutines, and retries through
 // elections, splits, merges and lost connections until the request's context
-// ends. A write applies at most once however often it is retried.
+// ends. A write applies at most once however often it is retried. A [Txn] changes
+// several keys at once, wherever they are.
 //
 // Keys are not empty and at most [MaxKeySize] long. A span is the keys from a
 // start up to but not including an end; an empty start or end leaves that side
@@ -65,6 +66,8 @@ type Config struct {
 	// MaxPending bounds the unfinished requests; any more fail at once with
 	// ErrOverloaded. The default is 262,144.
 	MaxPending int
+	// Dial, if set, opens the connection to a node, as through a proxy.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Local is for a client that runs inside a node, and stands in for Endpoints.
 	Local Local
 	// Detour is for such a client too. It returns a way to a node that cannot be
@@ -135,6 +138,9 @@ func New(config Config) (*Client, error) {
 		config.MaxPending = defaultMaxPending
 	}
 	c := &Client{config: config, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
+	if config.Dial != nil {
+		c.connect = config.Dial
+	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	if config.Cluster != "" {
 		c.cluster.Store(&config.Cluster)

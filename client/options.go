@@ -178,6 +178,10 @@ func Floor(floor int64) WriteOption { return WriteOption{floor: floor, hasFloor:
 // WithPrevious makes a write return the value that the key had before.
 func WithPrevious() WriteOption { return WriteOption{wantPrevious: true} }
 
+// WithTotal makes an add in a [Txn] return the counter's new value. It must then have the
+// key to itself, which costs throughput on a busy one. [Client.Add] always returns it.
+func WithTotal() WriteOption { return WriteOption{wantPrevious: true} }
+
 // If makes a write to one key fail with [ErrConditionFailed] unless all the
 // conditions hold.
 func If(conditions ...*seampb.Condition) WriteOption { return WriteOption{conditions: conditions} }

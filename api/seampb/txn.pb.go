@@ -35,6 +35,8 @@ const (
 	// Writes the present value again, as a new version.
 	Step_TOUCH  Step_Kind = 4
 	Step_NESTED Step_Kind = 5
+	// Declines the transaction. Its key is only a label, which the Decline repeats.
+	Step_FAIL Step_Kind = 6
 )
 
 // Enum value maps for Step_Kind.
@@ -46,6 +48,7 @@ var (
 		3: "ADD",
 		4: "TOUCH",
 		5: "NESTED",
+		6: "FAIL",
 	}
 	Step_Kind_value = map[string]int32{
 		"READ":   0,
@@ -54,6 +57,7 @@ var (
 		"ADD":    3,
 		"TOUCH":  4,
 		"NESTED": 5,
+		"FAIL":   6,
 	}
 )
 
@@ -93,6 +97,8 @@ const (
 	Decline_NOT_A_COUNTER Decline_Reason = 3
 	// A TOUCH found no value.
 	Decline_ABSENT Decline_Reason = 4
+	// A FAIL step was reached.
+	Decline_FAILED Decline_Reason = 5
 )
 
 // Enum value maps for Decline_Reason.
@@ -103,6 +109,7 @@ var (
 		2: "OVERFLOW",
 		3: "NOT_A_COUNTER",
 		4: "ABSENT",
+		5: "FAILED",
 	}
 	Decline_Reason_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -110,6 +117,7 @@ var (
 		"OVERFLOW":      2,
 		"NOT_A_COUNTER": 3,
 		"ABSENT":        4,
+		"FAILED":        5,
 	}
 )
 
@@ -688,7 +696,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +
 	"\tcondition\x18\x03 \x01(\v2\x12.seam.v1.ConditionR\tconditionB\x06\n" +
-	"\x04_end\"\xbc\x02\n" +
+	"\x04_end\"\xc6\x02\n" +
 	"\x04Step\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.seam.v1.Step.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
@@ -698,7 +706,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x05floor\x18\x06 \x01(\x12H\x01R\x05floor\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"want_value\x18\a \x01(\bR\twantValue\x12$\n" +
-	"\x06nested\x18\b \x01(\v2\f.seam.v1.TxnR\x06nested\"E\n" +
+	"\x06nested\x18\b \x01(\v2\f.seam.v1.TxnR\x06nested\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04READ\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -707,7 +715,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\t\n" +
 	"\x05TOUCH\x10\x04\x12\n" +
 	"\n" +
-	"\x06NESTED\x10\x05B\x06\n" +
+	"\x06NESTED\x10\x05\x12\b\n" +
+	"\x04FAIL\x10\x06B\x06\n" +
 	"\x04_endB\b\n" +
 	"\x06_floor\"\x9a\x01\n" +
 	"\tTxnResult\x12\x1c\n" +
@@ -724,19 +733,21 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06before\x18\x01 \x01(\v2\r.seam.v1.ItemR\x06before\x12#\n" +
 	"\rvalue_omitted\x18\x02 \x01(\bR\fvalueOmitted\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
-	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\"\xd3\x01\n" +
+	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\"\xdf\x01\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x12R\acounter\"W\n" +
+	"\acounter\x18\x04 \x01(\x12R\acounter\"c\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
 	"\bOVERFLOW\x10\x02\x12\x11\n" +
 	"\rNOT_A_COUNTER\x10\x03\x12\n" +
 	"\n" +
-	"\x06ABSENT\x10\x04B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06ABSENT\x10\x04\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x05B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_txn_proto_rawDescOnce sync.Once

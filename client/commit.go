@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Why an add in a transaction can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
+var (
+	// ErrOverflow means that the total would not fit in 64 bits.
+	ErrOverflow = fmt.Errorf("%w: the total would overflow 64 bits", ErrInvalid)
+	// ErrNotCounter means that the key holds something other than a decimal number.
+	ErrNotCounter = fmt.Errorf("%w: the value is not a counter", ErrInvalid)
+)
+
+// A LegError names the leg for which a transaction did not happen. It is an answer, not
+// a failure to get one: a repeat under the same [RequestID] gets it again.
+type LegError struct {
+	// Leg is the leg's number, and Key its key or the start of its span.
+	Leg int
+	Key []byte
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrOverflow or ErrNotCounter. Only after
+	// the first have the legs of [Txn.Else] happened.
+	Err error
+	// Total is the counter as it stands, with ErrBelowFloor and ErrOverflow.
+	Total int64
+}
+
+func (e *LegError) Error() string { return fmt.Sprintf("leg %d, on key %q: %v", e.Leg, e.Key, e.Err) }
+
+func (e *LegError) Unwrap() error { return e.Err }
+
+// TxnResult is the answer to a transaction. It is also filled in when the error is a [LegError].
+type TxnResult struct {
+	// Timestamp is that of all its writes.
+	Timestamp int64
+	// Replayed means that an earlier call with the same [RequestID] got this answer, and
+	// that this one did nothing.
+	Replayed bool
+	// Legs has an entry for each leg, which is empty for a condition and for a leg that did not run.
+	Legs []LegResult
+}
+
+// LegResult is what one leg of a transaction found.
+type LegResult struct {
+	// Item is what the key held before the transaction, if Found. A write returns the
+	// value only [WithPrevious], and an add returns nothing unless [WithTotal].
+	Item
+	Found bool
+	// Total is the counter after an add that was made WithTotal.
+	Total int64
+	// Items is what a scan found.
+	Items []Item
+}
+
+// Commit runs a transaction, which is strictly serializable with all others, with writes and
+// with current reads. It waits for those that it conflicts with. If the caller dies, the
+// cluster completes the transaction or undoes it.
+//
+// The one option is a [RequestID] or a [DatedRequestID]. A transaction's ID names it in the
+// whole cluster, and costs least if it is spelled like a key that the transaction writes,
+// such as its journal entry's. Used for a different transaction, it is [ErrRequestIDReused].
+func (c *Client) Commit(ctx context.Context, txn *Txn, options ...WriteOption) (result TxnResult, err error) {
+	done := make(chan struct{})
+	c.GoCommit(ctx, txn, func(r TxnResult, e error) {
+		result, err = r, e
+		close(done)
+	}, options...)
+	<-done
+	return result, err
+}
+
+// GoCommit is to [Client.Commit] what [Client.Go] is to [Client.Do].
+func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, error), options ...WriteOption) {
+	o := mergeWriteOptions(options)
+	switch {
+	case txn.err != nil:
+		done(TxnResult{}, txn.err)
+		return
+	case o.hasFloor || o.wantPrevious || len(o.conditions) > 0:
+		done(TxnResult{}, invalid("Commit takes only a request ID: other options belong to a leg"))
+		return
+	}
+	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date}
+	request.Then, _ = txn.branch(true)
+	request.Otherwise, _ = txn.branch(false)
+	c.GoTransact(ctx, request, func(answer *seampb.TxnResult, err error) {
+		if err != nil {
+			done(TxnResult{}, err)
+			return
+		}
+		result, unread, failure := txn.resultOf(answer)
+		if len(unread) == 0 {
+			done(result, failure)
+			return
+		}
+		go func() {
+			if err := c.fetch(ctx, &result, unread); err != nil {
+				// The cause is not wrapped: its kind would say that nothing has changed.
+				failure = fmt.Errorf("%w: the transaction was decided at %d, but what it read could not be fetched: %v", ErrUnknownOutcome, result.Timestamp, err)
+			}
+			done(result, failure)
+		}()
+	})
+}
+
+var declines = map[seampb.Decline_Reason]error{
+	seampb.Decline_BELOW_FLOOR:   ErrBelowFloor,
+	seampb.Decline_OVERFLOW:      ErrOverflow,
+	seampb.Decline_NOT_A_COUNTER: ErrNotCounter,
+}
+
+// An unreadLeg wants a span, or a value that was too large to come with the answer.
+type unreadLeg struct {
+	leg  int
+	step *seampb.Step
+}
+
+func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLeg, failure error) {
+	r = TxnResult{Timestamp: answer.Timestamp, Replayed: answer.Replayed, Legs: make([]LegResult, t.legs)}
+	steps, legs := t.branch(answer.Branch.GetSucceeded())
+	if d := answer.Decline; d != nil {
+		i := slices.IndexFunc(steps, func(s *seampb.Step) bool { return s.Kind == seampb.Step_ADD && string(s.Key) == string(d.Key) })
+		return r, nil, &LegError{Leg: legs[i], Key: d.Key, Err: declines[d.Reason], Total: d.Counter}
+	}
+	if failed := answer.Branch.FailedCheck; !answer.Branch.Succeeded {
+		failure = &LegError{Leg: t.checkLegs[failed], Key: t.checks[failed].Key, Err: ErrConditionFailed}
+	}
+	for i, got := range answer.Branch.Steps {
+		leg, step := &r.Legs[legs[i]], steps[i]
+		if leg.Total, leg.Found = got.Total, got.Before != nil; leg.Found {
+			leg.Item = itemOf(step.Key, got.Before)
+		}
+		if got.ValueOmitted || step.Kind == seampb.Step_READ && step.End != nil {
+			unread = append(unread, unreadLeg{legs[i], step})
+		}
+	}
+	return r, unread, failure
+}
+
+// fetch completes a result from the history. No other write to the transaction's keys has
+// its timestamp, so the state just before that is what it found.
+func (c *Client) fetch(ctx context.Context, r *TxnResult, unread []unreadLeg) error {
+	before := AtConfirmed(r.Timestamp - 1)
+	for _, u := range unread {
+		if u.step.End != nil {
+			page, err := c.Scan(ctx, u.step.Key, u.step.End, before)
+			if r.Legs[u.leg].Items = page.Items; err != nil {
+				return err
+			}
+			continue
+		}
+		got, err := c.Get(ctx, u.step.Key, before)
+		if r.Legs[u.leg].Value = got.Value; err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A Txn is a transaction that is being put together, for [Client.Commit]. Its methods
+// add legs, which are numbered from 0, and return the Txn so that calls can be chained.
+// It refers to the slices that it was given.
+//
+// All its legs happen at one timestamp, or none does. Conditions and reads see the state
+// just before that. It may name [MaxLegs] keys and spans in any ranges, and write each key once.
+type Txn struct {
+	checks []*seampb.Check
+	// checkLegs and stepLegs give the number of the leg that each check and step belongs to.
+	checkLegs []int
+	steps     []*seampb.Step
+	stepLegs  []int
+	legs      int
+	// The steps from otherwise on are those of Else, if hasElse.
+	otherwise int
+	hasElse   bool
+	err       error
+}
+
+// NewTxn returns a transaction with no legs.
+func NewTxn() *Txn {
+	const usual = 4
+	return &Txn{steps: make([]*seampb.Step, 0, usual), stepLegs: make([]int, 0, usual)}
+}
+
+// Transfer moves an amount from one counter to another. It is two legs: the debit,
+// which takes the options, such as a [Floor], and the credit, which takes only [WithTotal].
+func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *Txn {
+	if amount < 0 { // the floor would guard the wrong account
+		t.refuse("the amount of a transfer is negative")
+	}
+	return t.Add(from, -amount, options...).Add(to, amount, WriteOption{wantPrevious: mergeWriteOptions(options).wantPrevious})
+}
+
+// Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor],
+// the whole transaction is declined. Adds to one key do not wait for each other unless
+// they ask for the total, [WithTotal].
+func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
+	return t.write(&seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
+}
+
+// Put sets a key's value. Like Add and Delete, it takes [If] and [WithPrevious].
+func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
+	return t.write(&seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
+}
+
+// PutIfAbsent creates a key, on the condition that it does not exist.
+func (t *Txn) PutIfAbsent(key, value []byte, options ...WriteOption) *Txn {
+	return t.Put(key, value, append(slices.Clip(options), If(isAbsent))...)
+}
+
+// Delete removes a key.
+func (t *Txn) Delete(key []byte, options ...WriteOption) *Txn {
+	return t.write(&seampb.Step{Kind: seampb.Step_DELETE, Key: key}, options)
+}
+
+// DeleteSpan removes the keys from start up to end. An open side must be asked for, with
+// [FromStart] or [ToEnd].
+func (t *Txn) DeleteSpan(start, end []byte, options ...WriteOption) *Txn {
+	if o := mergeWriteOptions(options); len(start) == 0 && !o.fromStart || len(end) == 0 && !o.toEnd {
+		t.refuse("an open side of a span that is deleted needs FromStart or ToEnd")
+	}
+	start, end = bounds(start, end)
+	return t.write(&seampb.Step{Kind: seampb.Step_DELETE, Key: start, End: end}, options)
+}
+
+// Get reads a key.
+func (t *Txn) Get(key []byte) *Txn {
+	return t.step(&seampb.Step{Kind: seampb.Step_READ, Key: key, WantValue: true})
+}
+
+// Scan reads all the keys from start up to end.
+func (t *Txn) Scan(start, end []byte) *Txn {
+	start, end = bounds(start, end)
+	return t.step(&seampb.Step{Kind: seampb.Step_READ, Key: start, End: end})
+}
+
+// If makes the transaction depend on a key that it need not write.
+func (t *Txn) If(key []byte, conditions ...*seampb.Condition) *Txn {
+	t.check(key, nil, conditions)
+	t.legs++
+	return t
+}
+
+// IfSpan is If for every key from start up to end, or for an absent key if there is
+// none. So VersionIs(0) says that the span is empty.
+func (t *Txn) IfSpan(start, end []byte, conditions ...*seampb.Condition) *Txn {
+	start, end = bounds(start, end)
+	t.check(start, end, conditions)
+	t.legs++
+	return t
+}
+
+// Else begins the legs that happen in place of the others if a condition fails. Reads
+// there show why it did. They have no conditions of their own.
+func (t *Txn) Else() *Txn {
+	if t.hasElse {
+		t.refuse("a transaction has only one Else")
+	}
+	t.otherwise, t.hasElse = len(t.steps), true
+	return t
+}
+
+// bounds returns the sides of a span as a step has them, where only a key's end is nil.
+func bounds(start, end []byte) (_, _ []byte) {
+	if len(start) == 0 {
+		start = []byte{0}
+	}
+	if end == nil {
+		end = []byte{}
+	}
+	return start, end
+}
+
+func (t *Txn) write(s *seampb.Step, options []WriteOption) *Txn {
+	o := mergeWriteOptions(options)
+	switch {
+	case o.requestID != "" || o.date != 0:
+		t.refuse("a request ID names the whole transaction: give it to Commit")
+	case o.hasFloor && s.Kind != seampb.Step_ADD:
+		t.refuse("only an add takes a floor")
+	case o.hasFloor:
+		s.Floor = new(o.floor)
+	}
+	s.WantValue = o.wantPrevious
+	t.check(s.Key, s.End, o.conditions)
+	return t.step(s)
+}
+
+func (t *Txn) check(key, end []byte, conditions []*seampb.Condition) {
+	for _, c := range conditions {
+		if t.hasElse {
+			t.refuse("a condition comes after Else")
+		}
+		t.checks, t.checkLegs = append(t.checks, &seampb.Check{Key: key, End: end, Condition: c}), append(t.checkLegs, t.legs)
+	}
+}
+
+func (t *Txn) step(s *seampb.Step) *Txn {
+	t.steps, t.stepLegs = append(t.steps, s), append(t.stepLegs, t.legs)
+	t.legs++
+	return t
+}
+
+// refuse notes the first mistake, which Commit reports.
+func (t *Txn) refuse(why string) { t.err = cmp.Or(t.err, invalid("leg %d: %s", t.legs, why)) }
+
+// branch returns the steps that run if the conditions hold, or if they do not, and their legs.
+func (t *Txn) branch(succeeded bool) ([]*seampb.Step, []int) {
+	end := len(t.steps)
+	if t.hasElse {
+		end = t.otherwise
+	}
+	if succeeded {
+		return t.steps[:end], t.stepLegs[:end]
+	}
+	return t.steps[end:], t.stepLegs[end:]
+}
