@@ -91,7 +91,7 @@ func newRoot() *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Run a cluster:", []*cobra.Command{newStart(), newInit(), newCerts(), newLocal()}},
-		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newDelRange(), newAdd()}},
+		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newDelRange(), newAdd(), newTransfer()}},
 		{"Operate a cluster:", []*cobra.Command{newStatus(), newCheck(), newRange(), newNode()}},
 		{"Try it and measure it:", []*cobra.Command{newDemo(), newBench()}},
 	} {
