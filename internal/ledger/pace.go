@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/zipf"
 	"github.com/seamkv/seam/internal/ledger/oracle"
 )
 
@@ -32,7 +33,7 @@ type lane struct {
 	rand     *rand.Rand
 	rate     float64 // over all shards; 0 in a closed loop
 	hot      bool    // it only adds to the house account
-	accounts zipf
+	accounts zipf.Zipf
 	named    int64 // how many request IDs it has made
 	end      time.Duration
 	slots    chan struct{} // in a closed loop, holds a token for each request in flight
@@ -105,7 +106,7 @@ func (r *run) newLanes(end time.Duration) []*lane {
 		lanes = append(lanes, &lane{
 			run: r, index: i, rate: rate, end: end, open: map[int64]int{}, tally: newTally(),
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
-			accounts: newZipf(r.Accounts, r.Skew, r.layout.seed),
+			accounts: zipf.New(r.Accounts, r.Skew, r.layout.seed),
 		})
 		return lanes[i]
 	}
@@ -122,8 +123,8 @@ func (r *run) newLanes(end time.Duration) []*lane {
 
 // openLoop sends requests as a Poisson process, whatever becomes of them.
 func (l *lane) openLoop(ctx context.Context, start time.Duration) {
-	alarm := newAlarm()
-	defer alarm.close()
+	alarm := sleep.NewAlarm()
+	defer alarm.Close()
 	o, now := new(op), start
 	for next := float64(start); ; {
 		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
@@ -136,7 +137,7 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 		due := time.Duration(next)
 		for ; due > now && ctx.Err() == nil; now = l.now() {
 			if wait := due - l.now(); wait > 0 {
-				alarm.sleep(min(max(wait, nap), 100*time.Millisecond))
+				alarm.Sleep(min(max(wait, nap), 100*time.Millisecond))
 			}
 		}
 		if ctx.Err() != nil {

@@ -58,8 +58,8 @@ func (l *lane) choose(o *op) (mine bool) {
 		o.key, o.popular = oracle.NewKey(family, 0), false // the index is settled as it is sent
 		return l.rand.IntN(l.Shards) == 0
 	}
-	rank := l.accounts.rank(l.rand.Float64())
-	i := l.accounts.account(rank) - l.layout.first
+	rank := l.accounts.Rank(l.rand.Float64())
+	i := l.accounts.Ranked(rank) - l.layout.first
 	o.key, o.popular = oracle.NewKey(family, i), rank < popularAccounts
 	return 0 <= i && i < l.layout.count
 }

@@ -282,19 +282,6 @@ func TestCancel(t *testing.T) {
 	})
 }
 
-func TestZipf(t *testing.T) {
-	const n, draws = 1000, 200_000
-	for skew, top := range map[float64]float64{0: 1.0 / n, 0.99: 0.14, 1: 0.145} {
-		z, counts := newZipf(n, skew, 7), map[int64]float64{}
-		for i := range draws {
-			counts[z.account(z.rank((float64(i)+0.5)/draws))]++
-		}
-		if share := counts[z.account(0)] / draws; len(counts) != n || math.Abs(share/top-1) > 0.05 {
-			t.Errorf("skew %v: %d accounts drawn, the first %v of the time", skew, len(counts), share)
-		}
-	}
-}
-
 func TestValuesAreFrom100To250Bytes(t *testing.T) {
 	l, least, most := newLayout(small()), math.MaxInt, 0
 	for n := range int64(10_000) {

@@ -1,4 +1,4 @@
-package ledger
+package sleep
 
 import (
 	"os"
@@ -7,22 +7,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// alarm sleeps precisely. When the process is idle, time.Sleep waits in epoll,
+// An Alarm sleeps precisely. When the process is idle, time.Sleep waits in epoll,
 // whose timeout is in whole milliseconds; a timerfd ends that wait on time.
-type alarm struct {
+type Alarm struct {
 	fd    int
 	timer *os.File // nil if there is no timerfd to be had
 }
 
-func newAlarm() alarm {
+// NewAlarm returns an alarm, which must be closed.
+func NewAlarm() Alarm {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
-		return alarm{}
+		return Alarm{}
 	}
-	return alarm{fd, os.NewFile(uintptr(fd), "timerfd")}
+	return Alarm{fd, os.NewFile(uintptr(fd), "timerfd")}
 }
 
-func (a alarm) sleep(d time.Duration) {
+// Sleep waits for d.
+func (a Alarm) Sleep(d time.Duration) {
 	if a.timer != nil && unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
 		var expirations [8]byte
 		if _, err := a.timer.Read(expirations[:]); err == nil {
@@ -32,4 +34,5 @@ func (a alarm) sleep(d time.Duration) {
 	time.Sleep(d)
 }
 
-func (a alarm) close() { a.timer.Close() }
+// Close frees the alarm.
+func (a Alarm) Close() { a.timer.Close() }

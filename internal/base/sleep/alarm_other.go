@@ -1,14 +1,17 @@
 //go:build !linux
 
-package ledger
+package sleep
 
 import "time"
 
-// alarm sleeps as precisely as the runtime's timers do.
-type alarm struct{}
+// An Alarm sleeps as precisely as the runtime's timers do.
+type Alarm struct{}
 
-func newAlarm() alarm { return alarm{} }
+// NewAlarm returns an alarm, which must be closed.
+func NewAlarm() Alarm { return Alarm{} }
 
-func (alarm) sleep(d time.Duration) { time.Sleep(d) }
+// Sleep waits for d.
+func (Alarm) Sleep(d time.Duration) { time.Sleep(d) }
 
-func (alarm) close() {}
+// Close frees the alarm.
+func (Alarm) Close() {}
