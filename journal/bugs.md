@@ -682,6 +682,13 @@ A replica that leaves a dispute may be the only right one, and saves a copy for 
 One seed in 90,000 restored a founder from a copy that knew of no other node. It should have waited three seconds for the others to find it, but its monotonic clock leapt, and it
 answered a stale read after 90 ms. In another seed a pause of four seconds did the same, and the copy acknowledged a write alone (`TestSoleVotersWaitDoesNotPassInAPause`).
 The wait is now fifteen rounds of 200 ms, and a leap uses up only one.
+## Surveys waited for a node that had declined to join (`TestFounderLetsInOnlyANodeThatWouldJoin`)
+
+A founder that is still alone notes the first node to which it gives the cluster's identity, since that node may be the only one to know what an old copy of the founder's disk has forgotten.
+It did so even for a stranger at a reused address, which then declined. Every later survey waited for that store, so in seed 2000400071 a range that had lost a voter never served again.
+A node in no cluster now shows its terms for joining in each hello. One whose terms rule the cluster out is not noted, and is no longer given the cluster's key either.
+A node that asks the founder, and then follows the majority of its other seeds, is still noted; so is one that is wiped as it joins.
+
 ## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
 
 `seam node remove --force` asked the stores once, and then tried for ten seconds to record its mark, while gossip still had the node as live. Meanwhile that node returned, the one

@@ -116,6 +116,4 @@ which a4415f1 fixes. At 45576ac, 60,000 more (501 hours) all passed. The latest 
 | `7c5e3a9`, with leaps of the monotonic clock | 91,000 | 10 | request IDs that expired early (8), and a restored sole voter that served too soon (2) |
 | `4bfd114` | 104,000 | 2 | a wiped machine's two votes on the time; and seed 2000400071 |
 
-All are fixed, and in [bugs.md](bugs.md), but the last. There a range that has lost a voter waits for ever for its survey, because its stores count another cluster's node,
-at a reused address, as one of their own. No answer was wrong. From reading, a node that knows of no other store notes any node to which it offers the cluster's identity (`letIn`), even one that then declines.
-An operator would have to declare that store gone.
+All are fixed, and in [bugs.md](bugs.md).

@@ -66,8 +66,11 @@ func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 	case s.kin(p):
 		g.Yours = s.record(p.Store)
 	case p.Cluster == "" && s.identity != nil && s.fenced == nil:
-		s.letIn(p)
-		g.Identity, g.Seeds, g.Dialed = s.identity, s.self.Seeds, dialed
+		g.Identity, g.Seeds, g.Dialed = s.identity.withoutKey(), s.self.Seeds, dialed
+		if p.Credentials.GetTerms().metBy(s.self.Store, g) {
+			s.letIn(p)
+			g.Identity = s.identity
+		}
 		for _, r := range s.Records() {
 			if r.Facts != nil && !r.gone() {
 				g.Addrs = append(g.Addrs, r.Facts.Addr)
@@ -77,7 +80,8 @@ func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 }
 
 // letIn comes before a peer is told the cluster's identity. A founder must remember
-// that it has done so, or its next incarnation would begin another history.
+// that it has done so, or its next incarnation would begin another history. Its
+// surveys then wait for that peer, so one whose terms rule the cluster out is not told.
 func (s *Protocol) letIn(p Peer) {
 	if len(s.roster.entries) == 1 {
 		s.meetStore(p.Store)
@@ -89,24 +93,21 @@ func (s *Protocol) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
 	if s.identity != nil {
 		return false
 	}
-	if !g.Identity.complete() || g.Identity.Founding {
+	if g.Identity.GetCluster() == "" || g.Identity.Founding {
 		if p.Cluster == "" {
 			s.lobby.visitors[p.Addr] = now
 		}
 		return false
-	}
-	if s.self.Cluster != "" {
-		return g.Identity.Cluster == s.self.Cluster
 	}
 	seeds := s.self.Seeds
 	if len(seeds) == 0 {
 		seeds = []string{g.Dialed}
 	}
 	unknown := func(addr string) bool { return !slices.Contains(g.Seeds, addr) && !slices.Contains(g.Addrs, addr) }
-	if !slices.ContainsFunc(seeds, unknown) {
+	if s.self.Cluster == "" && !slices.ContainsFunc(seeds, unknown) {
 		s.lobby.suitor, s.lobby.suitedAt = g.Identity.Cluster, now
 	}
-	return slices.Equal(seeds, g.Seeds) || p.Store == s.lobby.claimant
+	return g.Identity.complete() && s.terms().metBy(p.Store, g)
 }
 
 // Welcome answers a greeting.
@@ -122,11 +123,11 @@ func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 		}
 		w.ClaimGranted = g.Claim && s.lobby.claim(p.Store, now)
 	case s.identity == nil:
-	case p.Cluster == "" && s.fenced == nil:
+	case p.Cluster == "" && s.fenced == nil && p.Credentials.GetTerms().allow(s.identity):
 		s.letIn(p)
 		w.Identity = s.identity
 	default:
-		w.Identity = &Identity{Cluster: s.identity.Cluster, History: s.identity.History}
+		w.Identity = s.identity.withoutKey()
 		if s.kin(p) {
 			w.Yours = s.record(p.Store)
 		}

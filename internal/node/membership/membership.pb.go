@@ -590,9 +590,11 @@ func (x *Tenure) GetEndedIncarnations() []uint64 {
 
 // Credentials are in every hello.
 type Credentials struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Tenure        *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Tenure  *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	// From a process in no cluster.
+	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,77 @@ func (x *Credentials) GetTenure() *Tenure {
 	return nil
 }
 
+func (x *Credentials) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// Terms say which clusters a process would join, so that no other lets it in.
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its --cluster.
+	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// A digest of its --join list, if it has one.
+	Seeds []byte `protobuf:"bytes,2,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	// The founder that it has promised to wait for.
+	Claimant      uint64 `protobuf:"varint,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Terms) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Terms) GetSeeds() []byte {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Terms) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
 // Record is all that is said about a store. Any part may be unset.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +727,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +739,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +752,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetStore() uint64 {
@@ -723,7 +796,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +808,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +821,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Records) GetRecords() []*Record {
@@ -775,7 +848,7 @@ func (x *Records) GetStore() uint64 {
 // Greeting opens the greeting lane, and is answered by one Welcome.
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Offered to a listener that has none.
+	// Offered to a listener that has none. Without its key, if the listener's terms rule it out.
 	Identity *Identity `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Delay the answer a while, unless or until the listener is in a cluster.
 	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
@@ -796,7 +869,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +881,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +894,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -899,7 +972,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +984,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +997,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -982,7 +1055,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1067,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1080,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -1044,7 +1117,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1129,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1142,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -1160,10 +1233,15 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vended_boots\x18\x04 \x03(\x06R\n" +
 	"endedBoots\x12-\n" +
-	"\x12ended_incarnations\x18\x05 \x03(\x06R\x11endedIncarnations\"[\n" +
+	"\x12ended_incarnations\x18\x05 \x03(\x06R\x11endedIncarnations\"\x8c\x01\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
-	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\xb1\x01\n" +
+	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12/\n" +
+	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\"S\n" +
+	"\x05Terms\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
+	"\x05seeds\x18\x02 \x01(\fR\x05seeds\x12\x1a\n" +
+	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\xb1\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
@@ -1212,7 +1290,7 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_node_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),         // 0: seam.membership.v1.Mark.Kind
 	(*Identity)(nil),       // 1: seam.membership.v1.Identity
@@ -1221,36 +1299,38 @@ var file_internal_node_membership_membership_proto_goTypes = []any{
 	(*Mark)(nil),           // 4: seam.membership.v1.Mark
 	(*Tenure)(nil),         // 5: seam.membership.v1.Tenure
 	(*Credentials)(nil),    // 6: seam.membership.v1.Credentials
-	(*Record)(nil),         // 7: seam.membership.v1.Record
-	(*Records)(nil),        // 8: seam.membership.v1.Records
-	(*Greeting)(nil),       // 9: seam.membership.v1.Greeting
-	(*Welcome)(nil),        // 10: seam.membership.v1.Welcome
-	(*Cursor)(nil),         // 11: seam.membership.v1.Cursor
-	(*News)(nil),           // 12: seam.membership.v1.News
-	(*seampb.Trouble)(nil), // 13: seam.v1.Trouble
-	(*seampb.Route)(nil),   // 14: seam.v1.Route
+	(*Terms)(nil),          // 7: seam.membership.v1.Terms
+	(*Record)(nil),         // 8: seam.membership.v1.Record
+	(*Records)(nil),        // 9: seam.membership.v1.Records
+	(*Greeting)(nil),       // 10: seam.membership.v1.Greeting
+	(*Welcome)(nil),        // 11: seam.membership.v1.Welcome
+	(*Cursor)(nil),         // 12: seam.membership.v1.Cursor
+	(*News)(nil),           // 13: seam.membership.v1.News
+	(*seampb.Trouble)(nil), // 14: seam.v1.Trouble
+	(*seampb.Route)(nil),   // 15: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	13, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	14, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
 	0,  // 2: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
 	5,  // 3: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	2,  // 4: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 5: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 6: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	7,  // 7: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 8: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	7,  // 9: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 10: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	7,  // 11: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	11, // 12: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	14, // 13: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	7,  // 14: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 4: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	2,  // 5: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	4,  // 6: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	5,  // 7: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	8,  // 8: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 9: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	8,  // 10: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 11: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	8,  // 12: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	12, // 13: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	15, // 14: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	8,  // 15: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }
@@ -1264,7 +1344,7 @@ func file_internal_node_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_membership_membership_proto_rawDesc), len(file_internal_node_membership_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

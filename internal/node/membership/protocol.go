@@ -104,7 +104,8 @@ func (s *Protocol) Fenced() error { return s.fenced }
 
 // Peer is how the process introduces itself.
 func (s *Protocol) Peer() Peer {
-	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure}}
+	credentials := &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure, Terms: s.terms()}
+	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), credentials}
 }
 
 // Hear takes in records from the process's own cluster.
