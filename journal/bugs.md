@@ -689,6 +689,12 @@ It did so even for a stranger at a reused address, which then declined. Every la
 A node in no cluster now shows its terms for joining in each hello. One whose terms rule the cluster out is not noted, and is no longer given the cluster's key either.
 A node that asks the founder, and then follows the majority of its other seeds, is still noted; so is one that is wiped as it joins.
 
+## A wiped machine's wrong clock outvoted a right one (`TestWipedMachineHasOneVote`)
+
+Until its old store is missed, a machine that comes back as a new store has two votes on the time. An earlier fix covered only votes that all disagree. With the same wrong clock in both,
+and only one other store to hear them, that store's clock went 720 hours ahead and stayed there. This was shown on the peer tables alone: on real processes a refused connection usually ends the old vote first.
+A vote that would change the time now counts only once every earlier peer that agrees with it has been heard again, or has fallen silent.
+
 ## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
 
 `seam node remove --force` asked the stores once, and then tried for ten seconds to record its mark, while gossip still had the node as live. Meanwhile that node returned, the one

@@ -35,6 +35,7 @@ share no range exchange no heartbeats. It runs at seven eighths of real time, so
 - A store that has just started has no time so far. It takes that of a peer whose vote two machines have agreed on, or else the earlier of the two clocks.
   Too early costs freshness while it lasts; too late costs for good. It votes as soon as it hears a peer, before that peer can help it commit anything.
   If three or more disagree it takes the earliest. It took the median, until seed 8380535 wiped the machine with the wrong clock, whose old and new stores then both voted.
+- Two stores that agree on another time are two votes only once both have been heard to run together. Two nodes on one machine still are two.
 - A store that has lost its peers keeps the time that it had, and does not fall back on its own clock.
 - A store that shares ranges with fewer than two others exchanges heartbeats with two all the same, since its callers take the time from it.
 - A founder has no peers yet, so `seam init` compares clocks itself.

@@ -319,7 +319,7 @@ func seconded(peers []vote) int64 {
 
 // firstMedian is the vote when there is no time so far to go by. The earlier clock
 // wins a tie, and the outcome is settled only if two agree on it. If none do, the earliest
-// wins: a machine that was just wiped has two votes until its old store falls silent.
+// wins: a machine that was wiped and had its clock set has two votes until its old store falls silent.
 func firstMedian(votes []vote) (offset int64, settled bool) {
 	walls := make([]int64, len(votes))
 	for i, v := range votes {
@@ -346,11 +346,20 @@ func (t *Table) ShortOfVotes() bool {
 	return votes < ClockPeers
 }
 
-// voteOnClock runs under mu.
+// mayRepeat reports whether a peer's vote may be its machine's second. A machine that was wiped
+// comes back as a new store, and the old one may not have been missed yet. Two stores that agree
+// are two opinions only once the earlier has been heard to outlive the arrival of the later.
+func mayRepeat(p *peer, all []*peer) bool {
+	return slices.ContainsFunc(all, func(old *peer) bool {
+		return old.health != Silent && max(old.adoptedAt, old.echo) < p.adoptedAt && apart(old.vote.wall, p.vote.wall) <= jump
+	})
+}
+
+// voteOnClock runs under mu. A vote that would change the time must be a machine's only one.
 func (t *Table) voteOnClock(peers []*peer, now time.Duration) {
 	var votes []vote
 	for _, p := range peers {
-		if p.health != Silent {
+		if p.health != Silent && !(apart(p.vote.wall, t.clock.offset.Load()) > jump && mayRepeat(p, peers)) {
 			p.vote.doubted = now < p.steady.doubtedUntil
 			votes = append(votes, p.vote)
 		}

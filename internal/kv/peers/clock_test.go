@@ -229,3 +229,21 @@ func TestEarliestOfThreeNewClocksThatDisagreeWins(t *testing.T) {
 		t.Errorf("got %v, settled: %v", time.Duration(offset), settled)
 	}
 }
+
+// A machine's new store may speak before its old one is missed.
+func TestWipedMachineHasOneVote(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		w := newWorld(0, month)
+		if settled {
+			w = newWorld(0, month, 0)
+			w.stores[2].paused = true
+			w.run(time.Second)
+		}
+		w.stores[1].paused, w.stores = true, append(w.stores, nil)
+		w.boot(uint64(len(w.stores)), 100, month)
+		for range 20 {
+			w.run(Interval)
+			expectClock(t, w.stores[0], 0)
+		}
+	}
+}
