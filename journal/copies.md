@@ -1,16 +1,28 @@
 # When may a copy replace its original?
 
-A copy of a store replaces the original only through a peer that no longer hears the original, and whose word the original has reason to take.
-A copy of a whole cluster therefore stays apart from it, and a single copy that finds its original exits. Data that was kept is deleted by itself only in the
-plain case: a damaged store, in no dispute, whose ranges were never rebuilt.
+A process in an incarnation that its peer does not know is vetted before it is admitted or believed, and the evidence is each store's count of syncs.
+A single old copy gets in as a restored disk if its original is silent, and copies that may have committed by themselves never do.
+A store that was set aside is deleted by itself only if it carries a release, which is written on proof.
 
-The rules as they stand are in [docs/irreversible-steps.md](../docs/irreversible-steps.md#shutting-a-process-out).
+The rules as they stand are in [docs/irreversible-steps.md](../docs/irreversible-steps.md#admitting-a-new-process).
 
 ## The problem
 
-The [tenure](identity.md) leaves exactly one of two processes, and that is the later. It may well have the older data. All that protected the original was one
-question at start-up, which waited half a second. Three tests, with nodes in one process, started backups behind proxies that were cut and later healed. With
-one sound backup, with one damaged backup, and with backups of all three nodes, an original was set aside each time.
+The [tenure](identity.md) leaves exactly one of two processes, and that is the later. It may well have the older data. Three [reviews](reviews.md) in a row found ways
+in which a backup that somebody started had healthy originals set aside, or in which a folder was deleted that held the last copy of a write.
+
+## The first design, and why it kept failing
+
+The first design only withheld steps, on hints. A copy exited if it found its original, a peer declined a copy while it heard the original, and an original believed that
+it was ousted only from a peer that it knew or that answered at its usual address. Each review found another way round, and each got a patch. After the third, four ways were still known:
+
+- A recovered backup that arrived while its own original was down was admitted, and brought its word that the other stores were gone.
+- A node that had joined one side since the copy was made was refused by nobody, and carried one side's news to the other.
+- A new store in a copy's folder passed on the tenures of the other copies.
+- A store that was ousted, and damaged before it heard so, was deleted like any damaged one.
+
+The first three have one cause. The rules judged the *messenger*, and only when it spoke of the listener. But whoever is admitted brings its whole roster, and its descriptors, so the harm lay in
+what it knew. The fourth has another: a folder was deletable unless something had thought of a reason to hold it.
 
 ## The options
 
@@ -18,28 +30,28 @@ They were weighed by argument, and only the last was built.
 
 | option | what is wrong with it |
 | --- | --- |
-| A copy takes the tenure only once a peer has answered. | Copies of a whole cluster answer each other. They must, or no cluster could be restored, or start after a power cut. |
+| A copy takes the tenure only once a peer has answered. | Copies of a whole cluster answer each other. They must, or no cluster could start after a power cut. |
 | An original that is still running takes the tenure back. | It may have been cut off for days, and peers have written down that its incarnation has ended. |
-| The copy sets its store aside when a peer still hears the original. | That peer may be cut off together with the original, and both processes would then end. |
-| **Only withhold steps.** The copy exits, a peer declines to admit it, and the original declines to believe a stranger. | Two clusters may run side by side until an operator stops one. |
+| A restarted store passes on nothing from its folder. | New nodes would never hear who is gone, and a recovered backup's ranges would still outrank the real ones. |
+| A fork draws a new history when it first commits. | From inside, that moment is the same as the end of a power cut. |
+| A copy that is shown to be old joins as a new store. | One restored disk and one reboot would then stop a cluster of three, which R19 gets through. |
+| Believe an ending only if it is seen at the store's address. | On Kubernetes every address changes with every restart. |
+| **Vet each new process by all the endings that it brings.** | It costs one more connection for each new incarnation, and an old copy is recognized only by a node that has heard of its store since. |
 
-Each of the three rules only delays or refuses, so a hint is good enough for it, and the tenure's guarantee is as it was. They run in `Membership`, and not in the simulator,
-which goes on admitting copies at once. That is the harder case for the ranges, but it means that no random run tries the rules themselves.
+The count of syncs is what turned a hint into evidence. It is one-sided: a lower count proves a copy, and an equal one proves nothing. A plain reboot can never look old, since a count is gossiped only
+once it is durable. The version of a store's facts would have needed no help from the store, but it is saved late, so every power cut would have looked like a fork.
 
-A node that crashes, reboots and returns at another address now waits until its peers' failure detectors have given up on the old one.
+The check for addresses went, and so did three special cases of holding a folder. The simulator runs the vetting, where it had admitted copies at once.
 
-## What is kept
+## Wrong guesses
 
-Each store used to note how many recoveries it had seen, so that one which was damaged after the last could still be deleted. But the count comes from generations,
-and if a rebuilt range is wholly lost, the next recovery can arrive at the same count. A clock in the generation would have mended that on a hint. The count is gone
-instead: a range that was ever rebuilt releases nothing. Recoveries are rare and have an operator at hand, who now also deletes damaged stores from then on.
+- At first no stranger was believed when it said that the listener was gone. A store that had been killed before it saved its peers' tenures then knew nobody, and never found out. An operator's word now
+  counts unless it comes with an old copy. A node's word that it set the store aside is the one that a running store disproves.
+- Each store used to note how many recoveries it had seen, so that one which was damaged after the last could still be deleted. But if a rebuilt range is wholly lost, the next recovery can arrive at the same
+  count. So a range that was ever rebuilt releases nothing.
 
-A recovery still prefers an old sound replica to a new diverged one, since neither choice is always right. It now has the others saved first.
+## What it costs
 
-## What remains
-
-- A node that joined one side after the copy was made is refused by nobody that has not heard of it, and can carry one side's news to the other. This was found by reading.
-- Copies that first meet the cluster while their originals are down are restored disks, as far as anyone can tell.
-- An ousted original whose peers have all both rebooted and moved never believes them. It has no part in the cluster, and logs a warning or exits.
-- A store that is damaged within three seconds of a dispute's start may not have marked itself yet.
-- The rule that a peer waits while it hears the original has only a test of its own condition. Without it, the copy of a whole cluster still stayed apart in the one run of 20 s after a reboot.
+- A whole cluster of four or more that is restored from backups made at different times may split in two: the node with the latest backup keeps out three that have already met. Copy all the folders while the cluster is stopped.
+- A damaged store whose folder has also lost `PEERS` or `CLUSTER` waits for an operator to delete it.
+- An ousted original whose peers have all been restored or replaced never believes them. It has no part in the cluster, and logs a warning or exits.

@@ -82,7 +82,7 @@ func (b *backedUp) expectOriginals() {
 	b.t.Helper()
 	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		for i, store := range b.stores {
-			if _, err := os.Stat(filepath.Join(b.Dir(i), "store.aside")); !errors.Is(err, os.ErrNotExist) || b.Node(i).StoreID() != store {
+			if _, err := os.Stat(filepath.Join(b.Dir(i), "store.aside")); !errors.Is(err, os.ErrNotExist) || store != 0 && b.Node(i).StoreID() != store {
 				b.t.Fatalf("original %d was set aside", i)
 			}
 		}
@@ -197,6 +197,73 @@ func TestRecoveryOfABackupSparesTheOriginals(t *testing.T) {
 	must(t, operator.Recover(t.Context(), b.stores[1:], nil))
 	b.openDoors()
 	b.expectOriginals()
+}
+
+// killOnceHeard stops an original whose peers have had time to hear of its last syncs.
+func (b *backedUp) killOnceHeard(i int) {
+	time.Sleep(2 * time.Second)
+	b.Kill(i)
+	b.stores[i] = 0
+	b.WaitStatus("the original to be missed", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.State != seampb.NodeStatus_LIVE })
+	})
+	time.Sleep(6 * time.Second) // for the failure detector too
+}
+
+func TestRecoveredBackupIsKeptOutThoughItsOriginalIsDown(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.startCopy(0, "127.0.0.1:0")
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	must(t, operator.Recover(t.Context(), b.stores[1:], nil))
+	b.killOnceHeard(0)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+func TestNodeThatJoinedSinceTheCopyJoinsNoClustersTogether(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	for i, addr := range b.oldAddrs {
+		b.startCopy(i, addr)
+	}
+	_, err := connect(t, b.oldAddrs, nil).Put(t.Context(), []byte("k"), []byte("copy"))
+	must(t, err)
+	// Each side gains a node, whose --join later leads to the other side too.
+	for _, sides := range [][2][]string{{b.Endpoints(), b.oldAddrs}, {b.oldAddrs, b.Endpoints()}} {
+		door := proxytest.Start(t, sides[1][1])
+		door.Cut()
+		n, err := node.Start(node.Config{
+			Dir: t.TempDir(), Listen: "127.0.0.1:0", Join: []string{sides[0][1], door.Addr()}, Insecure: true, Logger: slog.New(slog.DiscardHandler),
+		})
+		must(t, err)
+		defer n.Close()
+		time.Sleep(2 * time.Second)
+		door.Heal()
+	}
+	b.killOnceHeard(0)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+func TestStoreThatWasOustedAndThenDamagedIsNotReleased(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	original, backup := c.Node(0).StoreID(), t.TempDir()
+	c.Kill(0)
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	must(t, os.Remove(filepath.Join(backup, "WITNESS")))
+	copied, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer copied.Close()
+	c.WaitStatus("the copy to take over", func(s *seampb.StatusResponse) bool { return admin.Addr(s, original) == copied.Addr() })
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	c.Restart(0)
+	time.Sleep(time.Second)
+	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
+		t.Errorf("it has %v", names)
+	}
 }
 
 func TestCopyThatIsDamagedAfterItsFirstStartSparesTheOriginal(t *testing.T) {

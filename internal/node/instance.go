@@ -71,11 +71,6 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if id := saved.Identity(); id != nil && cfg.Cluster != "" && id.Cluster != cfg.Cluster {
 		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
 	}
-	if saved.Identity() == nil {
-		if err := n.folder().HoldEarlier(); err != nil {
-			return nil, err
-		}
-	}
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
@@ -95,7 +90,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
-		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Seeds: cfg.Join, Cluster: cfg.Cluster},
+		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Seeds: cfg.Join, Cluster: cfg.Cluster},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -178,7 +173,7 @@ func (in *instance) facts() *membership.Facts {
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		DelayMicros: uint32(in.store.Delay().Microseconds()), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
-		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(),
+		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),
 	}
 	usage.Kept, usage.KeptBytes = in.n.kept().paths, in.n.kept().bytes
 	disk := in.n.diskUsage()

@@ -24,7 +24,6 @@ import (
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -56,8 +55,8 @@ type Node struct {
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
 	lastKept           atomic.Pointer[kept]
-	// undeclared is what the folder held as its store was set aside, while that may yet be declared gone.
-	undeclared atomic.Pointer[membership.Saved]
+	// undeclared is a store that was set aside, while it may yet be declared gone.
+	undeclared atomic.Pointer[damagedStore]
 
 	// orders go to supervise, which sets rebuilding while it opens the store for one.
 	orders     chan rebuildOrder

@@ -92,19 +92,22 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	if !membership.Fences(cause) {
-		if n.holdsCurrent(saved) {
-			if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
-				return err
-			}
-		} else {
-			n.undeclared.Store(saved)
+	damaged := !membership.Fences(cause) && saved.Store() != 0
+	current := damaged && n.holdsCurrent(saved)
+	if current {
+		if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
+			return err
 		}
 	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
+	}
+	if old := (&damagedStore{saved, aside}); current {
+		n.release(old)
+	} else if damaged {
+		n.undeclared.Store(old)
 	}
 	if err != nil {
 		return err
@@ -117,14 +120,35 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 
 // holdsCurrent asks the peers whether the folder's store is the one that they know.
 func (n *Node) holdsCurrent(saved *membership.Saved) bool {
-	return saved.Store() == 0 || membership.Current(membership.Config{
+	return membership.Current(membership.Config{
 		Saved: saved, Endpoint: n.port.Attach(saved.Store(), n.addr), Self: membership.Self{Seeds: n.cfg.Join}, Logger: n.cfg.Logger,
 	})
 }
 
+// damagedStore is one that was set aside, with what its folder held then.
+type damagedStore struct {
+	saved *membership.Saved
+	path  string
+}
+
+// release lets the store be deleted once its ranges are whole. If it fails, that is left to an operator.
+func (n *Node) release(old *damagedStore) {
+	if old.path != "" {
+		_ = n.folder().Release(old.path, old.saved.Identity().GetCluster())
+	}
+}
+
 // disownLate follows up a store that was set aside while no peer answered.
 func (in *instance) disownLate() {
-	if old := in.n.undeclared.Load(); old != nil && in.members().DisownLate(old) {
+	old := in.n.undeclared.Load()
+	if old == nil {
+		return
+	}
+	settled, gone := in.members().DisownLate(old.saved)
+	if gone {
+		in.n.release(old)
+	}
+	if settled {
 		in.n.undeclared.Store(nil)
 	}
 }

@@ -91,14 +91,27 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}
-	holder := k.Path
 	if strings.HasSuffix(k.Path, store.DivergedSuffix) {
-		holder = f.Store // one that left a dispute may have had the only right replica
-	}
-	if f.held(holder, ranges[0].Route.Range.Cluster) {
+		if f.held(f.Store) { // one that left a dispute may have had the only right replica
+			return errHeld
+		}
+	} else if !f.released(k.Path, ranges[0].Route.Range.Cluster) {
 		return errHeld
 	}
-	return f.FS.RemoveAll(k.Path)
+	return f.remove(k.Path)
+}
+
+// remove takes a store's release last, so that one which is half deleted is still known to be of no use.
+func (f Folder) remove(path string) error {
+	names, _ := f.FS.List(path) // a copy is one file
+	for _, name := range names {
+		if name != releaseFile {
+			if err := f.FS.RemoveAll(f.FS.PathJoin(path, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return f.FS.RemoveAll(path)
 }
 
 // spanOf returns the keys of a copy, which are all keys if its header cannot be read.

@@ -27,16 +27,13 @@ type Folder struct {
 }
 
 // Verdict is the proof that a store must never run again.
-type Verdict struct {
-	cause    error
-	disowned bool
-}
+type Verdict struct{ cause error }
 
 // Cause is the error that the verdict rests on.
 func (v *Verdict) Cause() error { return v.cause }
 
 // Disowned is the verdict on a store, sound or not, that its cluster will not take back.
-func Disowned(cause error) *Verdict { return &Verdict{cause, true} }
+func Disowned(cause error) *Verdict { return &Verdict{cause} }
 
 // Diagnose returns nil unless an error of a store, which has stopped, shows that this
 // disk does not hold what it was given. A disk that merely refuses is no such proof,
@@ -49,7 +46,7 @@ func (f Folder) Diagnose(cause error) *Verdict {
 	} else if !errors.Is(cause, store.ErrCorrupt) {
 		return nil
 	}
-	return &Verdict{cause: cause}
+	return &Verdict{cause}
 }
 
 // lost reports whether a place cannot be read though the disk works. A volume that is
@@ -106,9 +103,6 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := f.hold(v); err != nil {
-		return "", err
-	}
 	path = f.Store + asideSuffix
 	if len(earlier) > 0 {
 		path = fmt.Sprintf("%s.%d", path, earlier[len(earlier)-1].number+1)
@@ -118,17 +112,9 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	} else if err != nil {
 		return "", err
 	} else {
-		f.explain(path, v)
+		_ = f.writeNote(path, "CAUSE", fmt.Sprintln(v.cause)) // if the disk allows; it also dates the folder
 	}
 	return path, f.syncDir(f.FS.PathDir(f.Store))
-}
-
-// explain leaves the cause in the folder if the disk allows, which also dates it.
-func (f Folder) explain(path string, v *Verdict) {
-	if note, err := f.FS.Create(f.FS.PathJoin(path, "CAUSE"), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = fmt.Fprintln(note, v.cause)
-		_ = note.Close()
-	}
 }
 
 func (f Folder) syncDir(path string) error {

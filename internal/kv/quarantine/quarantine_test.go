@@ -112,6 +112,7 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 	} {
 		f := Folder{vfs.NewMem(), "data/store"}
 		create(t, f.FS, "data/store.aside/state/table", "content")
+		create(t, f.FS, "data/store.aside/"+releaseFile, "")
 		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"start":"YQ==","end":"Yw=="}`)
 		all, _ := f.Kept()
 		for _, k := range all {
@@ -123,29 +124,36 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 	}
 }
 
-func TestDisownedStoreIsTheOperatorsToDelete(t *testing.T) {
+func TestOnlyAReleasedStoreIsDeleted(t *testing.T) {
 	tiling := inquiry.NewTiling()
 	tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
 		Cluster: "ours", Id: 1, Generation: 1,
 		Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
 	}}}})
 	for name, test := range map[string]struct {
-		verdict *Verdict
-		left    int
+		releasedTo string
+		disputed   bool
+		left       int
 	}{
-		"damaged":                       {Folder{}.Diagnose(store.ErrCorrupt), 0},
-		"gone, ousted or an old copy":   {Disowned(syscall.EPERM), 1},
-		"of another history":            {Disowned(store.ErrOrphaned), 1},
-		"unbound, of another cluster":   {Disowned(&store.UnboundError{Cluster: "theirs"}), 1},
-		"unbound, and back in this one": {Disowned(&store.UnboundError{Cluster: "ours"}), 0},
+		"released":                    {"ours", false, 0},
+		"not released":                {"", false, 1},
+		"released to another cluster": {"theirs", false, 1},
+		"released after a dispute":    {"ours", true, 1},
 	} {
 		f := Folder{vfs.NewMem(), "data/store"}
 		create(t, f.FS, "data/store/table", "content")
-		if _, err := f.SetAside(test.verdict); err != nil {
+		if test.disputed && f.Hold() != nil {
+			t.Fatal("cannot hold it")
+		}
+		path, err := f.SetAside(f.Diagnose(store.ErrCorrupt))
+		if err == nil && test.releasedTo != "" {
+			err = f.Release(path, test.releasedTo)
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 		all, _ := f.Kept()
-		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
+		err = f.Delete(all[0], tiling, func(uint64) bool { return true })
 		if left, _ := f.Kept(); len(left) != test.left {
 			t.Errorf("%s: %v are left: %v", name, left, err)
 		}
@@ -166,19 +174,6 @@ func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
 		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
 		if all, _ = f.Kept(); len(all) != 1 {
 			t.Errorf("from generation %s, %v are left: %v", generation, all, err)
-		}
-	}
-}
-
-func TestStoreThatWasInADisputeIsTheOperatorsToDelete(t *testing.T) {
-	for _, verdict := range []*Verdict{Folder{}.Diagnose(store.ErrCorrupt), Disowned(&store.UnboundError{Cluster: "ours"})} {
-		f := Folder{vfs.NewMem(), "data/store"}
-		create(t, f.FS, "data/store/table", "content")
-		if err := f.Hold(); err != nil {
-			t.Fatal(err)
-		}
-		if path, err := f.SetAside(verdict); err != nil || !f.held(path, "ours") {
-			t.Errorf("after %v, it is not held: %v", verdict.Cause(), err)
 		}
 	}
 }

@@ -72,5 +72,11 @@ func (s *Store) Affiliate(a Affiliation) error {
 // Boot is a random ID for this opening of the store.
 func (s *Store) Boot() uint64 { return s.env.Boot }
 
+// Syncs is how often the store's log has been synced, in all its incarnations.
+func (s *Store) Syncs() uint64 { return s.env.Log.Sequence() }
+
+// SyncsAtOpen is what Syncs was before the store began to run.
+func (s *Store) SyncsAtOpen() uint64 { return s.syncsAtOpen }
+
 // Restarted reports whether the store is past its first incarnation, as every copy is.
 func (s *Store) Restarted() bool { return s.env.Incarnation != s.env.Store }

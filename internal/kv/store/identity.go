@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 3
+const format = 4
 
 var identityKey = []byte("identity")
 
@@ -50,7 +50,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		identity.Incarnation = random.Uint64() | 1<<63
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
-	s.env.Store, s.env.Incarnation = identity.Store, identity.Incarnation
+	s.env.Store, s.env.Incarnation, s.syncsAtOpen = identity.Store, identity.Incarnation, s.env.Log.Sequence()
 
 	if err := s.saveIdentity(identity); err != nil {
 		return err

@@ -34,6 +34,7 @@ type Store struct {
 	runtime     Runtime
 	network     Network
 	syncCounter SyncCounter
+	syncsAtOpen uint64
 	staging     *staging.Area
 
 	// world is held shared by a worker in a round, and exclusively by one that

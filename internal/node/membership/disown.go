@@ -27,13 +27,20 @@ func (s *Saved) succeededIn(r *Record) bool {
 
 // DisownLate does for a store that this node has set aside what Folder.Disown would have done,
 // had a peer answered in time. old is what the folder held then. It reports whether the
-// matter is settled, which takes a peer's news of that store's tenure.
-func (m *Membership) DisownLate(old *Saved) bool {
+// matter is settled, which takes a peer's news of that store's tenure, and whether the store is gone.
+func (m *Membership) DisownLate(old *Saved) (settled, gone bool) {
 	m.mu.Lock()
 	now := m.protocol.record(old.Store())
 	m.mu.Unlock()
-	if old.succeededIn(now) || old.record(old.Store()).GetFacts().GetAddr() != m.self.addr {
-		return true
+	switch {
+	case old.succeededIn(now) || old.record(old.Store()).GetFacts().GetAddr() != m.self.addr:
+		return true, false
+	case !old.admittedIn(now):
+		return false, false
+	case m.runsElsewhere(old.Store(), m.self.addr):
+		return true, false
 	}
-	return old.admittedIn(now) && (m.runsElsewhere(old.Store(), m.self.addr) || m.Mark(old.Store(), Mark_GONE) == nil)
+	m.hear([]*Record{{Store: old.Store(), Mark: &Mark{Kind: Mark_GONE, Disowned: true}}})
+	gone = m.save() == nil
+	return gone, gone
 }

@@ -105,6 +105,22 @@ func (s *Saved) record(store uint64) *Record {
 	return nil
 }
 
+// recordsFor returns what a process may take from the folder. A new store has no use for what the
+// last was told, which may have been a copy. It keeps the addresses, and its own node's word.
+func (s *Saved) recordsFor(store uint64) (records []*Record) {
+	if s.Store() == 0 || s.record(store) != nil {
+		return s.records.Records
+	}
+	for _, r := range s.records.Records {
+		kept := &Record{Store: r.Store, Facts: r.Facts}
+		if r.Store == s.Store() {
+			kept.Mark = r.Mark
+		}
+		records = append(records, kept)
+	}
+	return records
+}
+
 // Disown durably declares the store that the folder last ran to be gone, since the node
 // at addr is setting it aside. A folder that ran at another address declares nothing:
 // it may be a bad copy of a store that is well. Nor does one whose store was fenced, since
@@ -118,7 +134,7 @@ func (f Folder) Disown(addr string, cause error) error {
 	if own == nil || own.gone() || own.Facts.GetAddr() != addr {
 		return nil
 	}
-	own.Mark = &Mark{Kind: Mark_GONE}
+	own.Mark = &Mark{Kind: Mark_GONE, Disowned: true}
 	return f.Save(saved.records)
 }
 

@@ -1,7 +1,11 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -29,11 +33,10 @@ func (g gate) Credentials() []byte {
 // can then acknowledge nothing either.
 func (g gate) Admit(h *transport.Hello) error {
 	m, peer := g.m, peerOf(h)
-	m.mu.Lock()
-	if m.protocol.contests(peer) {
-		m.mu.Unlock()
-		return fmt.Errorf("store %d still answers at another address than %s", peer.Store, peer.Addr)
+	if err := m.vet(peer); err != nil {
+		return err
 	}
+	m.mu.Lock()
 	before := m.roster.position
 	err := m.protocol.Admit(peer)
 	m.connected = m.connected || err == nil
@@ -44,6 +47,64 @@ func (g gate) Admit(h *transport.Hello) error {
 	}
 	m.saveVital()
 	return err
+}
+
+// vet returns nil if a peer may be believed, or is of another cluster and so will not be.
+func (m *Membership) vet(p Peer) error {
+	m.mu.Lock()
+	settled, contested := !m.protocol.kin(p) || m.protocol.Knows(p), m.protocol.contests(p)
+	m.mu.Unlock()
+	if settled {
+		return nil
+	} else if contested {
+		return fmt.Errorf("store %d still answers at another address than %s", p.Store, p.Addr)
+	}
+	endings, err := m.askForEndings(p)
+	if err != nil {
+		return fmt.Errorf("cannot vet the new process of store %d: %w", p.Store, err)
+	}
+	m.mu.Lock()
+	claims, err := m.protocol.Vet(p, endings)
+	m.mu.Unlock()
+	if err == nil {
+		err = m.putToStores(claims)
+	}
+	if err != nil {
+		m.forked.Do(func() {
+			m.cfg.Logger.Warn("keeping out a node that may be part of a copy of this cluster; if this lasts, stop one side", "node", p.Addr, "why", err)
+		})
+	}
+	return err
+}
+
+func (m *Membership) askForEndings(p Peer) ([]*Record, error) {
+	c, err := m.cfg.Endpoint.Dial(m.ctx, transport.Lane_GREETING, p.Store, p.Addr)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	if peerOf(c.Peer).Credentials.GetTenure().GetBoot() != p.Credentials.GetTenure().GetBoot() {
+		return nil, fmt.Errorf("another process answers at %s", p.Addr)
+	}
+	c.SetDeadline(time.Now().Add(greetingTimeout))
+	w := new(Welcome)
+	err = errors.Join(c.Send(&Greeting{Vet: true}), c.Receive(w, maxNews))
+	return w.Endings, err
+}
+
+// putToStores fails if a store answers that is said to have ended.
+func (m *Membership) putToStores(claims []Claim) error {
+	var all errgroup.Group
+	all.SetLimit(surveyWidth)
+	for _, claim := range claims {
+		all.Go(func() error {
+			if p, answered := m.call(claim.Store, claim.Addr); answered {
+				return claim.RefutedBy(p)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
 }
 
 func (g gate) Shuns(store, incarnation, boot uint64) bool {

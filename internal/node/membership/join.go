@@ -108,7 +108,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	if err := errors.Join(c.Send(g), c.Receive(w, maxGreeting)); err != nil {
 		return Peer{}, nil, err
 	}
-	m.hearOfSelf(peer, w.Yours, addr)
+	m.hearOfSelf(peer, w.Yours)
 	return peer, w, nil
 }
 
@@ -119,15 +119,12 @@ func (m *Membership) welcome(c *transport.Conn) {
 	if c.Receive(g, maxGreeting) != nil {
 		return
 	}
-	if g.Locate {
-		m.mu.Lock()
-		w := &Welcome{Yours: m.protocol.record(peer.Store)}
-		m.mu.Unlock()
-		c.Send(w)
+	if g.Locate || g.Vet {
+		c.Send(m.tell(peer, g))
 		return
 	}
 	m.checkOldCopy(peer)
-	m.hearOfSelf(peer, g.Yours, "")
+	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
 	accepted := m.protocol.Visit(peer, g, time.Now())
 	m.mu.Unlock()
@@ -156,16 +153,23 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 }
 
-// hearOfSelf takes in what a peer knows of this store.
-func (m *Membership) hearOfSelf(p Peer, own *Record, dialed string) {
+// tell answers a greeting that only asks, and so changes nothing.
+func (m *Membership) tell(p Peer, g *Greeting) *Welcome {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.protocol.kin(p) && m.protocol.doubts(p, own, dialed) {
-		m.doubted.Do(func() {
-			m.cfg.Logger.Warn("a node that may be a copy says that this store was replaced or is gone; they will not mix, so stop one side", "node", p.Addr)
-		})
+	if g.Vet {
+		return &Welcome{Endings: m.protocol.Endings()}
+	}
+	return &Welcome{Yours: m.protocol.record(p.Store)}
+}
+
+// hearOfSelf takes in what a peer knows of this store.
+func (m *Membership) hearOfSelf(p Peer, own *Record) {
+	if own.GetTenure() == nil && own.GetMark() == nil || m.vet(p) != nil {
 		return
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	before := m.roster.position
 	m.protocol.HearOfSelf(p, own)
 	m.followUp(before)

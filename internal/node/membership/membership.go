@@ -8,7 +8,7 @@
 //
 // All of that is hints. The decisions that cannot be undone are Protocol's: which
 // cluster a node is in, which process speaks for a store, and which stores are gone
-// (protocol.go, lobby.go, tenure.go).
+// (protocol.go, lobby.go, tenure.go, vet.go).
 package membership
 
 import (
@@ -29,6 +29,9 @@ import (
 
 // tick is how often a node looks at itself and at who is missing.
 const tick = 200 * time.Millisecond
+
+// saveEvery bounds the age of the peers' counts of syncs that a restarted node has to tell old copies by.
+const saveEvery = 10 * time.Second
 
 // Config is what a Membership needs.
 type Config struct {
@@ -67,7 +70,7 @@ type Membership struct {
 	fenced   chan error
 	fence    sync.Once
 	// These are warnings that would otherwise be logged at every greeting.
-	declined, estranged, doubted sync.Once
+	declined, estranged, forked sync.Once
 	// review asks for the open connections to be checked again.
 	review  chan struct{}
 	poke    chan struct{} // asks for a refresh ahead of the tick
@@ -258,10 +261,18 @@ func (m *Membership) spreadRecords() {
 	m.spread = make(chan struct{})
 }
 
+// keepSaved saves a change of members at once, and other news now and then.
 func (m *Membership) keepSaved() {
 	for {
 		select {
 		case <-m.unsaved:
+		case <-time.After(saveEvery):
+			m.mu.Lock()
+			idle := m.roster.saved == m.roster.position
+			m.mu.Unlock()
+			if idle {
+				continue
+			}
 		case <-m.ctx.Done():
 			return
 		}

@@ -309,8 +309,10 @@ type Usage struct {
 	// The store's disk has stopped answering.
 	Stalled bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The first few stores that it has set aside and copies of diverged replicas, and the size of all.
-	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
-	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	Kept      []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	KeptBytes int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// How often its log has been synced. A disk that shows fewer is an old copy.
+	Syncs         uint64 `protobuf:"varint,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,11 +459,20 @@ func (x *Usage) GetKeptBytes() int64 {
 	return 0
 }
 
+func (x *Usage) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
 // Mark is an operator's word about a store, or that of the node which set it aside.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Mark_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.membership.v1.Mark_Kind" json:"kind,omitempty"`
-	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    Mark_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.membership.v1.Mark_Kind" json:"kind,omitempty"`
+	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The store is gone on the word of the node that set it aside.
+	Disowned      bool `protobuf:"varint,3,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +521,13 @@ func (x *Mark) GetVersion() int64 {
 	return 0
 }
 
+func (x *Mark) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
+	}
+	return false
+}
+
 // Tenure says which process speaks for a store.
 type Tenure struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -517,10 +535,10 @@ type Tenure struct {
 	Boot        uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Those that it succeeds, latest first.
-	EndedBoots        []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
-	EndedIncarnations []uint64 `protobuf:"fixed64,5,rep,packed,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	EndedBoots    []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
+	Ended         []*Ended `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenure) Reset() {
@@ -581,11 +599,65 @@ func (x *Tenure) GetEndedBoots() []uint64 {
 	return nil
 }
 
-func (x *Tenure) GetEndedIncarnations() []uint64 {
+func (x *Tenure) GetEnded() []*Ended {
 	if x != nil {
-		return x.EndedIncarnations
+		return x.Ended
 	}
 	return nil
+}
+
+// Ended is an incarnation that a tenure follows.
+type Ended struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// How many of its log's syncs the successor's disk held. It is 0 if that has only heard of it.
+	Syncs         uint64 `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ended) Reset() {
+	*x = Ended{}
+	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ended) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ended) ProtoMessage() {}
+
+func (x *Ended) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ended.ProtoReflect.Descriptor instead.
+func (*Ended) Descriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ended) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Ended) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
 }
 
 // Credentials are in every hello.
@@ -601,7 +673,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +685,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +698,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Credentials) GetHistory() uint64 {
@@ -665,7 +737,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +749,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +762,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Terms) GetCluster() string {
@@ -727,7 +799,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +811,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +824,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetStore() uint64 {
@@ -796,7 +868,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +880,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +893,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Records) GetRecords() []*Record {
@@ -862,14 +934,16 @@ type Greeting struct {
 	// What the dialer knows of the listener's store, if they are in one cluster.
 	Yours *Record `protobuf:"bytes,7,opt,name=yours,proto3" json:"yours,omitempty"`
 	// Only say what is known of the dialer's store, which has yet to enter its cluster.
-	Locate        bool `protobuf:"varint,8,opt,name=locate,proto3" json:"locate,omitempty"`
+	Locate bool `protobuf:"varint,8,opt,name=locate,proto3" json:"locate,omitempty"`
+	// Only send the endings, by which the dialer will vet the listener.
+	Vet           bool `protobuf:"varint,9,opt,name=vet,proto3" json:"vet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +955,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +968,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -953,6 +1027,13 @@ func (x *Greeting) GetLocate() bool {
 	return false
 }
 
+func (x *Greeting) GetVet() bool {
+	if x != nil {
+		return x.Vet
+	}
+	return false
+}
+
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its key, if the dialer has one.
@@ -965,14 +1046,16 @@ type Welcome struct {
 	// From a node in no cluster: one that it may belong in.
 	SoughtBy string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	// The listener's wall clock, in Unix nanoseconds.
-	Wall          int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
+	// The records of stores that are gone or have restarted, without their facts.
+	Endings       []*Record `protobuf:"bytes,7,rep,name=endings,proto3" json:"endings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1067,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1080,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -1042,6 +1125,13 @@ func (x *Welcome) GetWall() int64 {
 	return 0
 }
 
+func (x *Welcome) GetEndings() []*Record {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
+}
+
 // Cursor is a position in one run of a node's changes. Each side of the news
 // lane first sends the cursor that it had reached in the other's.
 type Cursor struct {
@@ -1055,7 +1145,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1157,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1170,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -1117,7 +1207,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1219,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1232,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -1195,7 +1285,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xdd\x03\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xf3\x03\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1218,22 +1308,27 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\astalled\x18\x1f \x01(\bR\astalled\x12\x12\n" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18= \x01(\x03R\tkeptBytes\"\x89\x01\n" +
+	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
+	"\x05syncs\x18> \x01(\x04R\x05syncs\"\xa5\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\"4\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
+	"\bdisowned\x18\x03 \x01(\bR\bdisowned\"4\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
 	"\x04GONE\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"\xa4\x01\n" +
+	"\aRETIRED\x10\x03\"\xa6\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vended_boots\x18\x04 \x03(\x06R\n" +
-	"endedBoots\x12-\n" +
-	"\x12ended_incarnations\x18\x05 \x03(\x06R\x11endedIncarnations\"\x8c\x01\n" +
+	"endedBoots\x12/\n" +
+	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\"?\n" +
+	"\x05Ended\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x8c\x01\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
 	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12/\n" +
@@ -1250,7 +1345,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\x04R\x05store\"\xfc\x01\n" +
+	"\x05store\x18\x03 \x01(\x04R\x05store\"\x8e\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
@@ -1259,14 +1354,16 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05addrs\x18\x05 \x03(\tR\x05addrs\x12\x16\n" +
 	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
 	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x16\n" +
-	"\x06locate\x18\b \x01(\bR\x06locate\"\xe7\x01\n" +
+	"\x06locate\x18\b \x01(\bR\x06locate\x12\x10\n" +
+	"\x03vet\x18\t \x01(\bR\x03vet\"\x9d\x02\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
 	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x120\n" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
-	"\x04wall\x182 \x01(\x10R\x04wall\"L\n" +
+	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
+	"\aendings\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\aendings\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
@@ -1290,7 +1387,7 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_node_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),         // 0: seam.membership.v1.Mark.Kind
 	(*Identity)(nil),       // 1: seam.membership.v1.Identity
@@ -1298,39 +1395,42 @@ var file_internal_node_membership_membership_proto_goTypes = []any{
 	(*Usage)(nil),          // 3: seam.membership.v1.Usage
 	(*Mark)(nil),           // 4: seam.membership.v1.Mark
 	(*Tenure)(nil),         // 5: seam.membership.v1.Tenure
-	(*Credentials)(nil),    // 6: seam.membership.v1.Credentials
-	(*Terms)(nil),          // 7: seam.membership.v1.Terms
-	(*Record)(nil),         // 8: seam.membership.v1.Record
-	(*Records)(nil),        // 9: seam.membership.v1.Records
-	(*Greeting)(nil),       // 10: seam.membership.v1.Greeting
-	(*Welcome)(nil),        // 11: seam.membership.v1.Welcome
-	(*Cursor)(nil),         // 12: seam.membership.v1.Cursor
-	(*News)(nil),           // 13: seam.membership.v1.News
-	(*seampb.Trouble)(nil), // 14: seam.v1.Trouble
-	(*seampb.Route)(nil),   // 15: seam.v1.Route
+	(*Ended)(nil),          // 6: seam.membership.v1.Ended
+	(*Credentials)(nil),    // 7: seam.membership.v1.Credentials
+	(*Terms)(nil),          // 8: seam.membership.v1.Terms
+	(*Record)(nil),         // 9: seam.membership.v1.Record
+	(*Records)(nil),        // 10: seam.membership.v1.Records
+	(*Greeting)(nil),       // 11: seam.membership.v1.Greeting
+	(*Welcome)(nil),        // 12: seam.membership.v1.Welcome
+	(*Cursor)(nil),         // 13: seam.membership.v1.Cursor
+	(*News)(nil),           // 14: seam.membership.v1.News
+	(*seampb.Trouble)(nil), // 15: seam.v1.Trouble
+	(*seampb.Route)(nil),   // 16: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	14, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	15, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
 	0,  // 2: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	5,  // 3: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	7,  // 4: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
-	2,  // 5: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 6: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 7: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	8,  // 8: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 9: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	8,  // 10: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 11: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	8,  // 12: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	12, // 13: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	15, // 14: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	8,  // 15: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 3: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
+	5,  // 4: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	8,  // 5: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	2,  // 6: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	4,  // 7: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	5,  // 8: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	9,  // 9: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 10: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	9,  // 11: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 12: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	9,  // 13: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	9,  // 14: seam.membership.v1.Welcome.endings:type_name -> seam.membership.v1.Record
+	13, // 15: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	16, // 16: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	9,  // 17: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }
@@ -1344,7 +1444,7 @@ func file_internal_node_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_membership_membership_proto_rawDesc), len(file_internal_node_membership_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

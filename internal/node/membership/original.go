@@ -12,13 +12,9 @@ import (
 )
 
 // The tenure leaves one of two processes, and that is the later, which may have the older data.
-// So a copy is kept from using it against an original that is well:
-//
-//   - Until it has been connected to a peer, it looks for its original, and stops if that answers.
-//   - A peer that hears the original does not admit the copy.
-//   - Copies admit each other, so the original does not take a copy's word that it is ousted or gone.
-//
-// Each of these only withholds a step. None is needed for the tenure's own guarantee.
+// So a copy is kept from using it against an original that is well. Until it has been connected
+// to a peer, it looks for its original, and stops if that answers. And a peer that hears the
+// original does not admit the copy. Both only withhold a step, so a hint is enough for them.
 
 // ErrCopy is why a node will not run a folder whose store is running elsewhere.
 var ErrCopy = errors.New("it is a copy")
@@ -74,14 +70,20 @@ func (m *Membership) checkAbsent(addr string) error {
 // runsElsewhere reports whether another process answers for a store at addr. That may be this
 // node's own address, if it was given another machine's --advertise.
 func (m *Membership) runsElsewhere(store uint64, addr string) bool {
+	p, answered := m.call(store, addr)
+	return answered && p.Credentials.GetTenure().GetBoot() != m.cfg.Self.Boot
+}
+
+// call returns the process that answers for a store at addr, if one does so soon.
+func (m *Membership) call(store uint64, addr string) (_ Peer, answered bool) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
 	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, store, addr)
 	if err != nil {
-		return false
+		return Peer{}, false
 	}
 	c.Close()
-	return peerOf(c.Peer).Credentials.GetTenure().GetBoot() != m.cfg.Self.Boot
+	return peerOf(c.Peer), true
 }
 
 // contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
@@ -89,26 +91,7 @@ func (m *Membership) runsElsewhere(store uint64, addr string) bool {
 func (s *Protocol) contests(p Peer) bool {
 	known := s.record(p.Store)
 	addr := known.Facts.GetAddr()
-	return !s.knows(p) && p.Addr != addr && s.roster.alive[place{p.Store, addr}]
-}
-
-// knows reports whether a peer is in the incarnation that the roster has for its store.
-func (s *Protocol) knows(p Peer) bool {
-	known := s.record(p.Store).Tenure
-	return known != nil && known.Incarnation == p.Credentials.GetTenure().GetIncarnation()
-}
-
-// doubts reports whether a peer says that the process was ousted, and may be a copy itself.
-// It is none if it has answered at the address of the store that it claims to be. dialed is
-// empty if the peer was the one to call.
-//
-// A store that is gone must stop soon, so that word is doubted only while the peer's original is heard.
-func (s *Protocol) doubts(p Peer, own *Record, dialed string) bool {
-	if own.GetMark().GetKind() == Mark_GONE {
-		return s.contests(p)
-	}
-	inPlace := dialed != "" && dialed == s.record(p.Store).Facts.GetAddr()
-	return own.GetTenure().ends(s.tenure) && !s.knows(p) && !inPlace
+	return !s.Knows(p) && p.Addr != addr && s.roster.alive[place{p.Store, addr}]
 }
 
 // askOfStore returns the first peer's record of the store that is wanted, or nil, and

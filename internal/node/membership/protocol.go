@@ -27,7 +27,9 @@ func Fences(err error) bool {
 // Self is one process, as its store and its command line describe it.
 type Self struct {
 	Store, Incarnation, Boot uint64
-	Addr                     string
+	// Syncs is how often the store's log had been synced when it opened.
+	Syncs uint64
+	Addr  string
 	// Seeds is the --join list. Cluster, if set, is the only one that it may join.
 	Seeds   []string
 	Cluster string
@@ -73,17 +75,12 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 // has. So each of its incarnations is a history of its own, until a second node joins.
 func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
-		for _, r := range s.saved.records.Records {
-			if r.Store == s.saved.Store() && r.Store != s.self.Store {
-				// The folder's last store may have been a copy, whose tenure would oust the original.
-				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark}
-			}
-			s.hear(r)
-		}
+		s.tenure.descend(s.saved.record(s.self.Store).GetTenure(), s.self.Syncs)
+		s.Hear(s.saved.recordsFor(s.self.Store)...)
 		s.roster.saved = s.roster.position
 	}
 	if s.tenure.Epoch == 0 && s.fenced == nil {
-		s.succeed(new(Tenure))
+		s.succeed(nil)
 	}
 	s.meetStore(from)
 	if id.Founding || from == 0 && s.saved.alone() {
@@ -119,7 +116,7 @@ func (s *Protocol) hear(r *Record) urgency {
 	was := s.record(r.Store)
 	change := s.roster.merge(r)
 	now := s.record(r.Store)
-	if now.gone() != was.gone() || len(now.Tenure.GetEndedIncarnations()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
+	if now.gone() != was.gone() || len(now.Tenure.GetEnded()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
 		s.vital = s.roster.position
 	}
 	switch holder := now.Tenure; {
@@ -137,7 +134,7 @@ func (s *Protocol) hear(r *Record) urgency {
 	return change
 }
 
-// HearOfSelf takes in what a peer knows of the process's store, if they share a history.
+// HearOfSelf takes in what a known or vetted peer knows of the process's store, if they share a history.
 // A retirement is left for the news to bring, with the store's successors: the store
 // would pass it on without them.
 func (s *Protocol) HearOfSelf(p Peer, own *Record) {
@@ -199,7 +196,7 @@ func (s *Protocol) kin(p Peer) bool {
 	return s.identity != nil && p.Cluster == s.identity.Cluster && p.Credentials.GetHistory() == s.identity.History
 }
 
-// Admit returns an error unless the two processes may exchange more than greetings.
+// Admit returns an error unless the two processes may exchange more than greetings. The peer must be known, or vetted.
 func (s *Protocol) Admit(p Peer) error {
 	if tenure := p.Credentials.GetTenure(); s.kin(p) && p.Store != s.self.Store && tenure.accountsFor(s.record(p.Store).Tenure) {
 		s.hear(&Record{Store: p.Store, Tenure: tenure})

@@ -19,6 +19,8 @@ const (
 	leisurePause = 2 * time.Millisecond
 	// mendPause is before exchanging the failure detector's whole state.
 	mendPause = 5 * time.Millisecond
+	// syncsPause is the least between two reports that differ only in their counts of syncs.
+	syncsPause = time.Second
 	// viewPause is between two views, however urgent the changes.
 	viewPause = time.Millisecond
 )
@@ -93,7 +95,8 @@ func (m *Membership) publish(now time.Time) {
 		m.contestedAt = now
 		m.cfg.Logger.Warn("contradicting a rumor about this store or its address; if this repeats, another node shares one of them")
 	}
-	fresh := own == nil || contested || !sameButForUsage(facts, own) || rested && differs(facts.Usage, own.Usage)
+	synced := facts.Usage.Syncs != own.GetUsage().GetSyncs() && now.Sub(m.publishedAt) >= syncsPause
+	fresh := own == nil || contested || !sameButForUsage(facts, own) || rested && (synced || differs(facts.Usage, own.Usage))
 	if fresh {
 		facts.Version = after(rival)
 		m.own, m.publishedAt = facts, now
@@ -115,6 +118,7 @@ func startles(now, was *Usage) bool {
 // few milliseconds, of data within a fiftieth, and of room within a hundredth of the disk.
 func differs(now, was *Usage) bool {
 	now = now.CloneVT()
+	now.Syncs = was.Syncs
 	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
 		now.Load = was.Load
 	}

@@ -23,7 +23,15 @@ const (
 
 // ends reports whether t names the holder of other as a predecessor.
 func (t *Tenure) ends(other *Tenure) bool {
-	return slices.Contains(t.GetEndedBoots(), other.GetBoot()) || slices.Contains(t.GetEndedIncarnations(), other.GetIncarnation())
+	return slices.Contains(t.GetEndedBoots(), other.GetBoot()) || t.ended(other.GetIncarnation()) != nil
+}
+
+// ended returns t's note of an incarnation that it follows, or nil.
+func (t *Tenure) ended(incarnation uint64) *Ended {
+	if i := slices.IndexFunc(t.GetEnded(), func(e *Ended) bool { return e.Incarnation == incarnation }); i >= 0 {
+		return t.Ended[i]
+	}
+	return nil
 }
 
 // accountsFor reports whether t's holder has heard of other's incarnation, if there is one.
@@ -39,19 +47,31 @@ func (t *Tenure) supersedes(old *Tenure) bool {
 	return cmp.Or(cmp.Compare(t.GetEpoch(), old.GetEpoch()), cmp.Compare(t.GetBoot(), old.GetBoot())) > 0
 }
 
-// succeed returns the tenure in which t's holder follows that of last.
-func (t *Tenure) succeed(last *Tenure) *Tenure {
-	list := func(own uint64, limit int, latest uint64, earlier ...[]uint64) (ended []uint64) {
-		for _, id := range append([]uint64{latest}, slices.Concat(earlier...)...) {
-			if id != 0 && id != own && len(ended) < limit && !slices.Contains(ended, id) {
-				ended = append(ended, id)
-			}
+// descend notes what the disk of a process that is starting has been through: the
+// incarnation of the last tenure on it, up to so many syncs, and those before that.
+func (t *Tenure) descend(last *Tenure, syncs uint64) {
+	if last != nil && last.Incarnation != t.Incarnation {
+		t.Ended = []*Ended{{Incarnation: last.Incarnation, Syncs: syncs}}
+	}
+	for _, e := range last.GetEnded() {
+		if e.Incarnation != t.Incarnation {
+			t.Ended = append(t.Ended, e)
 		}
-		return ended
 	}
-	return &Tenure{
-		Epoch: max(t.Epoch, last.Epoch) + 1, Boot: t.Boot, Incarnation: t.Incarnation,
-		EndedBoots:        list(t.Boot, maxEndedBoots, last.Boot, last.EndedBoots, t.EndedBoots),
-		EndedIncarnations: list(t.Incarnation, maxEndedIncarnations, last.Incarnation, last.EndedIncarnations, t.EndedIncarnations),
+}
+
+// succeed returns the tenure in which t's holder follows that of last. It claims no syncs that t does not.
+func (t *Tenure) succeed(last *Tenure) *Tenure {
+	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation}
+	for _, boot := range slices.Concat([]uint64{last.GetBoot()}, last.GetEndedBoots(), t.EndedBoots) {
+		if boot != 0 && boot != t.Boot && len(next.EndedBoots) < maxEndedBoots && !slices.Contains(next.EndedBoots, boot) {
+			next.EndedBoots = append(next.EndedBoots, boot)
+		}
 	}
+	for _, e := range slices.Concat([]*Ended{{Incarnation: last.GetIncarnation()}}, last.GetEnded(), t.Ended) {
+		if id := e.Incarnation; id != 0 && id != t.Incarnation && len(next.Ended) < maxEndedIncarnations && next.ended(id) == nil {
+			next.Ended = append(next.Ended, &Ended{Incarnation: id, Syncs: t.ended(id).GetSyncs()})
+		}
+	}
+	return next
 }

@@ -20,8 +20,8 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// missedWithin is how long gossip may take to miss a node that has just stopped.
 	missedWithin = 10 * time.Second
-	// retirementCopies is how many other nodes record a retirement: as many as hold a range.
-	retirementCopies = 3
+	// markCopies is how many other nodes record a removal: as many as hold a range.
+	markCopies = 3
 )
 
 var brief = &seampb.InspectRequest{Brief: true}
@@ -170,7 +170,7 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	if err := c.mark(ctx, node, req); err != nil {
 		return Code(err) == codes.FailedPrecondition, err
 	}
-	if err := c.spreadRetirement(ctx, status, req); err != nil {
+	if err := c.spreadMark(ctx, status, req); err != nil {
 		return false, err
 	}
 	if other := answer.GetStore(); other != 0 && other != node.Store {
@@ -188,9 +188,9 @@ func known(status *seampb.StatusResponse) (stores []uint64) {
 	return stores
 }
 
-// spreadRetirement has other nodes record it too. The retired one may be shut down before
-// it has told any, and if the news were lost, surveys would wait for it.
-func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResponse, req *seampb.RemoveRequest) (failure error) {
+// spreadMark has other nodes record a removal too. The first may be lost or shut down before it has
+// told any, and then surveys would wait for the store, or another removal would count on it.
+func (c *Client) spreadMark(ctx context.Context, status *seampb.StatusResponse, req *seampb.RemoveRequest) (failure error) {
 	told := 0
 	for _, n := range status.Nodes {
 		if n.State != seampb.NodeStatus_LIVE || n.Leaving || n.Store == req.Store {
@@ -198,7 +198,7 @@ func (c *Client) spreadRetirement(ctx context.Context, status *seampb.StatusResp
 		}
 		if err := c.markAt(ctx, n.Addr, req); err != nil {
 			failure = err
-		} else if told++; told == retirementCopies {
+		} else if told++; told == markCopies {
 			return nil
 		}
 	}
@@ -220,7 +220,10 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		if err != nil {
 			return err
 		}
-		return c.markGone(ctx, Addr(status, status.Store), node.Store, status)
+		if err := c.markGone(ctx, Addr(status, status.Store), node.Store, status); err != nil {
+			return err
+		}
+		return c.spreadMark(ctx, status, &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status)})
 	})
 }
 

@@ -34,6 +34,8 @@ type member struct {
 	store  membership.Store
 	// addrs are where it believes the stores to be.
 	addrs map[uint64]string
+	// at returns the process that answers it at an address, or nil.
+	at func(addr string) *process
 	// err is the first write that its disk refused.
 	err error
 }
@@ -81,7 +83,22 @@ func (m *member) saveVital() {
 	}
 }
 
+// believes reports whether the other is known, or passes its vetting.
+func (m *member) believes(other *member) bool {
+	if m.Knows(other.Peer()) || m.at == nil {
+		return true
+	}
+	claims, err := m.Vet(other.Peer(), other.Endings())
+	return err == nil && !slices.ContainsFunc(claims, func(claim membership.Claim) bool {
+		q := m.at(claim.Addr)
+		return q != nil && q.member.self.Store == claim.Store && claim.RefutedBy(q.member.Peer()) != nil
+	})
+}
+
 func (m *member) admits(other *member) bool {
+	if !m.believes(other) {
+		return false
+	}
 	err := m.Admit(other.Peer())
 	m.saveVital()
 	return err == nil && m.err == nil
@@ -103,13 +120,17 @@ func (c *Cluster) greet(from, to *member, dialed string, g *membership.Greeting)
 	from.Address(g, listener, dialed)
 	from.saveVital()
 	to.meet(dialer)
-	to.HearOfSelf(dialer, g.Yours)
+	if to.believes(from) {
+		to.HearOfSelf(dialer, g.Yours)
+	}
 	if to.Visit(dialer, g, c.time()) {
 		to.enter(g.Identity, nil, dialer.Store)
 	}
 	w := to.Welcome(dialer, g, c.time())
 	to.saveVital()
-	from.HearOfSelf(listener, w.Yours)
+	if from.believes(to) {
+		from.HearOfSelf(listener, w.Yours)
+	}
 	return w
 }
 
@@ -132,7 +153,7 @@ func (p *process) seek() {
 		p.join()
 		return
 	}
-	m.Publish(new(membership.Facts), p.Wall())
+	m.Publish(&membership.Facts{Incarnation: m.self.Incarnation, Usage: &membership.Usage{Syncs: p.store.Syncs()}}, p.Wall())
 	m.Notice(p.directory.Span(keys.Span{}, 0))
 	targets := slices.Clone(n.seeds)
 	for _, r := range m.Records() {
@@ -257,9 +278,10 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	config.Affiliation = saved.Affiliation()
 	config.Accompanied = slices.ContainsFunc(n.seeds, func(addr string) bool { return addr != n.addr })
 	if st, err = store.Open(config); err == nil {
-		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Addr: n.addr, Seeds: n.seeds}
+		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Addr: n.addr, Seeds: n.seeds}
 		p.store = st
 		p.member = c.newMember(self, n.memberFolder(), saved, st)
+		p.member.at = n.at
 		return st, nil
 	}
 	switch {

@@ -1,0 +1,106 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Backups of a cluster's folders can be started together, and go on as a cluster of their own:
+// a fork. It has the original's name, stores and ranges, so one admitted node of it could oust
+// the originals, have them declared gone, or clear their replicas.
+//
+// Only an incarnation that is known already is known to be no part of a fork. Any other process
+// is vetted before it is admitted or believed, by the endings that it would bring: the stores that
+// it counts as gone, and the incarnations that it counts as over. The evidence is each store's
+// count of syncs, which only grows: a tenure that left an incarnation at a lower count than that
+// was heard to reach began on an old copy.
+
+// forkCopies is how many copies can commit by themselves: a range's wide quorum (R19).
+const forkCopies = 3
+
+// ErrFork is why a process that comes from copies of this cluster is kept out.
+var ErrFork = errors.New("it comes from copies of this cluster's folders")
+
+// Knows reports whether a peer is in the incarnation that the roster has for its store.
+func (s *Protocol) Knows(p Peer) bool {
+	known := s.record(p.Store).Tenure
+	return known != nil && known.Incarnation == p.Credentials.GetTenure().GetIncarnation()
+}
+
+// Endings returns what the process would tell a peer of stores that are gone or have restarted.
+func (s *Protocol) Endings() (endings []*Record) {
+	for _, r := range s.Records() {
+		if r.gone() || len(r.Tenure.GetEnded()) > 0 {
+			endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure})
+		}
+	}
+	return endings
+}
+
+// A Claim is that a store has ended, or has only one process. It is false if another answers for the store.
+type Claim struct {
+	Store uint64
+	// Addr is where the store was last known to be.
+	Addr      string
+	successor *Tenure
+}
+
+// RefutedBy returns an error unless the claim allows for the process that answered for its store.
+func (c Claim) RefutedBy(p Peer) error {
+	if c.successor != nil && c.successor.Incarnation == p.Credentials.GetTenure().GetIncarnation() {
+		return nil
+	}
+	return fmt.Errorf("%w: it has given up store %d, which is running at %s", ErrFork, c.Store, c.Addr)
+}
+
+// Vet fails if a peer's endings show it to be part of a fork. Otherwise it returns the claims that
+// the caller must put to their stores, before it admits or believes the peer.
+//
+// An heir is a known store that has restarted with all that it was heard to have. What an operator
+// told it counts, as does its word that this process was ousted.
+func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
+	peer := s.record(p.Store)
+	heir := peer.Tenure != nil && !peer.outlived(p.Credentials.GetTenure())
+	copies, gone := 0, 0
+	for _, r := range endings {
+		known := s.record(r.Store)
+		if known.Tenure == nil {
+			continue
+		}
+		claim, doubted := Claim{Store: r.Store, Addr: known.Facts.GetAddr()}, false
+		if known.outlived(r.Tenure) && !known.Tenure.ends(r.Tenure) {
+			copies, claim.successor, doubted = copies+1, r.Tenure, true
+		}
+		if r.gone() && !known.gone() && !heir {
+			gone++
+			if r.Mark.Disowned { // which no store that runs can be
+				claim.successor, doubted = nil, true
+			}
+		}
+		switch {
+		case !doubted:
+		case r.Store != s.self.Store:
+			claims = append(claims, claim)
+		case !heir:
+			return nil, claim.RefutedBy(s.Peer())
+		}
+	}
+	if !heir && (copies >= forkCopies || copies > 0 && gone > 0) {
+		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
+	}
+	return claims, nil
+}
+
+// outlived reports whether the store went on from a state that t descends from, by another line.
+func (r *Record) outlived(t *Tenure) bool {
+	if t.GetIncarnation() == r.Tenure.Incarnation {
+		return false
+	}
+	return slices.ContainsFunc(t.GetEnded(), func(left *Ended) bool {
+		if left.Incarnation == r.Tenure.Incarnation && left.Incarnation == r.Facts.GetIncarnation() {
+			return left.Syncs < r.Facts.GetUsage().GetSyncs()
+		}
+		return left.Syncs < r.Tenure.ended(left.Incarnation).GetSyncs()
+	})
+}

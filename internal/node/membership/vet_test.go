@@ -1,0 +1,72 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+	"testing"
+)
+
+// Each store's original runs in an incarnation of the same number, and was heard to reach 100 syncs.
+func TestVet(t *testing.T) {
+	restarted := func(store, syncs uint64) *Record {
+		return &Record{Store: store, Tenure: &Tenure{Epoch: 9, Boot: 1000 + store, Incarnation: 1000 + store, Ended: []*Ended{{Incarnation: store, Syncs: syncs}}}}
+	}
+	heir := func(store uint64) *Record { return restarted(store, 100) }
+	copied := func(store uint64) *Record { return restarted(store, 99) }
+	gone := func(store uint64) *Record { return &Record{Store: store, Mark: &Mark{Kind: Mark_GONE}} }
+	disowned := func(store uint64) *Record { return &Record{Store: store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}} }
+	joined := &Record{Store: 77, Tenure: &Tenure{Epoch: 1, Boot: 77, Incarnation: 77}}
+
+	for name, test := range map[string]struct {
+		endings []*Record // the first is the peer's own, and store 1 vets it
+		asked   []uint64
+		refused bool
+	}{
+		"a power cut":                        {endings: []*Record{heir(2), heir(3), heir(4), heir(5)}},
+		"one restored disk":                  {endings: []*Record{copied(2)}, asked: []uint64{2}},
+		"two restored disks":                 {endings: []*Record{copied(2), copied(3)}, asked: []uint64{2, 3}},
+		"three copies":                       {endings: []*Record{copied(2), copied(3), copied(4)}, refused: true},
+		"a node that joined them":            {endings: []*Record{joined, copied(2), copied(3), copied(4)}, refused: true},
+		"a recovered backup":                 {endings: []*Record{copied(2), gone(3)}, refused: true},
+		"a recovery, and then a reboot":      {endings: []*Record{heir(2), gone(1), gone(3)}},
+		"a damaged store's successor":        {endings: []*Record{joined, disowned(3)}, asked: []uint64{3}},
+		"our damaged copy's successor":       {endings: []*Record{joined, disowned(1)}, refused: true},
+		"a stranger with an operator's word": {endings: []*Record{joined, gone(1)}},
+		"a copy that says we're ousted":      {endings: []*Record{copied(2), copied(1)}, refused: true},
+		"an heir that says so":               {endings: []*Record{heir(2), copied(1)}},
+		"an heir that met two copies":        {endings: []*Record{heir(2), copied(1), copied(3)}, asked: []uint64{3}},
+	} {
+		s := started(1, 1)
+		for store := uint64(1); store <= 5; store++ {
+			r := &Record{Store: store, Facts: &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}}
+			if store != 1 {
+				r.Tenure = &Tenure{Epoch: 1, Boot: store, Incarnation: store}
+			}
+			s.Hear(r)
+		}
+		own := test.endings[0]
+		claims, err := s.Vet(Peer{Store: own.Store, Cluster: "c", Credentials: &Credentials{History: 1, Tenure: own.Tenure}}, test.endings)
+		var asked []uint64
+		for _, claim := range claims {
+			asked = append(asked, claim.Store)
+			if claim.RefutedBy(Peer{Store: claim.Store, Credentials: &Credentials{Tenure: s.record(claim.Store).Tenure}}) == nil {
+				t.Errorf("%s: the original of store %d refutes nothing", name, claim.Store)
+			}
+		}
+		if errors.Is(err, ErrFork) != test.refused || !slices.Equal(asked, test.asked) {
+			t.Errorf("%s: asks %v, with %v", name, asked, err)
+		}
+	}
+}
+
+func TestCopyStaysOldHoweverOftenItRestarts(t *testing.T) {
+	original := &Record{Tenure: &Tenure{Epoch: 1, Boot: 1, Incarnation: 1}, Facts: &Facts{Incarnation: 1, Usage: &Usage{Syncs: 100}}}
+	last := original.Tenure
+	for i, incarnation := range []uint64{2, 2, 3, 4, 4} {
+		next := &Tenure{Boot: uint64(10 + i), Incarnation: incarnation}
+		next.descend(last, uint64(99+50*i))
+		if last = next.succeed(last).succeed(original.Tenure); !original.outlived(last) {
+			t.Fatalf("start %d passes for an heir: %v", i, last)
+		}
+	}
+}
