@@ -535,7 +535,7 @@ Seven runs met a machine whose own disk had filled, and were made again. Two sce
 ## When rebuilt ranges stopped releasing what was kept
 
 `TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites` and `TestCopyOutlastsARecoveryOfItsKeys` each also demanded that data from after the recovery be deleted.
-[That is no longer promised](copies.md#what-is-kept). The second now demands that it stays. The first used that deletion to know that the node had looked at its folders, and
+[That is no longer promised](copies.md#wrong-guesses). The second now demands that it stays. The first used that deletion to know that the node had looked at its folders, and
 now waits for two such looks, seven seconds, before the same check.
 
 A second reader found both right. The mutants `R21 kept-past-recovery` and `operator copy-outlasts-a-recovery` are still caught. On a starved machine the seven seconds could pass without a look,
