@@ -695,6 +695,12 @@ Until its old store is missed, a machine that comes back as a new store has two 
 and only one other store to hear them, that store's clock went 720 hours ahead and stayed there. This was shown on the peer tables alone: on real processes a refused connection usually ends the old vote first.
 A vote that would change the time now counts only once every earlier peer that agrees with it has been heard again, or has fallen silent.
 
+## A table in another's place passed for sound (`TestTableInAnothersPlaceIsFound`)
+
+A table's checksums do not cover its name, and Pebble compares only its size with the manifest. With one table's file copied over another of the same size, the engine opened without
+complaint and a scan found between one and four of five keys. Equal sizes are not rare: a store with values of 40 KB had 14 such tables among 194. This was shown on the engine alone.
+As it opens, the engine now reads the first entries of each table that shares its size with another, and compares them with the manifest.
+
 ## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
 
 `seam node remove --force` asked the stores once, and then tried for ten seconds to record its mark, while gossip still had the node as live. Meanwhile that node returned, the one

@@ -33,6 +33,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	if err = e.err(); err == nil {
+		err = e.checkTwins()
+	}
+	if err == nil {
 		err = e.checkReceipts()
 	}
 	if err == nil {

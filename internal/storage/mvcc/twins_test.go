@@ -1,0 +1,51 @@
+package mvcc
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// largeValues returns a disk whose tables hold a value each, of these keys.
+func largeValues(t *testing.T, keys string) *vfs.MemFS {
+	disk, value := vfs.NewCrashableMem(), make([]byte, 300<<10)
+	e := must(Open(disk, "db", Options{}))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	for i, key := range []byte(keys) {
+		b := e.NewBatch()
+		b.Put([]byte{key}, Version{Timestamp: int64(1 + i), Created: 1, Count: 1, Value: value})
+		check(t, errors.Join(b.Commit(), flush(e)))
+	}
+	check(t, errors.Join(e.db.Compact(t.Context(), nil, []byte{0xff}, false), e.Sync(), e.Close()))
+	return disk
+}
+
+func TestTableInAnothersPlaceIsFound(t *testing.T) {
+	for _, keys := range []string{"abcde", "aaaaa"} {
+		whole, twins := largeValues(t, keys), 0
+		check(t, must(Open(whole.CrashClone(vfs.CrashCloneCfg{}), "db", Options{})).Close())
+		for _, from := range tables(whole) {
+			data := must(io.ReadAll(must(whole.Open("db/" + from))))
+			for _, to := range tables(whole) {
+				if from == to || int64(len(data)) != must(whole.Stat("db/"+to)).Size() {
+					continue
+				}
+				twins++
+				disk := whole.CrashClone(vfs.CrashCloneCfg{})
+				rewrite(t, disk, "db/"+to, func([]byte) []byte { return data })
+				e, err := Open(disk, "db", Options{})
+				if err == nil {
+					t.Errorf("%s: it opened with %s in place of %s, and has %d keys", keys, from, to, len(scan(t, must(e.Pin(everything, Tombstones{})), never)))
+				} else if !errors.Is(err, ErrDamaged) {
+					t.Errorf("%s: %v", keys, err)
+				}
+			}
+		}
+		if twins == 0 {
+			t.Errorf("%s: no two tables have one size", keys)
+		}
+	}
+}
