@@ -1,0 +1,5 @@
+//go:build !linux
+
+package pagecache
+
+func readCached(uintptr, []byte, int64) (n int, known bool) { return 0, false }
