@@ -5,6 +5,7 @@ go 1.26.8
 tool go.etcd.io/etcd/server/v3
 
 require (
+	github.com/hanwen/go-fuse/v2 v2.12.1
 	golang.org/x/sys v0.50.0
 	gonum.org/v1/plot v0.17.0
 )

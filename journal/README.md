@@ -43,6 +43,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
+| [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |
 | [value-separation](value-separation.md) | Can the engine write less, with values apart from their keys? |
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |

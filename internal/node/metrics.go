@@ -107,6 +107,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("reads_total", "Reads answered.", st.Reads)
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)
+	s.counter("fetches_total", "Reads that were left to the background, since they might wait for the disk.", st.Fetches)
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
 	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and garbage collection yielded to requests."),
 		prometheus.CounterValue, st.Rested.Seconds())

@@ -64,8 +64,9 @@ func (r *replica) read(at int64, read *seampb.Read) *seampb.Response {
 	check(r.t, r.batch.Commit())
 	out := new(seampb.Response)
 	if read.Shape == seampb.Read_GET {
-		check(r.t, Get(r.engine, r.Tombstones, at, read, out))
-		return out
+		item, err := r.engine.Get(read.Key, at, r.Tombstones)
+		check(r.t, err)
+		return &seampb.Response{Timestamp: at, Item: item}
 	}
 	v, err := r.engine.Pin(SpanOf(read).Intersect(r.bounds), r.Tombstones)
 	check(r.t, err)

@@ -195,11 +195,10 @@ func (w *ledgerWorker) reads() {
 
 func (w *ledgerWorker) verify(read pastRead) {
 	w.lookup.Key, _ = w.locate(w.lookup.Key[:0], read.key)
-	err := Get(w.engine, mvcc.Tombstones{}, read.at, &w.lookup, &w.response)
-	if err != nil || w.response.Item.GetVersion() != int64(read.version) {
-		w.Errorf("a read of %s found %v, want version %d (%v)", w.lookup.Key, w.response.Item, read.version, err)
+	item, err := w.engine.Get(w.lookup.Key, read.at, mvcc.Tombstones{})
+	if err != nil || item.GetVersion() != int64(read.version) {
+		w.Errorf("a read of %s found %v, want version %d (%v)", w.lookup.Key, item, read.version, err)
 	}
-	w.response.Item = nil
 }
 
 func (w *ledgerWorker) scan() {

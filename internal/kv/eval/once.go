@@ -41,9 +41,7 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 		return a.evaluate(out)
 	}
 
-	var id mvcc.RecordID
-	binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born))
-	binary.BigEndian.PutUint64(id.ID[8:], w.Nonce)
+	id := attemptRecordID(w)
 	if found, err := a.answerFromRecord(id, s.GCThreshold, 0, out); found || err != nil {
 		return err
 	}
@@ -62,12 +60,9 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	w, s := a.w, a.s
 	// A merge takes the later threshold, so even a slow clock must not make a record look old.
-	id, threshold, stamp := mvcc.RecordID{Kind: mvcc.NamedRecord}, s.RequestThreshold, max(s.Closed, proposed.Latest)
-	name := sha256.Sum256(w.RequestId)
-	copy(id.ID[:], name[:])
+	id, threshold, stamp := requestRecordID(w), s.RequestThreshold, max(s.Closed, proposed.Latest)
 	if w.Dated {
-		id.Kind, threshold, stamp = mvcc.DatedRecord, s.DatedThreshold, s.Closed
-		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
+		threshold, stamp = s.DatedThreshold, s.Closed
 	}
 	fingerprint := fingerprintOf(w)
 	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
@@ -79,6 +74,22 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}
 	return a.evaluateAndRecord(id, stamp, fingerprint, out)
+}
+
+func attemptRecordID(w *seampb.Write) (id mvcc.RecordID) {
+	binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born))
+	binary.BigEndian.PutUint64(id.ID[8:], w.Nonce)
+	return id
+}
+
+func requestRecordID(w *seampb.Write) mvcc.RecordID {
+	id, name := mvcc.RecordID{Kind: mvcc.NamedRecord}, sha256.Sum256(w.RequestId)
+	copy(id.ID[:], name[:])
+	if w.Dated {
+		id.Kind = mvcc.DatedRecord
+		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
+	}
+	return id
 }
 
 func (a *attempt) refuseAsTooOld(out *seampb.Response) error {

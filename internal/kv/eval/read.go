@@ -24,14 +24,7 @@ func SpanOf(read *seampb.Read) keys.Span {
 	return keys.Span{Start: read.Key, End: read.End}
 }
 
-// Get answers a GET at a timestamp.
-func Get(e *mvcc.Engine, tombstones mvcc.Tombstones, at int64, read *seampb.Read, out *seampb.Response) (err error) {
-	out.Timestamp = at
-	out.Item, err = e.Get(read.Key, at, tombstones)
-	return err
-}
-
-// Scan answers a read of any other shape, as far as a range's bounds. The view
+// Scan answers a read of any shape but GET, as far as a range's bounds. The view
 // is of SpanOf(read).Intersect(bounds), and may be nil for BOUNDS.
 func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seampb.Response) error {
 	out.Timestamp, out.Resume = at, resumeAfter(bounds, SpanOf(read))

@@ -38,6 +38,19 @@ func (g *Group) Next() (Entry, bool) {
 	return newEntry(at, entries[0], nil), true
 }
 
+// After returns the entry that follows one that is not yet applied, if it is in memory. It
+// may not be committed. A change is not decoded.
+func (g *Group) After(at rangestate.Position) (Entry, bool) {
+	if at.Index++; at.Index > g.log.LastIndex() || !g.log.Cached(at.Index) {
+		return Entry{}, false
+	}
+	at.Term, _ = g.log.Term(at.Index)
+	if data := g.read(make([][]byte, 0, 1), at.Index, at.Index+1, 0)[0]; len(data) > 0 && data[0] == writesTag {
+		return newEntry(at, data, nil), true
+	}
+	return Entry{Position: at}, true
+}
+
 // Take moves the applied position to the entry that Next returned.
 func (g *Group) Take(e Entry) {
 	g.assert(e.Index == g.applied.Index+1, "entries are applied out of order")

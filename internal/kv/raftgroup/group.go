@@ -31,6 +31,9 @@ type Host interface {
 	ReplayAllowance() *int
 	AwaitReplay(*Group)
 
+	// Fetch runs a read of the disk in the background, and then a callback.
+	Fetch(read func() error, then func())
+
 	// Fail stops the store, whose disk cannot be trusted.
 	Fail(error)
 }

@@ -40,6 +40,9 @@ type leader struct {
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.
 	awaitsReplay bool
+	// fetching is set while old entries are fetched from the disk. The last fetch began at fetched.
+	fetching bool
+	fetched  uint64
 }
 
 type follower struct {

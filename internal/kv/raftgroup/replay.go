@@ -3,7 +3,8 @@ package raftgroup
 // A follower that was away is sent entries from the log's files, at a system call
 // each. Unchecked, that would be megabytes in one step, for every range at
 // once, while the worker's requests waited. So each round has an allowance, and
-// the leaders that find it spent take turns in later rounds.
+// the leaders that find it spent take turns in later rounds. Entries that are not even in
+// the kernel's cache are fetched in the background first.
 
 // replayBytes of an entry cost about as much as reading one at all.
 const replayBytes = 2 << 10
@@ -13,19 +14,46 @@ func (g *Group) readFor(dst [][]byte, lo, hi uint64) [][]byte {
 	if lo > g.applied.Index || g.log.Cached(lo) {
 		return g.read(dst, lo, hi, maxAppendBytes)
 	}
-	allowance := g.host.ReplayAllowance()
-	if *allowance <= 0 {
-		if l := g.leader; !l.awaitsReplay {
-			l.awaitsReplay = true
-			g.host.AwaitReplay(g)
-		}
+	l, allowance := g.leader, g.host.ReplayAllowance()
+	switch {
+	case l.fetching:
 		return nil
+	case *allowance <= 0:
+		g.awaitReplay()
+		return nil
+	case l.fetched == lo: // it is not asked about again, so that the follower gets on
+		l.fetched, dst = 0, g.read(dst, lo, lo+1, 0)
+	default:
+		dst = g.readCached(dst, lo, min(hi, lo+uint64(*allowance)))
 	}
-	dst = g.read(dst, lo, min(hi, lo+uint64(*allowance)), maxAppendBytes)
 	for _, e := range dst {
 		*allowance -= 1 + len(e)/replayBytes
 	}
 	return dst
+}
+
+// readCached reads what needs no disk. If that is nothing, it starts a fetch.
+func (g *Group) readCached(dst [][]byte, lo, hi uint64) [][]byte {
+	entries, fetch, err := g.log.TryEntries(dst, lo, hi, maxAppendBytes)
+	if err != nil {
+		g.host.Fail(err)
+	}
+	if l := g.leader; fetch != nil {
+		l.fetching = true
+		g.host.Fetch(func() error { fetch(); return nil }, func() {
+			if l.fetching, l.fetched = false, lo; g.Leads() {
+				g.awaitReplay()
+			}
+		})
+	}
+	return entries
+}
+
+func (g *Group) awaitReplay() {
+	if l := g.leader; !l.awaitsReplay {
+		l.awaitsReplay = true
+		g.host.AwaitReplay(g)
+	}
 }
 
 // ResumeReplay sends more to the followers that are behind. The host calls it after AwaitReplay.

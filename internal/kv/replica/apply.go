@@ -33,6 +33,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.host.Reshape(r)
 			break
 		}
+		if !r.ahead.ready(r, e) {
+			break
+		}
 		writes, err := r.writesOf(e)
 		if err != nil {
 			r.raft.Halt(e.Index, err)

@@ -17,6 +17,8 @@ type Responder interface {
 type Call struct {
 	Request *seampb.Request
 	To      Responder
+	// Fetched is set once its data has been fetched. That is done once at most, so that it ends.
+	Fetched bool
 
 	// since is when it first reached a worker.
 	since time.Duration

@@ -54,7 +54,11 @@ func (c *collector) consider() {
 		urgency = Reclaiming
 	}
 	c.queued = true
-	r.host.Background(urgency, c.start)
+	if r.data.Vacant() {
+		r.BeforeClearing(func() { r.host.Background(urgency, c.start) })
+	} else {
+		r.host.Background(urgency, c.start)
+	}
 }
 
 // vacate clears a range in which all is garbage, without visiting its keys. The

@@ -25,7 +25,9 @@ type Reading struct {
 	Response *seampb.Response
 	Replica  *Replica
 	View     *View
-	pinned   *mvcc.View
+	// Fetch takes the place of the response if the read would wait for the disk.
+	Fetch  Fetch
+	pinned *mvcc.View
 }
 
 // Read takes a read through the gate, at the given time of the cluster's clock.
@@ -57,10 +59,12 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 		Call:     c,
 		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v,
 	}
-	r.count(v, read, at, now)
+	if !c.Fetched {
+		r.count(v, read, at, now)
+	}
 	switch read.Shape {
 	case seampb.Read_GET:
-		err = eval.Get(r.env.Engine, v.tombstones, at, read, reading.Response)
+		err = reading.get(r.env.Engine)
 	case seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span(), at, read, reading.Response)
 		if read.Describe {

@@ -41,6 +41,7 @@ type Replica struct {
 	snapshots     uint32
 
 	requests requests
+	ahead    lookahead
 	gc       collector
 	checker  checker
 

@@ -60,6 +60,8 @@ type Config struct {
 	// ReconcileShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	ReconcileShare time.Duration
+	// Uncached is for simulations. It says whether reading a key, or the log if that is nil, would wait for the disk.
+	Uncached func(key []byte) bool
 }
 
 // Runtime gives a store time and threads.
@@ -87,10 +89,11 @@ const (
 	TaskSnapshot
 	TaskGC
 	TaskDrain
+	TaskFetch
 )
 
 func (t Task) String() string {
-	return [...]string{"log", "sync", "read", "snapshot", "gc", "drain"}[t]
+	return [...]string{"log", "sync", "read", "snapshot", "gc", "drain", "fetch"}[t]
 }
 
 // Network carries batches to other stores, whose Receive is then called.

@@ -165,15 +165,16 @@ func (c *control) unlessRunning(running *atomic.Bool, work func()) {
 func (c *control) health() peers.Health {
 	s := c.store
 	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
-	stalled := func(since *atomic.Int64, limit time.Duration) bool {
-		at := time.Duration(since.Load())
+	stalled := func(since int64, limit time.Duration) bool {
+		at := time.Duration(since)
 		return at != 0 && c.now-at > limit+slack
 	}
-	sick, limit := stalled(&s.logBusySince, logStall) || stalled(&s.syncer.busySince, engineStall), engineStall
+	sick, limit := stalled(s.logBusySince.Load(), logStall) || stalled(s.syncer.busySince.Load(), engineStall), engineStall
 	if sick {
 		limit = logStall
 	}
-	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(&w.busySince, limit) })
+	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(w.busySince.Load(), limit) }) ||
+		stalled(s.callFetches.busySince(), limit) || stalled(s.replicaFetches.busySince(), limit)
 	c.hung.Store(hung)
 	c.stalled.Store(sick || hung)
 	switch {
@@ -188,7 +189,7 @@ func (c *control) health() peers.Health {
 // Stalled reports whether the disk has stopped answering.
 func (s *Store) Stalled() bool { return s.control.stalled.Load() }
 
-// Hung reports whether a worker is stuck, and with it the requests that it holds.
+// Hung reports whether a worker or a fetch is stuck, and with it the requests that it holds.
 // Their senders had better try elsewhere.
 func (s *Store) Hung() bool { return s.control.hung.Load() }
 

@@ -76,7 +76,7 @@ type Stats struct {
 
 	SnapshotsSent, SnapshotsApplied, SnapshotsRefused uint64
 	ReplicasSubsumed, ReplicasCollected               uint64
-	Reads, FollowerReads, Refused                     uint64
+	Reads, FollowerReads, Refused, Fetches            uint64
 
 	StagedBytes, LogBytes int64
 	Replicas, Leaders     int
@@ -107,7 +107,7 @@ func (s *Store) Stats() Stats {
 		ConsistencyChecks: c.ConsistencyChecks.Load(), Disagreements: c.Disagreements.Load(), Failovers: c.Failovers.Load(), Diverged: c.Diverged.Load(),
 		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
-		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(),
+		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(), Fetches: c.Fetches.Load(),
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}

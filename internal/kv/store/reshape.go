@@ -55,11 +55,13 @@ func (s *Store) clear(r *replica.Replica) {
 }
 
 func (w *worker) Collect(r *replica.Replica) {
-	w.exclusively(func() error {
-		if proof := r.Obsolete(); proof != nil {
-			return w.remove(r, proof)
-		}
-		return nil
+	r.BeforeClearing(func() {
+		w.exclusively(func() error {
+			if proof := r.Obsolete(); proof != nil {
+				return w.remove(r, proof)
+			}
+			return nil
+		})
 	})
 }
 

@@ -48,8 +48,10 @@ type Store struct {
 
 	confirmer *readindex.Confirmer
 	scans     scanQueue
-	syncer    syncer
-	ids       idPool
+	// callFetches are for requests, and replicaFetches for what the workers need.
+	callFetches, replicaFetches fetchQueue
+	syncer                      syncer
+	ids                         idPool
 	// Scans of whole ranges are queued by their urgency.
 	jobs [replica.Urgent + 1]jobQueue
 
@@ -108,12 +110,19 @@ func (cfg *Config) memTableBytes() int64 {
 	return size
 }
 
+func (cfg *Config) logUncached() func() bool {
+	if cfg.Uncached == nil {
+		return nil
+	}
+	return func() bool { return cfg.Uncached(nil) }
+}
+
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	memory, reserve := cfg.Settings.NodeMemory, int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
-		KeepFree: reserve, Stamp: s.stamp,
+		KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 	})
 	if err != nil {
 		return err
@@ -122,7 +131,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
-		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence,
+		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
 	})
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 const maxInboxCalls = 32 << 10
 
 // Submit takes requests from clients. It keeps them, but not the slice. Reads of
-// one key are done on the caller's goroutine, and never wait for a worker.
+// one key are done on the caller's goroutine, and never wait for a worker or the disk.
 func (s *Store) Submit(requests []*seampb.Request, to Responder) {
 	var few [8]replica.Call
 	calls := few[:0]
@@ -38,10 +38,17 @@ func (s *Store) route(calls []replica.Call) {
 	var few [8]assignedCall
 	queued := few[:0]
 	for _, c := range calls {
-		if c.Request.Read == nil {
-			if r := s.holderFor(c); r != nil {
-				queued = append(queued, assignedCall{c, r})
-			}
+		if c.Request.Read != nil {
+			continue
+		}
+		r := s.holderFor(c)
+		if r == nil {
+			continue
+		}
+		if fetch := r.FetchFor(c); fetch != nil {
+			s.fetchFor(c, fetch)
+		} else {
+			queued = append(queued, assignedCall{c, r})
 		}
 	}
 	s.enqueue(queued) // writes have further to go, so they leave first
@@ -62,6 +69,8 @@ func (s *Store) route(calls []replica.Call) {
 			s.failCall(c, err)
 		case wait:
 			queued = append(queued, assignedCall{c, r})
+		case reading.Fetch != nil:
+			s.fetchFor(reading.Call, reading.Fetch)
 		case reading.Slow():
 			s.scan(reading)
 		default:

@@ -41,7 +41,7 @@ type Env struct {
 type Counters struct {
 	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
 	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
-	Reads, FollowerReads, Writes, Refused                  atomic.Uint64
+	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
 }
 
 // Control wraps a control message from this store.

@@ -179,6 +179,13 @@ func (b *Batch) seekOwn(hash uint64) (ts int64, settled bool, err error) {
 	return b.take(it.Iterator, it.First()), true, it.Close()
 }
 
+func (b *Batch) iterateOften(lower, upper []byte) (iterator, error) {
+	if b.NoWait {
+		return iterator{}, ErrWouldWait
+	}
+	return b.e.iterateOften(lower, upper, &b.changes)
+}
+
 // LiveKey is a key that has a value.
 type LiveKey struct {
 	Key  []byte
@@ -192,8 +199,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	if tombstones.covers(span.Start) {
 		return nil, false, nil
 	}
-	lower, upper := storedSpan(span)
-	it, err := b.e.iterateOften(lower, upper, &b.changes)
+	it, err := b.iterateOften(storedSpan(span))
 	if err != nil {
 		return nil, false, err
 	}
@@ -212,28 +218,14 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 func (b *Batch) Clear(span keys.Span) error {
 	b.nonces, b.vacantAt = nil, 0
 	lower, upper := storedSpan(span)
-	it, err := b.e.iterate(lower, upper, &b.changes)
+	stored, size, err := b.survey(lower, upper)
 	if err != nil {
-		return err
-	}
-	var stored [][]byte
-	var size int64
-	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
-		stored = append(stored, bytes.Clone(it.Key()))
-		size += int64(len(it.Key()) + len(it.Value()))
-	}
-	if err := it.Close(); err != nil {
 		return err
 	}
 	if len(stored) == 0 {
 		return b.e.spanChanged(span) // the cache and the direct table reader may still hold what garbage collection removed
 	}
 	if len(stored) > maxPointClear {
-		onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
-		if err != nil {
-			return err
-		}
-		size = max(size, int64(onDisk))
 		b.add(opDeleteRange, 0, lower, upper)
 	} else {
 		for _, key := range stored {
@@ -242,4 +234,22 @@ func (b *Batch) Clear(span keys.Span) error {
 	}
 	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})
 	return nil
+}
+
+// survey lists the entries between two stored keys, until it has more than maxPointClear,
+// and estimates the size of them all.
+func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size int64, err error) {
+	it, err := b.e.iterate(lower, upper, &b.changes)
+	if err != nil {
+		return nil, 0, err
+	}
+	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
+		stored = append(stored, bytes.Clone(it.Key()))
+		size += int64(len(it.Key()) + len(it.Value()))
+	}
+	if err := it.Close(); err != nil || len(stored) <= maxPointClear {
+		return stored, size, err
+	}
+	onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
+	return stored, max(size, int64(onDisk)), err
 }

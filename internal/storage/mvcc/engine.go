@@ -51,6 +51,8 @@ type Options struct {
 	Vouched uint64
 	// Stamp gives a number to store with each step, by which the engine vouches in turn.
 	Stamp func() uint64
+	// Uncached lets a simulation say, in place of the kernel, that reading a key would wait for the disk.
+	Uncached func(key []byte) bool
 }
 
 // Engine is one store's data. It is safe for concurrent use.
@@ -74,6 +76,7 @@ type Engine struct {
 	filter               *pointread.KeyFilter
 	tables               *pointread.Tables
 	gaps                 gaps
+	cold                 coldness
 	lookups, directReads atomic.Int64
 
 	// Upkeep.

@@ -58,7 +58,12 @@ func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version,
 	if ts != 0 {
 		return f.decode(ts, nil)
 	}
-	if ts, ok := e.tables.Seek(&f.Lookup, hash, key); ok {
+	ts, ok := e.tables.Seek(&f.Lookup, hash, key)
+	if f.Cold {
+		f.Cold = false
+		e.cold.note()
+	}
+	if ok {
 		e.directReads.Add(1)
 		return f.decode(ts, nil)
 	}
@@ -76,6 +81,9 @@ func (f *finder) decode(ts int64, err error) (Version, error) {
 // seek finds Pebble's first entry at or after the target that differs from it only
 // in its timestamp, and returns that, or 0.
 func (f *finder) seek(e *Engine) (ts int64, err error) {
+	if f.NoWait { // Pebble cannot be asked whether it would
+		return 0, ErrWouldWait
+	}
 	e.lookups.Add(1)
 	it, err := e.db.NewIter(&pointLookup)
 	if err != nil {

@@ -74,4 +74,5 @@ func (e *Engine) Tidy() {
 	e.tables.Refresh(e.db)
 	e.janitor.tidy()
 	e.gaps.tidy()
+	e.cold.tidy()
 }

@@ -58,7 +58,7 @@ func (b *Batch) eachVersion(key []byte, after, through int64, visit func(Version
 		return nil
 	}
 	lower := appendVersionKey(nil, key, through)
-	it, err := b.e.iterateOften(lower, appendVersionKey(nil, key, after), &b.changes)
+	it, err := b.iterateOften(lower, appendVersionKey(nil, key, after))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 // maxKeptBlock is the largest block in a table that is kept open, which then keeps
@@ -27,12 +28,36 @@ type tableFile struct {
 	mu      sync.Mutex
 	it      sstable.Iterator
 	buffers block.BufferPool
+	lookup  *Lookup // the one that has the iterator
 
 	reader      *sstable.Reader
 	filterBlock block.BufferHandle
 	size        int64
 	// release gives that much memory back to Pebble's cache.
 	release func()
+}
+
+var errWouldWait = errors.New("pointread: a block is not in memory")
+
+// lookupFile reads as the table's present lookup asks.
+type lookupFile struct {
+	vfs.File
+	t *tableFile
+}
+
+func (f lookupFile) ReadAt(p []byte, offset int64) (int, error) {
+	l := f.t.lookup
+	if l == nil {
+		return f.File.ReadAt(p, offset)
+	}
+	cached, err := pagecache.Read(f.File, p, offset, !l.NoWait)
+	if l.Cold = l.Cold || !cached; !cached && l.NoWait {
+		err = errWouldWait
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }
 
 // openTable returns nil for a table that is not plain, or that cannot be read. If
@@ -43,7 +68,7 @@ func openTable(c *TablesConfig, info pebble.SSTableInfo) *tableFile {
 		return nil
 	}
 	t := &tableFile{config: c}
-	readable, err := sstable.NewSimpleReadable(f)
+	readable, err := sstable.NewSimpleReadable(lookupFile{f, t})
 	if err == nil {
 		t.reader, err = sstable.NewReader(context.Background(), readable, c.Options.MakeReaderOptions())
 	}
@@ -131,8 +156,13 @@ func (t *tableFile) mayHave(prefix []byte) bool {
 // seek returns the timestamp of the table's first entry for f's target, or 0, and
 // whether that is a version. If so, and it is later than best, f has its bytes.
 func (t *table) seek(f *Lookup, prefix []byte, best int64) (ts int64, plain bool, err error) {
-	t.mu.Lock()
+	if !f.NoWait {
+		t.mu.Lock()
+	} else if !t.mu.TryLock() {
+		return 0, false, errWouldWait
+	}
 	defer t.mu.Unlock()
+	t.lookup = f
 	kv := t.it.SeekGE(f.Target, 0)
 	if kv == nil {
 		return 0, false, t.it.Error()

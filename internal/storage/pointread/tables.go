@@ -103,6 +103,9 @@ func (s *Tables) Close() { s.replace(listing{}, nil) }
 type Lookup struct {
 	// Target is the stored key to begin at, and Found the value of the entry that was found.
 	Target, Found []byte
+	// NoWait makes Seek decline rather than wait for the disk. Either way it
+	// sets Cold if it needs a block that is not in memory.
+	NoWait, Cold bool
 }
 
 // Seek finds the first entry at or after the target that differs from it only in its

@@ -149,7 +149,7 @@ func (m *mover) move(r *Range, first entryID) (next uint64, err error) {
 	n := uint64(len(m.slots))
 	m.record = appendUvarints(m.record[:0], kindMove, r.id, first.index, first.term, n)
 	offset := uint64(len(m.record))
-	if m.record, err = m.log.readSlots(m.record, m.slots); err != nil {
+	if m.record, err = m.log.readSlots(m.record, m.slots, true); err != nil {
 		return 0, err
 	}
 

@@ -51,6 +51,8 @@ type Options struct {
 	// must be quick, and not use the log.
 	Stamp  func() Stamp
 	Logger *slog.Logger
+	// Uncached lets a simulation say, in place of the kernel, that a read would wait for the disk.
+	Uncached func() bool
 }
 
 // Stamp says what the records before it rely on. The log only stores it.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -112,6 +113,10 @@ func (r *Range) run(index uint64) int {
 // Entries appends to dst the entries in [lo, hi), which the log must hold: at least one, and
 // no more than fit in about maxSize bytes. The caller must not change their bytes.
 func (r *Range) Entries(dst [][]byte, lo, hi, maxSize uint64) ([][]byte, error) {
+	return r.entries(dst, lo, hi, maxSize, true)
+}
+
+func (r *Range) entries(dst [][]byte, lo, hi, maxSize uint64, wait bool) ([][]byte, error) {
 	if cached := r.firstCached(); lo >= cached {
 		return append(dst, limit(r.cache.all()[lo-cached:hi-cached], maxSize, func(e []byte) int { return len(e) })...), nil
 	}
@@ -120,8 +125,10 @@ func (r *Range) Entries(dst [][]byte, lo, hi, maxSize uint64) ([][]byte, error) 
 	defer r.mu.Unlock()
 	slots := limit(r.slots.all()[lo-r.FirstIndex():hi-r.FirstIndex()], maxSize, func(s slot) int { return int(s.size) })
 	stored := min(len(slots), int(r.firstCached()-lo))
-	encoded, err := r.log.readSlots(nil, slots[:stored])
-	if err != nil {
+	encoded, err := r.log.readSlots(nil, slots[:stored], wait)
+	if errors.Is(err, errWouldWait) && len(encoded) > 0 {
+		slots = slots[:stored] // the ones in memory would not follow on
+	} else if err != nil {
 		return nil, err
 	}
 	for d := (decoder{rest: encoded}); len(d.rest) > 0; {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 const (
@@ -60,6 +62,18 @@ func (s *segment) write(b []byte, offset int64) error {
 	return s.file.SyncData()
 }
 
+// read fills b. If it may wait, it is safe while the file is being closed.
+func (s *segment) read(b []byte, offset int64, wait bool) error {
+	if wait {
+		if n, err := s.file.ReadAt(b, offset); n < len(b) {
+			return err
+		}
+	} else if cached, err := pagecache.Read(s.file, b, offset, false); err != nil || !cached {
+		return cmp.Or(err, errWouldWait)
+	}
+	return nil
+}
+
 func (l *Log) remove(s *segment) error {
 	return errors.Join(s.file.Close(), l.fs.Remove(l.segmentPath(s.number)))
 }
@@ -90,8 +104,8 @@ func openDir(fs vfs.FS, path string) (vfs.File, error) {
 }
 
 // readSlots appends the encoded entries to buf, and verifies them. Entries that
-// were written together are read together.
-func (l *Log) readSlots(buf []byte, slots []slot) ([]byte, error) {
+// were written together are read together. After an error it returns those before it.
+func (l *Log) readSlots(buf []byte, slots []slot, wait bool) ([]byte, error) {
 	total := 0
 	for _, s := range slots {
 		total += int(s.size)
@@ -104,12 +118,12 @@ func (l *Log) readSlots(buf []byte, slots []slot) ([]byte, error) {
 			n++
 		}
 		part := buf[len(buf) : len(buf)+int(size)]
-		if err := l.readAt(part, slots[0].position); err != nil {
-			return nil, err
+		if err := l.readAt(part, slots[0].position, wait); err != nil {
+			return buf, err
 		}
 		for _, s := range slots[:n] {
 			if checksum(part[:s.size]) != s.checksum {
-				return nil, corrupt("the entry at position %d has a wrong checksum", s.position)
+				return buf, corrupt("the entry at position %d has a wrong checksum", s.position)
 			}
 			part = part[s.size:]
 		}
@@ -119,7 +133,7 @@ func (l *Log) readSlots(buf []byte, slots []slot) ([]byte, error) {
 }
 
 // readAt fills b from within one frame, which may still be in memory.
-func (l *Log) readAt(b []byte, position uint64) error {
+func (l *Log) readAt(b []byte, position uint64, wait bool) error {
 	l.mu.Lock()
 	for _, f := range [...]*frame{&l.queued, &l.flushing} {
 		if len(f.bytes) > 0 && position >= f.position {
@@ -128,13 +142,18 @@ func (l *Log) readAt(b []byte, position uint64) error {
 			return nil
 		}
 	}
-	s := l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > position })-1]
+	after := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > position })
+	if after == 0 { // only a fetch can come so late
+		l.mu.Unlock()
+		return corrupt("position %d has been freed", position)
+	}
+	s := l.segments[after-1]
+	offset := int64(position - s.start)
 	l.mu.Unlock()
 
-	n, err := s.file.ReadAt(b, int64(position-s.start))
-	switch {
-	case n == len(b):
-		return nil
+	switch err := s.read(b, offset, wait); {
+	case err == nil, errors.Is(err, errWouldWait):
+		return err
 	case errors.Is(err, io.EOF):
 		return corrupt("segment %016x has been cut short", s.number)
 	default:

@@ -29,6 +29,8 @@ type Config struct {
 	// Damage gives the storms a disk that damages its files. What that does depends on
 	// how far Pebble's own goroutines have got, so such a run does not replay exactly.
 	Damage bool
+	// Cold lets reads need the disk, as Pace.Uncached and Node.Evict say.
+	Cold bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
 	// CheckEvery is how often every replica is looked over.
@@ -48,6 +50,9 @@ type Pace struct {
 	// The odds that a batch is lost, is sent twice, overtakes others, or has its
 	// snapshot data damaged.
 	Loss, Repeat, Reorder, Damage float64
+	// Uncached is the odds that a read needs the disk, and Fetch is added to the task that reads it.
+	Uncached float64
+	Fetch    Delay
 }
 
 // Calm is a world that is quick and reliable.

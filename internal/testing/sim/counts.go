@@ -52,7 +52,7 @@ func (c *Counts) addStore(s store.Stats) {
 		"splits": int(s.Splits), "merges": int(s.Merges), aborts: int(s.MergeAborts), stuck: int(s.StuckFollowers),
 		"snapshots applied": int(s.SnapshotsApplied), "snapshots refused": int(s.SnapshotsRefused),
 		subsumed: int(s.ReplicasSubsumed), "replicas collected": int(s.ReplicasCollected),
-		"elections": int(s.Elections), "follower reads": int(s.FollowerReads),
+		"elections": int(s.Elections), "follower reads": int(s.FollowerReads), "fetches": int(s.Fetches),
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -44,6 +45,7 @@ type Node struct {
 	// slowDisk and slowLinks are added to each task, and each batch either way.
 	slowDisk, slowLinks Delay
 	holds               []*Hold
+	evicted             []*keys.Span
 	// hushed is the range, if any, of which gossip tells it nothing.
 	hushed uint64
 	// onCrash is told when a trap or a disk error has ended the process.

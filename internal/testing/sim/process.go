@@ -77,7 +77,7 @@ func (n *Node) Start() {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Rebuild:     n.rebuild,
+		Rebuild: n.rebuild, Uncached: n.uncached(),
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if p.store, err = p.open(config); n.setAside(err) {
@@ -228,6 +228,9 @@ func (p *process) Go(task store.Task, fn func()) {
 	p.tasks[id] = fn
 	if !p.ended {
 		wait := p.c.draw(p.c.Pace.Task) + p.c.draw(p.node.slowDisk)
+		if task == store.TaskFetch {
+			wait += p.c.draw(p.c.Pace.Fetch)
+		}
 		p.after(wait, Work{Task: task.String(), Loop: -1}, func() {
 			if t := p.node.trap; t != nil && t.inEngineSync && task == store.TaskSync {
 				t.inEngineSync = false

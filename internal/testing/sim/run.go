@@ -27,7 +27,7 @@ type Result struct {
 // Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
-	if config.Mistakes = seed >= FirstMistakeSeed; config.Mistakes {
+	if config.Mistakes = seed >= FirstMistakeSeed && !runsCold(seed); config.Mistakes {
 		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)
 	}
@@ -36,6 +36,9 @@ func Run(seed uint64, log Log) Result {
 	}
 	if seed%4 == 3 && !config.Mistakes && !config.Damage {
 		config = withWrongClock(config)
+	}
+	if runsCold(seed) {
+		config = withColdReads(config)
 	}
 	config.Log = log
 	rough := config.Pace

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -37,7 +38,7 @@ func (a *args) packets() *hold {
 
 func (s *Script) holdCommand(verb string, a *args) bool {
 	switch verb {
-	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall", "slow":
+	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall", "slow", "evict":
 		name := a.word()
 		require(s.holds[name] == nil, "%q is in use", name)
 		s.holds[name] = s.newHold(verb, a)
@@ -105,6 +106,8 @@ func (s *Script) newHold(verb string, a *args) *hold {
 		h.release = func() { n.Hush(0) }
 	case "slow":
 		h.release = s.Slow(a.node(), a.duration())
+	case "evict":
+		h.release = a.node().Evict(keys.Span{Start: a.key(), End: a.key()})
 	case "firewall":
 		h.release = s.Firewall(a.node())
 	case "cut", "partition":

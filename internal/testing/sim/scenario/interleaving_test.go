@@ -16,14 +16,7 @@ import (
 // together have a scan begin and end at every pair of moments.
 func TestReadsDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 	t.Parallel()
-	for name, history := range map[string]string{
-		// The snapshot has the old versions too.
-		"merged": "merge g",
-		// It covers only the start of the old right range, and the rest is cleared.
-		"merged and split": "merge g\n split i",
-		// It is large enough to be ingested.
-		"merged and ingested": "merge g\n split i\n fill a c 1000",
-	} {
+	for name, history := range subsumingHistories {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var total readCounts
@@ -41,14 +34,23 @@ func TestReadsDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 	}
 }
 
+// subsumingHistories are what a lagging follower may have missed.
+var subsumingHistories = map[string]string{
+	// The snapshot has the old versions too.
+	"merged": "merge g",
+	// It covers only the start of the old right range, and the rest is cleared.
+	"merged and split": "merge g\n split i",
+	// It is large enough to be ingested.
+	"merged and ingested": "merge g\n split i\n fill a c 1000",
+}
+
 type readCounts struct{ runs, answered, refused, outlivedTheirData int }
 
-// subsumeWhileReading reports whether the install lasted beyond the given piece of work.
-func subsumeWhileReading(t *testing.T, history string, pause time.Duration, scansEnd int, total *readCounts) bool {
+// beforeSubsuming holds back, as "data", a snapshot for C that covers its second range.
+func beforeSubsuming(t *testing.T, cold bool, history string) *Script {
 	config := Config()
-	config.Settings.LogMaxEntries = 4
+	config.Settings.LogMaxEntries, config.Cold = 4, cold
 	s := open(config)
-	defer finish(t, s)
 	do(t, s, `
 		transfer a A
 		split g
@@ -64,7 +66,13 @@ func subsumeWhileReading(t *testing.T, history string, pause time.Duration, scan
 		hold data snapshot CHUNK
 		release lag
 		until-held data`)
+	return s
+}
 
+// subsumeWhileReading reports whether the install lasted beyond the given piece of work.
+func subsumeWhileReading(t *testing.T, history string, pause time.Duration, scansEnd int, total *readCounts) bool {
+	s := beforeSubsuming(t, false, history)
+	defer finish(t, s)
 	c, old := s.Nodes[2], s.marks["old"]
 	scans := c.Hold(func(w sim.Work) bool { return w.Task == "read" })
 	work := c.Hold(func(w sim.Work) bool { return w.Loop >= 0 || w.Task != "" && w.Task != "read" })

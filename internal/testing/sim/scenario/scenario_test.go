@@ -16,7 +16,7 @@ import (
 var trace = flag.String("trace", "", "print the stores' logs, and the packets that match this regular expression")
 
 // TestScripts runs the files in testdata; -rewrite records their output. Each
-// begins with "cluster", which takes nodes, workers, seed and any setting. The
+// begins with "cluster", which takes nodes, workers, seed, cold and any setting. The
 // body of that directive, and of each "do" after it, is commands.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -78,6 +78,8 @@ func configure(t *testing.T, d *datadriven.TestData) sim.Config {
 			config.Nodes, err = strconv.Atoi(value)
 		case "workers":
 			config.Workers, err = strconv.Atoi(value)
+		case "cold":
+			config.Cold, err = strconv.ParseBool(value)
 		case "seed":
 			config.Seed, err = strconv.ParseUint(value, 10, 64)
 		default:

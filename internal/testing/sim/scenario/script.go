@@ -34,6 +34,7 @@
 //	partition NAME A,B C   the same, and no other node can relay between them
 //	slow NAME NODE DURATION  delays each batch to or from it
 //	firewall NAME NODE     keeps all but gossip from it
+//	evict NAME NODE FROM TO  reading those keys needs a "fetch" task; from "-", so does its log
 //
 // Meanwhile:
 //
