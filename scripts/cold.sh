@@ -40,8 +40,9 @@ report() { # The counters are totals.
 		"$(metric seam_fetches_total) $(metric seam_snapshots_applied_total)"
 }
 
-# Most of the memory is taken beforehand, so that the change is quick.
-for _ in {1..64}; do leave $(($(du -sm "$data" 2>/dev/null | cut -f1) * 3 / 2 + 1024)); done
+# Half of the memory is taken beforehand, so that the change is quick. The data must fit in the rest.
+half=$(awk '/^MemTotal/ { printf "%d", $2 / 2048 }' /proc/meminfo)
+for _ in {1..16}; do leave "$half"; done
 scrape
 before=$(metric seam_follower_reads_total)
 while scrape || true; (($(metric seam_follower_reads_total) < before + 500)); do

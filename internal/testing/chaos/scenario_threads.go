@@ -27,7 +27,7 @@ type aim struct {
 }
 
 var (
-	gateAim   = aim{[]string{"replica/read.go:Read", "eval/read.go:Get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
+	gateAim   = aim{[]string{"replica/read.go:Read", "replica/fetch.go:get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
 	engineAim = aim{[]string{"mvcc/get.go:committed", "mvcc/get.go:version", "mvcc/buffer.go:drain", "pointread/tables.go:Seek"}, 50, 50 * time.Millisecond}
 	// These few run seldom, so they can be held for long.
 	clearingAim = aim{[]string{"replica/destroy.go:destroy", "replica/destroy.go:clearData", "mvcc/pointreads.go:spanChanged",
