@@ -41,10 +41,11 @@ They were weighed by argument, and only the last was built.
 The count of syncs is what turned a hint into evidence. It is one-sided: a lower count proves a copy, and an equal one proves nothing. A plain reboot can never look old, since a count is gossiped only
 once it is durable. The version of a store's facts would have needed no help from the store, but it is saved late, so every power cut would have looked like a fork.
 
-The check for addresses went, and so did three special cases of holding a folder. The simulator runs the vetting, where it had admitted copies at once.
+The check for addresses went, and so did three special cases of holding a folder. The simulator runs the vetting too, as if no original ever answered.
 
 ## Wrong guesses
 
+- The simulator first let originals refute their copies. A refuted copy then ran for ever, since the simulator does not model its exit, and one seed in fifty never settled.
 - At first no stranger was believed when it said that the listener was gone. A store that had been killed before it saved its peers' tenures then knew nobody, and never found out. An operator's word now
   counts unless it comes with an old copy. A node's word that it set the store aside is the one that a running store disproves.
 - Each store used to note how many recoveries it had seen, so that one which was damaged after the last could still be deleted. But if a rebuilt range is wholly lost, the next recovery can arrive at the same

@@ -34,8 +34,6 @@ type member struct {
 	store  membership.Store
 	// addrs are where it believes the stores to be.
 	addrs map[uint64]string
-	// at returns the process that answers it at an address, or nil.
-	at func(addr string) *process
 	// err is the first write that its disk refused.
 	err error
 }
@@ -83,16 +81,14 @@ func (m *member) saveVital() {
 	}
 }
 
-// believes reports whether the other is known, or passes its vetting.
+// believes reports whether the other is known, or passes its vetting. No original is ever
+// heard to refute a copy, which is the harder case for the ranges.
 func (m *member) believes(other *member) bool {
-	if m.Knows(other.Peer()) || m.at == nil {
+	if m.Knows(other.Peer()) {
 		return true
 	}
-	claims, err := m.Vet(other.Peer(), other.Endings())
-	return err == nil && !slices.ContainsFunc(claims, func(claim membership.Claim) bool {
-		q := m.at(claim.Addr)
-		return q != nil && q.member.self.Store == claim.Store && claim.RefutedBy(q.member.Peer()) != nil
-	})
+	_, err := m.Vet(other.Peer(), other.Endings())
+	return err == nil
 }
 
 func (m *member) admits(other *member) bool {
@@ -281,7 +277,6 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Addr: n.addr, Seeds: n.seeds}
 		p.store = st
 		p.member = c.newMember(self, n.memberFolder(), saved, st)
-		p.member.at = n.at
 		return st, nil
 	}
 	switch {
