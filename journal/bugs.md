@@ -698,8 +698,8 @@ A vote that would change the time now counts only once every earlier peer that a
 ## A table in another's place passed for sound (`TestTableInAnothersPlaceIsFound`)
 
 A table's checksums do not cover its name, and Pebble compares only its size with the manifest. With one table's file copied over another of the same size, the engine opened without
-complaint and a scan found between one and four of five keys. Equal sizes are not rare: a store with values of 40 KB had 14 such tables among 194. This was shown on the engine alone.
-As it opens, the engine now reads the first entries of each table that shares its size with another, and compares them with the manifest.
+complaint and a scan found between one and four of five keys. Equal sizes are not rare: a store with values of 40 KB had 14 such tables among 194. On three real nodes, swapping one such pair
+made follower reads give wrong answers within a second. As it opens, the engine now looks in each file that shares its size with another for the entry with which the manifest has the table begin.
 
 ## Two forced removals declared a majority gone (`TestForcedRemovalThatWaitsAsksAgain`)
 

@@ -203,12 +203,12 @@ These come from reading alone, and neither bears on safety.
 ## Recovery, removals, damage and relays, under load
 
 A reviewer who had not written the code attacked what the earlier reviews of [these steps](../docs/irreversible-steps.md) had not reached. How copies are told apart, and
-when kept data is deleted, were left out. **On real processes nothing was lost and no answer was wrong, but the review is not clean:** two of its three findings could give wrong answers or times. All are fixed, and in [bugs.md](bugs.md).
+when kept data is deleted, were left out. **This review is not clean:** it saw no acknowledged write lost, but it did see wrong answers. Its three findings are fixed, and in [bugs.md](bugs.md).
 Nobody else has attacked the fixes.
 
 | what happened | harm | shown by |
 |---|---|---|
-| A table's file in the place of another of the same size passed for sound. | keys read as absent | the engine alone |
+| A table's file in the place of another of the same size passed for sound. | wrong answers | the engine alone, and three real nodes |
 | A wiped machine's old and new stores outvoted a right clock. | a clock 720 hours ahead | the peer tables alone |
 | A lone founder counted a stranger that declined to join, and surveys waited for it. | a stuck range | the simulator |
 
@@ -217,7 +217,7 @@ what had been sent and acknowledged, and `seam check` ended each run. The first 
 
 | Attack | Result |
 |---|---|
-| Two nodes are killed and `seam range recover` is run, 103 times; 87 had spans to rebuild. Some survivors were behind, and some ranges had a learner. The command was killed 83 times, and survivors were killed or rebooted as it ran. The lost nodes then returned. | Every recovery ended when it was run again. No write was lost from before the time that it showed, and later ones only where a survivor had been down. Copies of passed-over replicas were saved 67 times; their contents were not checked. |
+| Two nodes are killed and `seam range recover` is run, 103 times; 87 had spans to rebuild. Some survivors were behind, and some ranges had a learner. The command was killed 83 times, and survivors were killed or rebooted as it ran. The lost nodes then returned. | Every recovery ended when it was run again. No write was lost from before the time that it showed, and later ones only where a survivor had been down. Copies of passed-over replicas were saved 67 times; 14 were opened, and held only keys of their own spans. |
 | 147 removals, forced removals and drains, up to two at once, while other nodes are killed. A node is wiped, or after a drain killed, as soon as a command allows it. | 110 were allowed, and nothing was lost. |
 | One node is damaged about 330 times, mostly while stopped. A file is flipped, zeroed, cut, lost, swapped or put back; or the log or the engine is lost, older or another node's. | It was set aside 185 times and refilled. It never exited, and no other node was set aside. |
 | A storm of 150 s on four nodes that deals only cut links, copies, wipes, restores, reboots, reused addresses and damage | 63,964 operations, and every check held. |

@@ -12,76 +12,74 @@ import (
 
 // A table's checksums say nothing of its name, so one that is found in another's place
 // reads as sound. Pebble compares each file's size with the manifest, which leaves the
-// twins: tables of one size, as are common where values have one size.
+// twins: files of one size, as are common where values have one size.
 
-// checkTwins returns ErrDamaged if a twin's first entries are not where the manifest has that table.
-// It passes over the tables that an install has cut, as their files reach beyond their bounds.
+// checkTwins returns ErrDamaged if a twin lacks the entry with which the manifest has its table begin.
 func (e *Engine) checkTwins() error {
 	levels, err := e.db.SSTables()
 	if err != nil {
 		return err
 	}
-	tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return t.Virtual })
-	sizes := map[uint64]int{}
-	for _, t := range tables {
-		sizes[t.Size]++
+	bySize, tables := map[uint64][]pebble.SSTableInfo{}, slices.Concat(levels...)
+	for i, t := range tables {
+		if t.Virtual { // an install has cut it, and its size is only that of its part of the file
+			info, err := e.disk.Stat(e.pathOf(t))
+			if err != nil {
+				return err
+			}
+			tables[i].Size = uint64(info.Size())
+		}
+		bySize[tables[i].Size] = append(bySize[tables[i].Size], t)
 	}
 	for _, t := range tables {
-		if sizes[t.Size] == 1 {
+		if !slices.ContainsFunc(bySize[t.Size], func(other pebble.SSTableInfo) bool { return other.BackingSSTNum != t.BackingSSTNum }) {
 			continue
 		}
-		name := t.BackingSSTNum.String() + ".sst"
-		firsts, err := e.firstEntries(name)
-		if err != nil {
+		if found, err := e.holdsStart(t); err != nil {
 			return err
-		}
-		if slices.ContainsFunc(firsts, func(k pebble.InternalKey) bool { return !mayHold(t, k) }) {
-			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, name)
+		} else if !found {
+			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, e.pathOf(t))
 		}
 	}
 	return nil
 }
 
-// mayHold allows for sequence number 0, which is what the file of an ingested table has.
-func mayHold(t pebble.SSTableInfo, k pebble.InternalKey) bool {
-	return comparer.Compare(t.Smallest.UserKey, k.UserKey) <= 0 && comparer.Compare(k.UserKey, t.Largest.UserKey) <= 0 &&
-		(k.SeqNum() == 0 || t.SmallestSeqNum <= k.SeqNum() && k.SeqNum() <= t.LargestSeqNum)
+func (e *Engine) pathOf(t pebble.SSTableInfo) string {
+	return e.disk.PathJoin(e.dir, t.BackingSSTNum.String()+".sst")
 }
 
-// firstEntries returns a file's first key and its first range deletion, if it has them.
-func (e *Engine) firstEntries(name string) (firsts []pebble.InternalKey, _ error) {
-	ctx := context.Background()
-	f, err := e.disk.Open(e.disk.PathJoin(e.dir, name))
+// holdsStart reports whether a table's file has its smallest key, or a range deletion over that.
+func (e *Engine) holdsStart(t pebble.SSTableInfo) (bool, error) {
+	ctx, start := context.Background(), t.Smallest.UserKey
+	// The file of an ingested table has no sequence numbers.
+	inTime := func(n pebble.SeqNum) bool { return n == 0 || t.SmallestSeqNum <= n && n <= t.LargestSeqNum }
+	f, err := e.disk.Open(e.pathOf(t))
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	readable, err := sstable.NewSimpleReadable(f)
-	var table *sstable.Reader
+	var file *sstable.Reader
 	if err == nil {
-		table, err = sstable.NewReader(ctx, readable, e.tuning.MakeReaderOptions())
+		file, err = sstable.NewReader(ctx, readable, e.tuning.MakeReaderOptions())
 	}
 	if err != nil {
-		return nil, errors.Join(err, f.Close())
+		return false, errors.Join(err, f.Close())
 	}
-	defer table.Close()
-	points, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	defer file.Close()
+	points, err := file.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	if kv := points.First(); kv != nil {
-		firsts = append(firsts, kv.K.Clone())
+	kv := points.SeekGE(start, 0)
+	found := kv != nil && comparer.Equal(kv.K.UserKey, start) && inTime(kv.SeqNum())
+	if err := points.Close(); found || err != nil {
+		return found, err
 	}
-	if err := points.Close(); err != nil {
-		return nil, err
-	}
-	deletions, err := table.NewRawRangeDelIter(ctx, sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	deletions, err := file.NewRawRangeDelIter(ctx, sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if err != nil || deletions == nil {
-		return firsts, err
+		return false, err
 	}
 	defer deletions.Close()
-	first, err := deletions.First()
-	if first != nil {
-		firsts = append(firsts, first.SmallestKey().Clone())
-	}
-	return firsts, err
+	span, err := deletions.SeekGE(start)
+	return span != nil && span.Contains(comparer.Compare, start) && inTime(span.LargestSeqNum()), err
 }

@@ -4,28 +4,41 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// largeValues returns a disk whose tables hold a value each, of these keys.
-func largeValues(t *testing.T, keys string) *vfs.MemFS {
+// largeValues returns a disk whose tables hold a value each, of these keys. If cut, each
+// also held a second key, until an install took that away.
+func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
 	disk, value := vfs.NewCrashableMem(), make([]byte, 300<<10)
 	e := must(Open(disk, "db", Options{}))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	for i, key := range []byte(keys) {
 		b := e.NewBatch()
 		b.Put([]byte{key}, Version{Timestamp: int64(1 + i), Created: 1, Count: 1, Value: value})
+		if cut {
+			b.Put([]byte{key - 1}, Version{Timestamp: 1, Created: 1, Count: 1})
+		}
 		check(t, errors.Join(b.Commit(), flush(e)))
 	}
-	check(t, errors.Join(e.db.Compact(t.Context(), nil, []byte{0xff}, false), e.Sync(), e.Close()))
+	check(t, e.db.Compact(t.Context(), nil, []byte{0xff}, false))
+	for _, table := range slices.Concat(must(e.db.SSTables())...) {
+		if start := table.Smallest.UserKey; cut && start[0] != receiptPrefix {
+			start = start[:comparer.Split(start)]
+			check(t, e.db.Excise(t.Context(), pebble.KeyRange{Start: start, End: comparer.ImmediateSuccessor(nil, start)}))
+		}
+	}
+	check(t, errors.Join(e.Sync(), e.Close()))
 	return disk
 }
 
 func TestTableInAnothersPlaceIsFound(t *testing.T) {
-	for _, keys := range []string{"abcde", "aaaaa"} {
-		whole, twins := largeValues(t, keys), 0
+	for keys, cut := range map[string]bool{"abcde": false, "aaaaa": false, "bdfhj": true} {
+		whole, twins := largeValues(t, keys, cut), 0
 		check(t, must(Open(whole.CrashClone(vfs.CrashCloneCfg{}), "db", Options{})).Close())
 		for _, from := range tables(whole) {
 			data := must(io.ReadAll(must(whole.Open("db/" + from))))
