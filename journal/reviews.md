@@ -222,6 +222,9 @@ what had been sent and acknowledged, and `seam check` ended each run. The first 
 | One node is damaged about 330 times, mostly while stopped. A file is flipped, zeroed, cut, lost, swapped or put back; or the log or the engine is lost, older or another node's. | It was set aside 185 times and refilled. It never exited, and no other node was set aside. |
 | A storm of 150 s on four nodes that deals only cut links, copies, wipes, restores, reboots, reused addresses and damage | 63,964 operations, and every check held. |
 
+After the fix, all tables of equal size on one node were swapped five times, under load. No answer was wrong, and the store was set aside twice. The other files were probably obsolete, but that was not checked.
+With every table checked, and not only those of equal size, no sound store was set aside in 150 simulated runs or on real processes.
+
 **What remains**, from reading alone.
 
 - A relayed batch is dropped if its sender is gone, or is named as ended. One from a rival copy, or from an incarnation that the receiver would not yet admit, counts until gossip
