@@ -9,7 +9,7 @@ func (m *model) judge(s *state) violation {
 		return s.broken
 	case m.ownedTwice(s):
 		return twoOwners
-	case m.readsStale(s):
+	case !m.witnessed && m.readsStale(s):
 		return staleRead
 	case m.live:
 		return m.judgeLiveness(s)

@@ -8,7 +8,8 @@
 //
 //   - no term has two leaders, and no committed entry changes;
 //   - no key has two holders on a store, or two ranges that can both write it;
-//   - no leader could confirm a current read that misses a committed entry;
+//   - no leader could confirm a current read that misses a committed entry, and no
+//     caller could by a witness (witness_test.go);
 //   - left alone, the stores can again write and read every key, and can do so too
 //     if they all lose power first.
 //

@@ -47,6 +47,16 @@ const (
 	readSelf    // the leader's own is no exception
 	readHalves  // both halves confirm it
 
+	readInBounds   // a leader answers only for a key within the bounds that it has applied
+	readUnfrozen   // and not while it is frozen
+	claimVoters    // a witness must make a majority with the leader
+	claimOwnVoters // by the leader's descriptor, not the caller's
+	wordAfterBegin // its word is given after the read began
+	wordHasPromise // and has the term in which it may have voted, not that of its log
+	wordNotLater   // which is no later than the leader's
+	wordOfRange    // the word is about the leader's range
+	wordOfReplica  // and from the replica that the leader lists
+
 	splitCopiesRecords   // a split copies the incarnations to the right half
 	splitKeepsVote       // a right half keeps its term and vote (R11)
 	splitHeedsTombstone  // and is not created if it was removed (R11)
@@ -161,6 +171,7 @@ var spares = []removal{
 	{"record while frozen", recordWhileFrozen, scenario{voters: abc, twoRanges: true, victims: abc, live: true, budget: budget{merges: 1, aborts: 1, restores: 1, records: 1}}},
 	{"merge outside joint", mergeOutsideJoint, scenario{voters: abc, twoRanges: true, plan: plan(joint("AB"), leave), planRight: true, victims: abc, live: true, budget: budget{merges: 1, restores: 1, campaigns: 1},
 		opening: opening(agree("R: joint(AB)", 1, "B"))}},
+	{"word has promise", wordHasPromise, scenario{witnessed: true, voters: abc, learners: "D", plan: swap[:2], budget: budget{campaigns: 1}}},
 	{"merge without learners", mergeWithoutLearners, scenario{voters: abc, learners: "D", twoRanges: true, losable: abc, victims: "B", live: true, oneAway: true, budget: budget{merges: 1, gone: 1, restores: 1}}},
 }
 
@@ -168,7 +179,7 @@ var spares = []removal{
 var merged = strings.Join([]string{agree("Begin", 1, "B"), agree("R: Freeze", 1, "B"), "R: A sends B up to 1", agree("Commit", 2, "B")}, "; ")
 
 func TestEachGuardIsNeeded(t *testing.T) {
-	for _, r := range removals {
+	for _, r := range slices.Concat(removals, witnessRemovals) {
 		t.Run(r.name, func(t *testing.T) {
 			sc := r.scenario
 			sc.removed |= r.guard
@@ -196,7 +207,7 @@ func TestSpareGuardsAreNotNeeded(t *testing.T) {
 
 func TestEveryGuardIsTried(t *testing.T) {
 	var tried guard
-	for _, r := range slices.Concat(removals, spares) {
+	for _, r := range slices.Concat(removals, witnessRemovals, spares) {
 		tried |= r.guard
 	}
 	if missing := (endOfGuards - 1) &^ tried; missing != 0 {

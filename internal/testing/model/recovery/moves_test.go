@@ -22,6 +22,9 @@ const (
 	opCollect
 	opSurvey
 	opAnswer
+	opBeginRead
+	opClaim
+	opWitness
 	opDeliver
 	opRestart
 	opReboot
@@ -74,6 +77,9 @@ func (m *model) moves(s *state, l *moveList) {
 			l.add(true, move{op: opDeliver, k: k})
 			l.add(m.fine, move{op: opDeliver, k: k, variant: duplicate})
 		}
+	}
+	if m.witnessed {
+		m.readMoves(s, l)
 	}
 	m.faultMoves(s, l)
 }
@@ -273,6 +279,8 @@ func (m *model) act(s *state, mv move) bool {
 		return m.survey(s, n, rng, m.running(s))
 	case opAnswer:
 		return m.answer(s, n, rng, mv.k)
+	case opBeginRead, opClaim, opWitness:
+		return m.stepRead(s, mv)
 	case opDeliver:
 		msg := s.held
 		if mv.variant != duplicate {
@@ -373,6 +381,9 @@ func (m *model) format(mv move) string {
 		opCollect:   "$n collects its replica on $k's word",
 		opSurvey:    "$n surveys the stores",
 		opAnswer:    "$k answers $n",
+		opBeginRead: "a read begins",
+		opClaim:     "$n answers the read",
+		opWitness:   "$n gives its word",
 		opDeliver:   "the held message reaches $k",
 		opRestart:   "$n restarts",
 		opReboot:    "$n reboots",

@@ -106,12 +106,16 @@ func (m *model) knowsNewer(s *state, n, rng, generation uint8) bool {
 	return false
 }
 
+func (m *model) mayRead(r *replica) bool {
+	return r.role == leader && (r.termAt(r.applied) == r.term || !m.has(readOwnTerm)) && (r.applied == r.commit || !m.has(readApplied))
+}
+
 // confirmsRead reports whether a leader could answer a current read at this moment,
 // on the word of some nodes. Terms only rise within an incarnation, so a read that is
 // confirmed later could have been confirmed when it began.
 func (m *model) confirmsRead(s *state, n, rng uint8, up set) bool {
 	r := &s.node[n].replica[rng]
-	if r.role != leader || r.termAt(r.applied) != r.term && m.has(readOwnTerm) || r.applied < r.commit && m.has(readApplied) {
+	if !m.mayRead(r) {
 		return false
 	}
 	d, yes := m.applied(s, n, rng), set(0)

@@ -36,6 +36,8 @@ type scenario struct {
 	fine bool
 	// live checks liveness. oneAway also asks it with each store away, until a disk returns or is gone.
 	live, oneAway bool
+	// witnessed follows one witnessed read, and judges that in place of the leaders' own.
+	witnessed bool
 
 	removed guard
 	// healing says when a second store may be restored, and unpromised allows any faults at all.

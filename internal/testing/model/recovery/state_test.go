@@ -19,6 +19,7 @@ type state struct {
 	// suspect is the stores that were restored or cloned, until the ranges have healed.
 	suspect set
 	spent   budget
+	read    read
 	broken  violation
 }
 
