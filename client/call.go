@@ -53,8 +53,9 @@ type callState struct {
 	turn     int    // failures since route was news
 	failures int
 	last     *seampb.Error
-	detour   bool // the attempt went past a shunned leader, to ask if it still leads
-	scout    bool // others wait in route's stall for this attempt's result
+	inquiry  *inquiry // once a witness has been asked
+	detour   bool     // the attempt went past a shunned leader, to ask if it still leads
+	scout    bool     // others wait in route's stall for this attempt's result
 }
 
 var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
@@ -242,11 +243,11 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	if w := k.req.Write; w != nil {
 		k.retry.Prepare(w, k.c.Now())
 	}
-	k.inFlight = true
+	k.inFlight, k.read.Witnessed = true, false
 	if n.local {
 		return k.req.CloneVT(), nil, nil
 	}
-	if failure = n.send(k); failure == errHeld {
+	if failure = k.sendTo(n); failure == errHeld {
 		k.inFlight, k.last, failure = false, errHeld, nil
 	}
 	return nil, failure, nil
@@ -263,9 +264,12 @@ func (k *call) Respond(resp *seampb.Response) {
 }
 
 func (k *call) answered(resp *seampb.Response) {
-	if resp.Error != nil {
+	switch {
+	case resp.Error != nil:
 		k.failed(resp.Error)
-		return
+	case resp.Claim != nil:
+		k.claimed(resp)
+	default:
+		k.finish(resp, nil)
 	}
-	k.finish(resp, nil)
 }

@@ -86,6 +86,8 @@ type Local interface {
 	// Submit starts requests, which it may keep, though not the slice. It responds to
 	// each exactly once, from any goroutine, with a response that the client may keep.
 	Submit(reqs []*seampb.Request, respond Responder)
+	// Witness answers questions as the KV service's stream does.
+	Witness([]*seampb.Question) []*seampb.Word
 }
 
 // Responder receives the responses to requests given to a [Local]. Respond

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/frame"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 	maxRequestBytes = 4<<20 - 16
 	// Requests that wait to be written to one node.
 	maxQueueBytes = 32 << 20
-	// The number of RequestBatch.requests.
-	requestsField = 1
+	// The numbers of RequestBatch.requests and RequestBatch.questions.
+	requestsField, questionsField = 1, 30
 )
 
 // A conn is one connection to a node, from dialing to failure, and the calls
@@ -51,6 +52,8 @@ type conn struct {
 	queued  int      // bytes in both
 	windows windows
 	watch   watch
+
+	questions questions
 }
 
 func newConn(n *node) *conn {
@@ -87,22 +90,29 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 		return errHeld
 	case cn.queued+size > maxQueueBytes:
 		return errQueueFull
+	}
+	cn.encode(requestsField, &k.req, size)
+	cn.pending[k.req.Tag] = k
+	cn.watch.due = min(cn.watch.due, k.deadline())
+	window.owed++
+	return nil
+}
+
+// encode runs under mu, and adds a message to the next batch.
+func (cn *conn) encode(field protowire.Number, m frame.Message, size int) {
+	switch {
 	case cn.queued == 0:
 		cn.wakeWriter()
 	case len(cn.batch)+size > maxBatchBytes:
 		cn.full, cn.batch = append(cn.full, cn.batch), nil
 	}
-	b := protowire.AppendTag(cn.batch, requestsField, protowire.BytesType)
+	b := protowire.AppendTag(cn.batch, field, protowire.BytesType)
 	b = protowire.AppendVarint(b, uint64(size))
 	b = slices.Grow(b, size)[:len(b)+size]
-	_, _ = k.req.MarshalToSizedBufferVT(b) // cannot fail: the size is right
+	_, _ = m.MarshalToSizedBufferVT(b) // cannot fail: the size is right
 	cn.batch = b
 	cn.queued += size
-	cn.pending[k.req.Tag] = k
-	cn.watch.due = min(cn.watch.due, k.deadline())
-	window.owed++
 	cn.watch.expect()
-	return nil
 }
 
 func (cn *conn) wakeWriter() {
@@ -148,6 +158,7 @@ func (cn *conn) handshake() error {
 	defer cn.mu.Unlock()
 	cn.link, cn.open = link, true
 	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
+	cn.questions.usual.Store(int64(max(roundTrip, 1)))
 	cn.heard(pong)
 	close(cn.opened)
 	return nil
@@ -184,6 +195,7 @@ func (cn *conn) write() {
 
 func (cn *conn) read() error {
 	var calls []*call
+	var askers []*inquiry
 	for {
 		batch, err := cn.link.receive()
 		if err != nil {
@@ -197,8 +209,12 @@ func (cn *conn) read() error {
 			cn.windows.answered(resp, cn.watch.roundTrip)
 		}
 		released := cn.windows.release()
+		askers, err = cn.questions.answered(askers[:0], batch.Words, cn.n.c)
 		cn.mu.Unlock()
 		cn.watch.delivering.Store(true)
+		for i, q := range askers {
+			q.heard(batch.Words[i])
+		}
 		attemptAll(released)
 		for i, k := range calls {
 			if k != nil {
@@ -206,6 +222,10 @@ func (cn *conn) read() error {
 			}
 		}
 		cn.watch.delivering.Store(false)
+		if err != nil {
+			return err
+		}
+		clear(askers)
 		clear(calls)
 		calls = calls[:0]
 	}
@@ -230,9 +250,12 @@ func (cn *conn) close(reason error) {
 	if cn.open {
 		failure.Code = seampb.Error_UNKNOWN_OUTCOME
 	}
-	calls := cn.takeAll()
+	calls, unanswered := cn.takeAll(), cn.questions.takeAll()
 	cn.mu.Unlock()
 	failAll(calls, failure)
+	for _, asked := range unanswered {
+		asked.by.heard(nil)
+	}
 }
 
 func (cn *conn) failure(reason error) *seampb.Error {

@@ -62,6 +62,9 @@ type fakeNode struct {
 	draining atomic.Bool
 	batches  atomic.Int64
 	streams  atomic.Int64
+	// questions counts those that it was asked. amend, if set, changes each word, under the fake's mu.
+	questions atomic.Int64
+	amend     func(*seampb.Word)
 }
 
 // fakeEpoch is far from any real clock, to show which one the client uses.
@@ -300,7 +303,9 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 		resp.Timestamp = read.Timestamp
 	}
 	if read.Shape == seampb.Read_GET {
-		resp.Item = f.itemAt(string(read.Key), resp.Timestamp)
+		if resp.Item = f.itemAt(string(read.Key), resp.Timestamp); read.Witnessed {
+			resp.Claim = r.claim()
+		}
 		return resp
 	}
 	var span keys.Span
@@ -350,6 +355,9 @@ func (n *fakeNode) answerBatch(data []byte) frame.Message {
 				out.Responses, answered = append(out.Responses, resp), append(answered, req)
 			}
 		}
+		for _, q := range batch.Questions {
+			out.Words = append(out.Words, n.word(q))
+		}
 		out.Now = n.f.clock
 	})
 	for i, req := range answered {
@@ -357,7 +365,7 @@ func (n *fakeNode) answerBatch(data []byte) frame.Message {
 			relay.Relay(req.Read, out.Responses[i])
 		}
 	}
-	if len(out.Responses) == 0 && len(batch.Requests) > 0 {
+	if len(out.Responses)+len(out.Words) == 0 && len(batch.Requests) > 0 {
 		return nil
 	}
 	return out

@@ -85,7 +85,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Condition_Target int32
@@ -137,7 +137,7 @@ func (x Condition_Target) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Target.Descriptor instead.
 func (Condition_Target) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Condition_Relation int32
@@ -189,7 +189,7 @@ func (x Condition_Relation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Relation.Descriptor instead.
 func (Condition_Relation) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{5, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
 }
 
 type Read_Mode int32
@@ -241,7 +241,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Read_Shape int32
@@ -305,7 +305,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
 }
 
 type Fix_Step int32
@@ -359,7 +359,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type RangeOp_Kind int32
@@ -415,7 +415,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Error_Code int32
@@ -492,7 +492,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type RequestBatch struct {
@@ -500,7 +500,9 @@ type RequestBatch struct {
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Counts the batches of a stream from 1. One that is out of turn ends the stream, so
 	// that a faulty proxy cannot repeat a write. It may be left 0 under TLS, which does the same.
-	Sequence      uint64 `protobuf:"varint,50,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,50,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Each is answered by a Word.
+	Questions     []*Question `protobuf:"bytes,30,rep,name=questions,proto3" json:"questions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *RequestBatch) GetSequence() uint64 {
 	return 0
 }
 
+func (x *RequestBatch) GetQuestions() []*Question {
+	if x != nil {
+		return x.Questions
+	}
+	return nil
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -559,7 +568,9 @@ type ResponseBatch struct {
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// The ID of the node's cluster, or empty if it is in none yet. It is set only
 	// in the answer to a ping, which a client should check before it sends more.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The answers to questions, in the order in which they were asked.
+	Words         []*Word `protobuf:"bytes,30,rep,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +633,210 @@ func (x *ResponseBatch) GetCluster() string {
 	return ""
 }
 
+func (x *ResponseBatch) GetWords() []*Word {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+// Question asks a node to witness a current read: see Read.witnessed.
+type Question struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the sender and echoed in the word.
+	Tag           uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Range         uint64 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_api_seampb_kv_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Question) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Question) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+// Word is what a node's replica of a range had promised when it was asked. All
+// but the tag is 0 if the node has no replica that takes part in the range.
+type Word struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tag         uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Range       uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	Replica     uint64                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The replica had voted in no later term.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_api_seampb_kv_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Word) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Word) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Word) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Word) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Word) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// Claim says which words would show that a read's answer is current. It is if one
+// Word, asked for after the read began, names this range, a term no later than
+// this one, and one of these witnesses.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Two numbers for each witness: its replica and its incarnation.
+	Witnesses     []uint64 `protobuf:"varint,3,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_api_seampb_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Claim) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Claim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Claim) GetWitnesses() []uint64 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 // Request holds exactly one of write, read and range_op.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -636,7 +851,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_seampb_kv_proto_msgTypes[2]
+	mi := &file_api_seampb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +863,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[2]
+	mi := &file_api_seampb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +876,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{2}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -722,7 +937,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_seampb_kv_proto_msgTypes[3]
+	mi := &file_api_seampb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +949,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[3]
+	mi := &file_api_seampb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +962,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{3}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetKey() []byte {
@@ -824,7 +1039,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_seampb_kv_proto_msgTypes[4]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1051,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[4]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1064,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -915,7 +1130,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_seampb_kv_proto_msgTypes[5]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1142,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[5]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1155,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condition) GetTarget() Condition_Target {
@@ -995,14 +1210,17 @@ type Read struct {
 	// CURRENT, a majority has thereby confirmed the descriptor.
 	Describe bool `protobuf:"varint,30,opt,name=describe,proto3" json:"describe,omitempty"`
 	// Makes a current BOUNDS a step in fixing the timestamp of a scan.
-	Fix           *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
+	Fix *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
+	// Saves a current GET one round trip. The caller sends a Question to another of the
+	// range's voters at the same time, and the leader may answer at once, with a claim.
+	Witnessed     bool `protobuf:"varint,31,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1232,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1245,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1107,6 +1325,13 @@ func (x *Read) GetFix() *Fix {
 	return nil
 }
 
+func (x *Read) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
 // Fix is one step in finding a timestamp that describes several ranges as they all
 // were at one instant. Each step goes to every range before the next goes to any.
 type Fix struct {
@@ -1125,7 +1350,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1362,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1375,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1196,7 +1421,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1433,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1446,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1281,6 +1506,9 @@ type Response struct {
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	// The range holds all of the span that was asked for, even if a limit came first.
 	Whole bool `protobuf:"varint,20,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Only for a witnessed read. The answer may be stale, and must not be used until a
+	// word bears out the claim. If none does, read again without a witness.
+	Claim *Claim `protobuf:"bytes,30,opt,name=claim,proto3" json:"claim,omitempty"`
 	// LOOK: the range has had no write after this timestamp.
 	Written int64 `protobuf:"fixed64,21,opt,name=written,proto3" json:"written,omitempty"`
 	// LOOK: nanoseconds for which the range's writers should be spared a fence.
@@ -1293,7 +1521,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1533,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1546,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1426,6 +1654,13 @@ func (x *Response) GetWhole() bool {
 	return false
 }
 
+func (x *Response) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 func (x *Response) GetWritten() int64 {
 	if x != nil {
 		return x.Written
@@ -1463,7 +1698,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1710,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1723,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1543,7 +1778,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1790,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1803,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1623,7 +1858,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1870,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1883,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1739,7 +1974,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1986,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1999,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -1816,7 +2051,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2063,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2076,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -1910,7 +2145,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2157,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2170,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2091,7 +2326,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2338,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2351,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2155,7 +2390,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2402,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2415,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2223,7 +2458,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2470,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2483,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2283,15 +2518,30 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\"X\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
-	"\bsequence\x182 \x01(\x04R\bsequence\"\x82\x01\n" +
+	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
+	"\tquestions\x18\x1e \x03(\v2\x11.seam.v1.QuestionR\tquestions\"\xa7\x01\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"\x91\x01\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12#\n" +
+	"\x05words\x18\x1e \x03(\v2\r.seam.v1.WordR\x05words\"2\n" +
+	"\bQuestion\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\"~\n" +
+	"\x04Word\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\x04R\areplica\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"O\n" +
+	"\x05Claim\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\x91\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -2340,7 +2590,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +
 	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\xb0\x03\n" +
+	"\aGREATER\x10\x03\"\xce\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2352,7 +2602,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1a\n" +
 	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1e\n" +
-	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\"'\n" +
+	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\x12\x1c\n" +
+	"\twitnessed\x18\x1f \x01(\bR\twitnessed\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +
@@ -2385,7 +2636,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bDESCRIBE\x10\x00\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
-	"\bTRANSFER\x10\x03\"\x82\x04\n" +
+	"\bTRANSFER\x10\x03\"\xa8\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2404,7 +2655,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
 	"byFollower\x12\x14\n" +
-	"\x05whole\x18\x14 \x01(\bR\x05whole\x12\x18\n" +
+	"\x05whole\x18\x14 \x01(\bR\x05whole\x12$\n" +
+	"\x05claim\x18\x1e \x01(\v2\x0e.seam.v1.ClaimR\x05claim\x12\x18\n" +
 	"\awritten\x18\x15 \x01(\x10R\awritten\x12\x12\n" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
 	"\achanged\x18\x17 \x01(\bR\achanged\"~\n" +
@@ -2513,7 +2765,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),      // 0: seam.v1.Mutation.Kind
 	(Condition_Target)(0),   // 1: seam.v1.Condition.Target
@@ -2525,61 +2777,67 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(Error_Code)(0),         // 7: seam.v1.Error.Code
 	(*RequestBatch)(nil),    // 8: seam.v1.RequestBatch
 	(*ResponseBatch)(nil),   // 9: seam.v1.ResponseBatch
-	(*Request)(nil),         // 10: seam.v1.Request
-	(*Write)(nil),           // 11: seam.v1.Write
-	(*Mutation)(nil),        // 12: seam.v1.Mutation
-	(*Condition)(nil),       // 13: seam.v1.Condition
-	(*Read)(nil),            // 14: seam.v1.Read
-	(*Fix)(nil),             // 15: seam.v1.Fix
-	(*RangeOp)(nil),         // 16: seam.v1.RangeOp
-	(*Response)(nil),        // 17: seam.v1.Response
-	(*Item)(nil),            // 18: seam.v1.Item
-	(*Error)(nil),           // 19: seam.v1.Error
-	(*Descriptor)(nil),      // 20: seam.v1.Descriptor
-	(*Member)(nil),          // 21: seam.v1.Member
-	(*Route)(nil),           // 22: seam.v1.Route
-	(*ReplicaInfo)(nil),     // 23: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),   // 24: seam.v1.RoutesRequest
-	(*RoutesResponse)(nil),  // 25: seam.v1.RoutesResponse
-	(*Address)(nil),         // 26: seam.v1.Address
+	(*Question)(nil),        // 10: seam.v1.Question
+	(*Word)(nil),            // 11: seam.v1.Word
+	(*Claim)(nil),           // 12: seam.v1.Claim
+	(*Request)(nil),         // 13: seam.v1.Request
+	(*Write)(nil),           // 14: seam.v1.Write
+	(*Mutation)(nil),        // 15: seam.v1.Mutation
+	(*Condition)(nil),       // 16: seam.v1.Condition
+	(*Read)(nil),            // 17: seam.v1.Read
+	(*Fix)(nil),             // 18: seam.v1.Fix
+	(*RangeOp)(nil),         // 19: seam.v1.RangeOp
+	(*Response)(nil),        // 20: seam.v1.Response
+	(*Item)(nil),            // 21: seam.v1.Item
+	(*Error)(nil),           // 22: seam.v1.Error
+	(*Descriptor)(nil),      // 23: seam.v1.Descriptor
+	(*Member)(nil),          // 24: seam.v1.Member
+	(*Route)(nil),           // 25: seam.v1.Route
+	(*ReplicaInfo)(nil),     // 26: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),   // 27: seam.v1.RoutesRequest
+	(*RoutesResponse)(nil),  // 28: seam.v1.RoutesResponse
+	(*Address)(nil),         // 29: seam.v1.Address
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
-	10, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
-	17, // 1: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	11, // 2: seam.v1.Request.write:type_name -> seam.v1.Write
-	14, // 3: seam.v1.Request.read:type_name -> seam.v1.Read
-	16, // 4: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	12, // 5: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	0,  // 6: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	13, // 7: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	12, // 8: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 9: seam.v1.Condition.target:type_name -> seam.v1.Condition.Target
-	2,  // 10: seam.v1.Condition.relation:type_name -> seam.v1.Condition.Relation
-	3,  // 11: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	4,  // 12: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	15, // 13: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	5,  // 14: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	6,  // 15: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	19, // 16: seam.v1.Response.error:type_name -> seam.v1.Error
-	18, // 17: seam.v1.Response.item:type_name -> seam.v1.Item
-	18, // 18: seam.v1.Response.items:type_name -> seam.v1.Item
-	23, // 19: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	7,  // 20: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	22, // 21: seam.v1.Error.route:type_name -> seam.v1.Route
-	21, // 22: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	20, // 23: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	22, // 24: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	22, // 25: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	26, // 26: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	8,  // 27: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	24, // 28: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	9,  // 29: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	25, // 30: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	29, // [29:31] is the sub-list for method output_type
-	27, // [27:29] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
+	10, // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
+	20, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	11, // 3: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
+	14, // 4: seam.v1.Request.write:type_name -> seam.v1.Write
+	17, // 5: seam.v1.Request.read:type_name -> seam.v1.Read
+	19, // 6: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	15, // 7: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	0,  // 8: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	16, // 9: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 10: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 11: seam.v1.Condition.target:type_name -> seam.v1.Condition.Target
+	2,  // 12: seam.v1.Condition.relation:type_name -> seam.v1.Condition.Relation
+	3,  // 13: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	4,  // 14: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	18, // 15: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	5,  // 16: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	6,  // 17: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	22, // 18: seam.v1.Response.error:type_name -> seam.v1.Error
+	21, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
+	21, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
+	26, // 21: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	12, // 22: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	7,  // 23: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	25, // 24: seam.v1.Error.route:type_name -> seam.v1.Route
+	24, // 25: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	23, // 26: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	25, // 27: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	25, // 28: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	29, // 29: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	8,  // 30: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	27, // 31: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	9,  // 32: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 33: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	32, // [32:34] is the sub-list for method output_type
+	30, // [30:32] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -2587,14 +2845,14 @@ func file_api_seampb_kv_proto_init() {
 	if File_api_seampb_kv_proto != nil {
 		return
 	}
-	file_api_seampb_kv_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

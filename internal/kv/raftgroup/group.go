@@ -161,6 +161,13 @@ func (g *Group) setLogEnd(term, index uint64) {
 // voted in no term after the given one. It may be called from anywhere.
 func (g *Group) ConfirmsTerm(term uint64) bool { return g.promised.Load() <= term }
 
+// Promised returns the latest term in which the replica may have voted, or false if it
+// takes no part in its range. It may be called from anywhere.
+func (g *Group) Promised() (term uint64, ok bool) {
+	term = g.promised.Load()
+	return term, term != noPromise
+}
+
 // Leads reports whether the replica is the leader, as far as it knows.
 func (g *Group) Leads() bool { return g.run != nil && g.leader != nil }
 

@@ -10,6 +10,8 @@
 // and a slow peer is not asked about reads that another has confirmed meanwhile.
 // One prompt voter is enough for a read, so the others are asked less often.
 // This file paces the rounds, and count.go decides from their answers.
+//
+// A caller that has asked a voter itself needs no round: see delegate.go.
 package readindex
 
 import (

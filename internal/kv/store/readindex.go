@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -29,4 +30,15 @@ func (s *Store) answerReadIndex(from uint64, c *wire.ReadIndexRequest) {
 	}
 	s.index.mu.RUnlock()
 	s.send(&wire.Batch{To: from, ReadIndexResponse: answer})
+}
+
+// Witness answers a caller's question about a range, for a read that its leader has not confirmed (R2).
+func (s *Store) Witness(q *seampb.Question, word *seampb.Word) {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	if r := s.index.replicas[q.Range]; r != nil && !s.stopped.Load() {
+		if term, ok := r.Raft().Promised(); ok {
+			word.Range, word.Replica, word.Incarnation, word.Term = q.Range, r.ID(), s.env.Incarnation, term
+		}
+	}
 }

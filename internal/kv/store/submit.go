@@ -96,7 +96,7 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 
 // conclude answers a read, or adds it to those that must be confirmed first.
 func (s *Store) conclude(reading replica.Reading, current []readindex.Read) []readindex.Read {
-	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT {
+	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT || s.confirmer.Delegate(reading) {
 		reading.Call.Respond(reading.Response)
 	} else if read, ok := s.confirmer.Hold(reading); ok {
 		return append(current, read)

@@ -4,7 +4,7 @@ package frame
 // side sends frames whose bodies begin with a Kind.
 const (
 	ClientMagic   = "SEAC"
-	ClientVersion = 1
+	ClientVersion = 2
 )
 
 // A Kind says what the rest of a body is.

@@ -25,6 +25,8 @@ type Store interface {
 	ID() uint64
 	Now() int64
 	Submit(reqs []*seampb.Request, to Responder)
+	// Witness fills in a word, if the store has one to give.
+	Witness(*seampb.Question, *seampb.Word)
 	Leaders() int
 	Lagging() bool
 	Hung() bool

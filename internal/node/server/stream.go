@@ -46,6 +46,7 @@ type stream struct {
 
 	mu       sync.Mutex
 	queue    []sizedResponse
+	words    []*seampb.Word
 	backlog  int64 // the size of the queue and of what is being sent
 	inFlight int64 // the stream's part of the budget
 	pinged   bool
@@ -96,7 +97,7 @@ func (st *stream) discard() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.s.backlog.Add(-st.backlog)
-	st.ended, st.queue = true, nil
+	st.ended, st.queue, st.words = true, nil, nil
 }
 
 func (st *stream) receive(conn batches) error {
@@ -110,11 +111,14 @@ func (st *stream) receive(conn batches) error {
 		if batch.Sequence != sequence && batch.Sequence != 0 {
 			return status.Errorf(codes.Unavailable, "batch %d came in the place of batch %d", batch.Sequence, sequence)
 		}
-		if len(batch.Requests) == 0 {
+		if len(batch.Requests)+len(batch.Questions) == 0 {
 			st.mu.Lock()
 			st.pinged = true
 			st.mu.Unlock()
 			signal(st.wake)
+		}
+		if err := st.witness(conn.Context(), batch.Questions); err != nil {
+			return err
 		}
 		for part := range slices.Chunk(batch.Requests, writeGroup) {
 			if err := st.awaitRoom(conn.Context()); err != nil {
@@ -125,6 +129,9 @@ func (st *stream) receive(conn batches) error {
 			st.submit(reads, false)
 			clear(reads)
 			clear(writes)
+		}
+		if len(batch.Questions) > 0 {
+			signal(st.wake) // only now, so that words and responses share a packet
 		}
 	}
 }
@@ -198,6 +205,7 @@ func (st *stream) awaitRoom(ctx context.Context) error {
 		if !full {
 			return nil
 		}
+		signal(st.wake) // for any words
 		select {
 		case <-st.room:
 		case <-ctx.Done():
@@ -249,12 +257,13 @@ func (st *stream) send(conn batches) error {
 		}
 		st.mu.Lock()
 		taken, st.queue = st.queue, taken[:0]
+		batch.Words, st.words = st.words, batch.Words[:0]
 		pinged, ending, answered := st.pinged, st.ending, st.inFlight == 0
 		st.pinged = false
 		st.mu.Unlock()
 
-		for rest := taken; len(rest) > 0 || pinged; pinged = false {
-			var size int64
+		for rest := taken; len(rest)+len(batch.Words) > 0 || pinged; pinged = false {
+			size := int64(len(batch.Words)) * wordSize
 			for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
 				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
 			}
@@ -266,6 +275,8 @@ func (st *stream) send(conn batches) error {
 				return err
 			}
 			clear(batch.Responses)
+			clear(batch.Words)
+			batch.Words = batch.Words[:0]
 			st.sent(size)
 		}
 		clear(taken)

@@ -55,14 +55,22 @@ func (c *Cluster) Do(request *seampb.Request, limit time.Duration, then func(*se
 }
 
 // Ask makes one attempt at a request, at this node and at this instant.
-func (n *Node) Ask(request *seampb.Request) *Call {
+func (n *Node) Ask(request *seampb.Request) *Call { return n.AskWitnessed(request, 0, nil) }
+
+// AskWitnessed is Ask, just after some witnesses have been asked about a range.
+func (n *Node) AskWitnessed(request *seampb.Request, rangeID uint64, witnesses []*Node) *Call {
 	defer n.c.catch()
 	call := n.c.newCall(request, nil)
 	call.only = n
 	if p := n.process; p != nil {
 		p.asked = append(p.asked, call)
 	}
-	call.submit(n, request, call.finish)
+	take := call.finish
+	if len(witnesses) > 0 {
+		request.Read.Witnessed = true
+		take = call.inquire(n, rangeID, witnesses, func(then func()) { then() }, call.finish)
+	}
+	call.submit(n, request, take)
 	return call
 }
 
@@ -153,8 +161,12 @@ func (call *Call) attempt() {
 			c.After(wait, then)
 		}
 	}
+	take := end
+	if request.Read.GetWitnessed() {
+		take = call.inquire(to, c.clients.routes.Lookup(request.Key()).GetRange().GetId(), call.witnesses(), travel, end)
+	}
 	travel(func() {
-		call.submit(to, request, func(response *seampb.Response) { travel(func() { end(response) }) })
+		call.submit(to, request, func(response *seampb.Response) { travel(func() { take(response) }) })
 	})
 	c.After(c.between(100*time.Millisecond, 2*time.Second), func() { end(unanswered()) })
 }
@@ -212,6 +224,7 @@ func (call *Call) submit(to *Node, request *seampb.Request, reply func(*seampb.R
 }
 
 // A responder judges an answer as it leaves the store, so also those that are lost.
+// One with a claim is judged once a witness has borne it out.
 type responder struct {
 	call     *Call
 	from     *process
@@ -235,10 +248,16 @@ func (r *responder) Respond(response *seampb.Response) {
 	if c.logsMessages() {
 		c.logMessage(c.Named(node + " answered" + fields(call.Request) + " with" + fields(response)))
 	}
-	if err := call.judge(response, node); err != nil {
-		c.Failf("%s answered%s with%s: %w", node, fields(call.Request), fields(response), err)
+	if response.Claim == nil || !call.Request.Read.GetWitnessed() {
+		call.mustBeRight(response, node)
 	}
 	r.reply(response)
+}
+
+func (call *Call) mustBeRight(response *seampb.Response, node string) {
+	if err := call.judge(response, node); err != nil {
+		call.c.Failf("%s answered%s with%s: %w", node, fields(call.Request), fields(response), err)
+	}
 }
 
 func (call *Call) judge(response *seampb.Response, node string) error {

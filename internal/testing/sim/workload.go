@@ -113,6 +113,8 @@ func (w *workload) read() {
 		read.Limit, read.MaxBytes = pick[uint32](c, 0, 0, 1, 5), pick[uint32](c, 0, 0, 300)
 	}
 	switch {
+	case read.Mode == seampb.Read_CURRENT && read.Shape == seampb.Read_GET:
+		read.Witnessed = c.chance(0.5)
 	case read.Mode != seampb.Read_AT:
 	case len(w.moments) > 0 && c.chance(0.4):
 		back := c.rnd.IntN(min(len(w.moments), pick(c, 3, 300)))

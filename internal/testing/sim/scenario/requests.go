@@ -39,7 +39,12 @@ func (s *Script) requestCommand(verb string, a *args) {
 
 func (s *Script) send(verb string, a *args) *sim.Call {
 	if verb == "on" {
-		return a.node().Ask(s.request(a.word(), a))
+		n := a.node()
+		if a.skip("with") {
+			witnesses, rangeID := a.nodes(), uint64(a.number())
+			return n.AskWitnessed(s.request(a.word(), a), rangeID, witnesses)
+		}
+		return n.Ask(s.request(a.word(), a))
 	}
 	if verb == "scan-all" {
 		span := keys.Span{Start: a.key(), End: a.key()}

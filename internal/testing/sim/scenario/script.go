@@ -7,7 +7,8 @@
 // A PATTERN is a regular expression, and takes the rest of the line.
 //
 // Requests are routed, retried and waited for. After "on NODE" one is tried once,
-// there. After "begin NAME" it is not waited for.
+// there. After "on NODE with A,B N" a read is also witnessed by those nodes, as one of
+// range N. After "begin NAME" a request is not waited for.
 //
 //	put KEY VALUE          add KEY DELTA          delete KEY
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
