@@ -81,17 +81,19 @@ func (k *call) learnFromSuccess() {
 }
 
 // isMovable reports whether a call that waits on a late node should go elsewhere
-// at once: a small read that any replica can answer, though only the first time,
-// or anything for a leader that is known to have been replaced.
+// at once: a read of one key, though only the first time, or anything for a leader
+// that is known to have been replaced.
 func (k *call) isMovable() bool {
 	switch {
 	case k.target.addr != "":
 		return false
 	case k.target.leader:
 		leader := k.c.routes.Lookup(k.route.Range.Start).GetLeader() // the routes may have been forgotten
-		return leader != 0 && leader != k.route.Leader
+		if leader != 0 && leader != k.route.Leader {
+			return true
+		}
 	}
-	return k.failures == 0 && k.req.Read.GetShape() == seampb.Read_GET
+	return k.failures == 0 && k.req.Read != nil && k.req.Read.Shape == seampb.Read_GET
 }
 
 // rank orders a range's replicas for a call that the leader need not or could

@@ -12,6 +12,9 @@ import (
 type outcome struct {
 	questions          []*wire.Batch
 	confirmed, refused []*Read
+	// suspects may have been deposed. wake is set if Chase has a new time.
+	suspects []*replica.Replica
+	wake     bool
 }
 
 // count takes one voter's word on a read, which has no incarnation if it is a refusal.
@@ -39,6 +42,18 @@ func (out *outcome) settle(read *Read) {
 	}
 }
 
+// dropIfOutdated refuses a read that a voter has denied, once its replica has moved on too. Doing it
+// again is then quicker than waiting for the other voter, which may be paused. It reports whether the read is settled.
+func (out *outcome) dropIfOutdated(read *Read) bool {
+	if read.settled {
+		return true
+	}
+	if v := read.Replica.View(); v.State != replica.Live || v.Term != read.View.Term || v.Members != read.View.Members {
+		read.settled, out.refused = true, append(out.refused, read)
+	}
+	return read.settled
+}
+
 // giveUp takes one voter's silence on some reads.
 func (out *outcome) giveUp(store uint64, reads []*Read) {
 	for _, read := range reads {
@@ -60,8 +75,14 @@ func (c *Confirmer) carryOut(out *outcome) {
 		r := read.Replica
 		c.release(read)
 		c.env.Counters.Refused.Add(1)
-		read.Call.Refuse(seampb.Error_UNAVAILABLE, nil, "range %d: no majority confirmed that this replica still leads", r.RangeID())
+		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: no majority confirmed that this replica still leads", r.RangeID())
 		read.Reading = replica.Reading{}
 		c.host.CheckLeadership(r)
+	}
+	for _, r := range out.suspects {
+		c.host.CheckLeadership(r)
+	}
+	if out.wake {
+		c.host.Wake()
 	}
 }

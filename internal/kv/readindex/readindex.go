@@ -60,7 +60,9 @@ type Confirmer struct {
 	lastRound uint64
 	rounds    map[uint64]round
 	voters    map[uint64]*voter
-	// chaseAt is 0 only while no voter has reads gathered.
+	// doubted reads have been denied by one voter, and wait for another.
+	doubted []*Read
+	// chaseAt is 0 only while no read is gathered or doubted.
 	chaseAt time.Duration
 
 	// held is the size of the larger responses that await confirmation.
@@ -158,15 +160,18 @@ func (c *Confirmer) Confirm(reads []Read) {
 			read.enlist(voters, now)
 		}
 	}
-	wake := false
 	for _, v := range asked {
-		if c.ask(v, now, &out); len(v.gathered) > 0 && c.chaseAt == 0 {
-			c.chaseAt, wake = now+ChaseEvery, true
+		if c.ask(v, now, &out); len(v.gathered) > 0 {
+			c.chaseSoon(now, &out)
 		}
 	}
 	c.mu.Unlock()
-	if c.carryOut(&out); wake {
-		c.host.Wake()
+	c.carryOut(&out)
+}
+
+func (c *Confirmer) chaseSoon(now time.Duration, out *outcome) {
+	if c.chaseAt == 0 {
+		c.chaseAt, out.wake = now+ChaseEvery, true
 	}
 }
 
@@ -233,7 +238,11 @@ func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.ReadIndexResp
 			if len(denied) > 0 && int(denied[0]) == position {
 				denied, word.Incarnation = denied[1:], 0
 			}
-			allCounted = out.count(read, word) && allCounted
+			counted := out.count(read, word)
+			if allCounted = allCounted && counted; !counted && !read.settled {
+				c.doubted, out.suspects = append(c.doubted, read), append(out.suspects, read.Replica)
+				c.chaseSoon(now, &out)
+			}
 		}
 		v := c.voter(from.Store)
 		if v.owesSince = rd.at; v.round == answer.Round {
@@ -289,6 +298,9 @@ func (c *Confirmer) Chase(now, next time.Duration) time.Duration {
 				c.chaseAt = now + ChaseEvery
 			}
 		}
+		if c.doubted = slices.DeleteFunc(c.doubted, out.dropIfOutdated); len(c.doubted) > 0 {
+			c.chaseAt = now + ChaseEvery
+		}
 	}
 	if c.chaseAt != 0 {
 		next = min(next, c.chaseAt)
@@ -310,6 +322,7 @@ func (c *Confirmer) Abandon() {
 	}
 	clear(c.rounds)
 	clear(c.voters)
+	c.doubted = nil
 	c.mu.Unlock()
 	c.carryOut(&out)
 }

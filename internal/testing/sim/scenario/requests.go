@@ -27,6 +27,10 @@ func (s *Script) requestCommand(verb string, a *args) {
 		s.report(named(a, s.calls))
 	case "pending":
 		require(named(a, s.calls).Response == nil, "it has been answered")
+	case "answered":
+		call := named(a, s.calls)
+		require(call.Response != nil, "it has not been answered")
+		s.report(call)
 	case "begin":
 		name := a.word()
 		s.calls[name] = s.send(a.word(), a)

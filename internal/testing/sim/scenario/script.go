@@ -21,6 +21,7 @@
 //	                       WHEN is such a name, or "recent"
 //	wait NAME              waits for a request that was begun
 //	pending NAME           fails if that has been answered
+//	answered NAME          is wait, but fails if it would have to
 //
 // Each of these lasts until "release NAME...". A packet meets the rules in the
 // order in which they were made.
