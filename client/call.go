@@ -30,8 +30,10 @@ type callState struct {
 	ctx   context.Context
 	began time.Duration
 	done  func(Result, error) // nil if a caller is blocked
-	resp  *seampb.Response
-	err   error
+	// step takes the place of done for a step of a transaction.
+	step func(*seampb.Response, error)
+	resp *seampb.Response
+	err  error
 
 	// req points into the fields after it, which saves allocating them.
 	req      seampb.Request
@@ -154,6 +156,12 @@ func (k *call) finish(resp *seampb.Response, err error) {
 		return
 	}
 	k.c.pending.Add(-1)
+	if step := k.step; step != nil {
+		k.c.routes.Learn(resp.GetReplica().GetRoute())
+		k.recycle()
+		step(resp, err)
+		return
+	}
 	done := k.done
 	if done == nil {
 		k.resp, k.err = resp, err
@@ -174,16 +182,18 @@ func (k *call) deadline() time.Duration {
 }
 
 // expired returns why the call must not go on, or nil.
-func (k *call) expired(now time.Duration) error {
-	if k.c.lifetime.Err() != nil {
+func (k *call) expired(now time.Duration) error { return k.c.expired(k.ctx, now-k.began) }
+
+func (c *Client) expired(ctx context.Context, taken time.Duration) error {
+	if c.lifetime.Err() != nil {
 		return ErrClosed
 	}
-	if now-k.began > k.c.config.Timeout {
-		if _, ok := k.ctx.Deadline(); !ok {
+	if taken > c.config.Timeout {
+		if _, ok := ctx.Deadline(); !ok {
 			return context.DeadlineExceeded
 		}
 	}
-	return k.ctx.Err()
+	return ctx.Err()
 }
 
 // giveUp returns the error of a call that ends without an answer.
@@ -256,7 +266,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 // Respond takes the local node's answer. It runs inside the store, so a retry
 // must leave this goroutine.
 func (k *call) Respond(resp *seampb.Response) {
-	if resp.Error != nil || k.done != nil {
+	if resp.Error != nil || k.done != nil || k.step != nil {
 		go k.answered(resp)
 		return
 	}

@@ -29,6 +29,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/socket"
 )
@@ -115,6 +116,8 @@ type Client struct {
 	stalls stalls
 	relays relays
 
+	coordinator *txn.Coordinator
+
 	// These change all the time, so they keep off the cache lines of the rest.
 	_           [64]byte
 	clockOffset atomic.Int64 // the cluster's clock minus mono
@@ -148,6 +151,7 @@ func New(config Config) (*Client, error) {
 		c.cluster.Store(&config.Cluster)
 	}
 	c.nodes.init(c)
+	c.coordinator = txn.New(txnCluster{c})
 	return c, nil
 }
 

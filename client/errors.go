@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 // The kinds of failure. When a context ends a request, the error is also the
@@ -23,7 +24,7 @@ var (
 	// It is also an ErrUnavailable.
 	ErrNoReplica = fmt.Errorf("%w: no such replica", ErrUnavailable)
 	// ErrUnknownOutcome means that the write may have been applied, or may yet be.
-	ErrUnknownOutcome = errors.New("outcome unknown")
+	ErrUnknownOutcome = txn.ErrUnknownOutcome
 	// ErrConditionFailed means that the write's conditions did not hold. The
 	// Result says what the key held instead.
 	ErrConditionFailed = errors.New("condition failed")
@@ -35,10 +36,10 @@ var (
 	// ErrFuture means that the read's timestamp is too far ahead of the clock.
 	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
-	ErrInvalid = errors.New("invalid request")
+	ErrInvalid = txn.ErrInvalid
 	// ErrRefused means that a range cannot be changed in that way as things stand,
 	// or that a key has no room for another [RequestID].
-	ErrRefused = errors.New("refused")
+	ErrRefused = txn.ErrRefused
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("client closed")
 )

@@ -122,7 +122,7 @@ func (r *round) walk(c *Client, q question) {
 	defer cancel()
 	w := walk{c: c, width: maxWidth}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: q.shape, Mode: q.mode, Timestamp: q.timestamp, Confirmed: q.confirmed}
+		read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: q.shape, Mode: q.mode, Timestamp: q.timestamp, Confirmed: q.confirmed, Snapshot: true}
 		resp, err := c.newRead(ctx, read, target{leader: q.mode == seampb.Read_CURRENT}).wait()
 		if err == nil && len(resp.Resume) == 0 {
 			resp.Resume = piece.End

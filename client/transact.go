@@ -3,16 +3,19 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 // MaxLegs is how many different keys and spans a transaction may name.
-const MaxLegs = 128
+const MaxLegs = txn.MaxLegs
 
 // ErrRequestIDReused means that the request ID names a different transaction. It
 // is also an ErrInvalid.
-var ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction", ErrInvalid)
+var ErrRequestIDReused = txn.ErrRequestIDReused
 
 // Transact runs a transaction and waits for its result. A failed check or a
 // decline is a result, not an error.
@@ -28,5 +31,89 @@ func (c *Client) Transact(ctx context.Context, txn *seampb.Txn) (result *seampb.
 
 // GoTransact is to [Client.Transact] what [Client.Go] is to [Client.Do].
 func (c *Client) GoTransact(ctx context.Context, txn *seampb.Txn, done func(*seampb.TxnResult, error)) {
-	done(nil, fmt.Errorf("%w: this version has no transactions", ErrRefused))
+	c.coordinator.Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
 }
+
+// Settle waits until the transactions that have been answered hold no keys any more. A
+// program that is about to exit should call it, or others may wait for those keys
+// for a fraction of a second. No result depends on it.
+func (c *Client) Settle(ctx context.Context) error {
+	for !c.coordinator.Flush() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Holds lists what transactions hold in a span, as the leaders of its ranges see it. It
+// gives at most 1,024 holds of each range.
+func (c *Client) Holds(ctx context.Context, start, end []byte) (holds []*seampb.Hold, err error) {
+	span, err := spanOf(start, end)
+	for more := err == nil && !span.Empty(); more; {
+		k := c.newCall(ctx)
+		k.req.RangeOp, k.target = &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: span.Start, Boundary: span.End}, target{leader: true}
+		resp, err := k.wait()
+		if err != nil {
+			return nil, err
+		}
+		holds, span.Start, more = append(holds, resp.Holds...), resp.Resume, len(resp.Resume) > 0
+	}
+	return holds, err
+}
+
+// RecoverHold is for a client that runs inside a node. It starts to finish the hold's transaction.
+func (c *Client) RecoverHold(h *seampb.Hold) { go c.coordinator.RecoverHold(h) }
+
+// RecoverDecision is as [Client.RecoverHold].
+func (c *Client) RecoverDecision(d *seampb.Decision) { go c.coordinator.RecoverDecision(d) }
+
+// sendStep starts a call for a step of a transaction.
+func (c *Client) sendStep(ctx context.Context, began time.Duration, w *seampb.Write, then func(*seampb.Response, error)) {
+	k := c.newCall(ctx)
+	k.req.Write, k.target, k.began, k.step = w, target{leader: true}, began, then
+	k.start()
+}
+
+// txnCluster is the client as txn.Cluster.
+type txnCluster struct{ *Client }
+
+func (c txnCluster) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	c.sendStep(context.Background(), c.mono(), w, then)
+}
+
+func (c txnCluster) Range(key []byte) *seampb.Descriptor {
+	route := c.routes.Lookup(key)
+	if route == nil {
+		c.searchSoon(key)
+	}
+	return route.GetRange()
+}
+
+func (c txnCluster) After(d time.Duration, fn func()) { time.AfterFunc(d, fn) }
+func (c txnCluster) Mono() time.Duration              { return c.mono() }
+func (c txnCluster) Random() uint64                   { return rand.Uint64() }
+
+// txnCaller is a txn.Caller. All of its transaction's steps share one deadline.
+type txnCaller struct {
+	c     *Client
+	ctx   context.Context
+	began time.Duration
+	done  func(*seampb.TxnResult, error)
+}
+
+func (t *txnCaller) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	t.c.sendStep(t.ctx, t.began, w, then)
+}
+
+func (t *txnCaller) Expired() error {
+	reason := t.c.expired(t.ctx, t.c.mono()-t.began)
+	if reason == nil || reason == ErrClosed {
+		return reason
+	}
+	return fmt.Errorf("%w (%w)", errorOf(t.c.search.failure.Load()), reason)
+}
+
+func (t *txnCaller) Done(result *seampb.TxnResult, err error) { t.done(result, err) }

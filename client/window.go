@@ -28,6 +28,8 @@ const (
 // by kinds names it, which outlasts a call that has given up.
 const (
 	writeKind = iota
+	// finishKind is the steps that release a transaction's holds, for which others wait.
+	finishKind
 	currentKind
 	fixKind
 	otherKind
@@ -36,6 +38,8 @@ const (
 
 func kindOf(req *seampb.Request) uint64 {
 	switch {
+	case req.Write.GetTxn().Finishes(), len(req.Write.GetTxn().GetHeld()) > 0:
+		return finishKind
 	case req.Write != nil:
 		return writeKind
 	case req.Read.GetFix() != nil:
@@ -74,7 +78,7 @@ type windows [kinds]window
 
 func (ws *windows) room(kind uint64) int {
 	least := minWindow
-	if kind == fixKind {
+	if kind == fixKind || kind == finishKind {
 		least = fixWindow
 	} else if ws.yields(kind) {
 		least = yieldingWindow
@@ -84,7 +88,7 @@ func (ws *windows) room(kind uint64) int {
 
 // yields reports whether a kind gives way to writes that are held. Reads are cheap, and
 // would take ever more of the node. If it is only the disk that is slow, they need little room.
-func (ws *windows) yields(kind uint64) bool { return kind != writeKind && len(ws[writeKind].held) > 0 }
+func (ws *windows) yields(kind uint64) bool { return kind > finishKind && len(ws[writeKind].held) > 0 }
 
 // answered takes a response. A refusal for overload is quick, but is no reason to
 // send more.

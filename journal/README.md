@@ -20,6 +20,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
+| [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? |
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
 | [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
 | [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |

@@ -88,110 +88,6 @@ func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
 }
 
-type Condition_Target int32
-
-const (
-	Condition_VALUE    Condition_Target = 0
-	Condition_VERSION  Condition_Target = 1
-	Condition_CREATED  Condition_Target = 2
-	Condition_MODIFIED Condition_Target = 3
-)
-
-// Enum value maps for Condition_Target.
-var (
-	Condition_Target_name = map[int32]string{
-		0: "VALUE",
-		1: "VERSION",
-		2: "CREATED",
-		3: "MODIFIED",
-	}
-	Condition_Target_value = map[string]int32{
-		"VALUE":    0,
-		"VERSION":  1,
-		"CREATED":  2,
-		"MODIFIED": 3,
-	}
-)
-
-func (x Condition_Target) Enum() *Condition_Target {
-	p := new(Condition_Target)
-	*p = x
-	return p
-}
-
-func (x Condition_Target) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Condition_Target) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[1].Descriptor()
-}
-
-func (Condition_Target) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[1]
-}
-
-func (x Condition_Target) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Condition_Target.Descriptor instead.
-func (Condition_Target) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
-}
-
-type Condition_Relation int32
-
-const (
-	Condition_EQUAL     Condition_Relation = 0
-	Condition_NOT_EQUAL Condition_Relation = 1
-	Condition_LESS      Condition_Relation = 2
-	Condition_GREATER   Condition_Relation = 3
-)
-
-// Enum value maps for Condition_Relation.
-var (
-	Condition_Relation_name = map[int32]string{
-		0: "EQUAL",
-		1: "NOT_EQUAL",
-		2: "LESS",
-		3: "GREATER",
-	}
-	Condition_Relation_value = map[string]int32{
-		"EQUAL":     0,
-		"NOT_EQUAL": 1,
-		"LESS":      2,
-		"GREATER":   3,
-	}
-)
-
-func (x Condition_Relation) Enum() *Condition_Relation {
-	p := new(Condition_Relation)
-	*p = x
-	return p
-}
-
-func (x Condition_Relation) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Condition_Relation) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[2].Descriptor()
-}
-
-func (Condition_Relation) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[2]
-}
-
-func (x Condition_Relation) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Condition_Relation.Descriptor instead.
-func (Condition_Relation) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
-}
-
 type Read_Mode int32
 
 const (
@@ -228,11 +124,11 @@ func (x Read_Mode) String() string {
 }
 
 func (Read_Mode) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[3].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[1].Descriptor()
 }
 
 func (Read_Mode) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[3]
+	return &file_api_seampb_kv_proto_enumTypes[1]
 }
 
 func (x Read_Mode) Number() protoreflect.EnumNumber {
@@ -241,7 +137,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Read_Shape int32
@@ -292,11 +188,11 @@ func (x Read_Shape) String() string {
 }
 
 func (Read_Shape) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[4].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[2].Descriptor()
 }
 
 func (Read_Shape) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[4]
+	return &file_api_seampb_kv_proto_enumTypes[2]
 }
 
 func (x Read_Shape) Number() protoreflect.EnumNumber {
@@ -305,7 +201,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
 }
 
 type Fix_Step int32
@@ -346,11 +242,11 @@ func (x Fix_Step) String() string {
 }
 
 func (Fix_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[3].Descriptor()
 }
 
 func (Fix_Step) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[5]
+	return &file_api_seampb_kv_proto_enumTypes[3]
 }
 
 func (x Fix_Step) Number() protoreflect.EnumNumber {
@@ -359,7 +255,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type RangeOp_Kind int32
@@ -373,6 +269,8 @@ const (
 	RangeOp_MERGE RangeOp_Kind = 2
 	// Hands leadership to the given store.
 	RangeOp_TRANSFER RangeOp_Kind = 3
+	// Lists the holds from key up to boundary or the range's end, whichever is first.
+	RangeOp_HOLDS RangeOp_Kind = 4
 )
 
 // Enum value maps for RangeOp_Kind.
@@ -382,12 +280,14 @@ var (
 		1: "SPLIT",
 		2: "MERGE",
 		3: "TRANSFER",
+		4: "HOLDS",
 	}
 	RangeOp_Kind_value = map[string]int32{
 		"DESCRIBE": 0,
 		"SPLIT":    1,
 		"MERGE":    2,
 		"TRANSFER": 3,
+		"HOLDS":    4,
 	}
 )
 
@@ -402,11 +302,11 @@ func (x RangeOp_Kind) String() string {
 }
 
 func (RangeOp_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[6].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[4].Descriptor()
 }
 
 func (RangeOp_Kind) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[6]
+	return &file_api_seampb_kv_proto_enumTypes[4]
 }
 
 func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
@@ -415,7 +315,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Error_Code int32
@@ -479,11 +379,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[7].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[7]
+	return &file_api_seampb_kv_proto_enumTypes[5]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -492,7 +392,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type RequestBatch struct {
@@ -930,7 +830,9 @@ type Write struct {
 	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The name is request_id and born together, and every caller that uses it gives
 	// the same born. A busy key may forget such a name early, and then answers BAD_BIRTH.
-	Dated         bool `protobuf:"varint,50,opt,name=dated,proto3" json:"dated,omitempty"`
+	Dated bool `protobuf:"varint,50,opt,name=dated,proto3" json:"dated,omitempty"`
+	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
+	Txn           *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +921,13 @@ func (x *Write) GetDated() bool {
 		return x.Dated
 	}
 	return false
+}
+
+func (x *Write) GetTxn() *TxnCommand {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
 }
 
 type Mutation struct {
@@ -1116,76 +1025,6 @@ func (x *Mutation) GetOtherwise() *Mutation {
 	return nil
 }
 
-// Condition compares a property of the key, on the left, with an operand. An
-// absent key fails every VALUE comparison, and its other properties are 0.
-type Condition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        Condition_Target       `protobuf:"varint,1,opt,name=target,proto3,enum=seam.v1.Condition_Target" json:"target,omitempty"`
-	Relation      Condition_Relation     `protobuf:"varint,2,opt,name=relation,proto3,enum=seam.v1.Condition_Relation" json:"relation,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Number        int64                  `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Condition) Reset() {
-	*x = Condition{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Condition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Condition) ProtoMessage() {}
-
-func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
-func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Condition) GetTarget() Condition_Target {
-	if x != nil {
-		return x.Target
-	}
-	return Condition_VALUE
-}
-
-func (x *Condition) GetRelation() Condition_Relation {
-	if x != nil {
-		return x.Relation
-	}
-	return Condition_EQUAL
-}
-
-func (x *Condition) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *Condition) GetNumber() int64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 type Read struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1209,6 +1048,9 @@ type Read struct {
 	// Has a BOUNDS return the replica's account of itself too. If the read is
 	// CURRENT, a majority has thereby confirmed the descriptor.
 	Describe bool `protobuf:"varint,30,opt,name=describe,proto3" json:"describe,omitempty"`
+	// Has a current BOUNDS wait only for the transactions that it finds on arrival. Its
+	// timestamp is then no earlier than any acknowledged write, but is not linearizable.
+	Snapshot bool `protobuf:"varint,70,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Makes a current BOUNDS a step in fixing the timestamp of a scan.
 	Fix *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
 	// Saves a current GET one round trip. The caller sends a Question to another of the
@@ -1220,7 +1062,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1074,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1087,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1318,6 +1160,13 @@ func (x *Read) GetDescribe() bool {
 	return false
 }
 
+func (x *Read) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
 func (x *Read) GetFix() *Fix {
 	if x != nil {
 		return x.Fix
@@ -1350,7 +1199,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1211,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1224,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1421,7 +1270,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1282,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1295,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1514,14 +1363,17 @@ type Response struct {
 	// LOOK: nanoseconds for which the range's writers should be spared a fence.
 	Rest int64 `protobuf:"varint,22,opt,name=rest,proto3" json:"rest,omitempty"`
 	// SEAL: the range may have been written to, so the scan must begin again.
-	Changed       bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
+	Changed bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
+	// The answer to a step of a transaction. With it, resume is the range's end.
+	Txn           *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
+	Holds         []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1385,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1398,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1682,83 +1534,18 @@ func (x *Response) GetChanged() bool {
 	return false
 }
 
-type Item struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// The timestamp of this version.
-	Modified int64 `protobuf:"fixed64,3,opt,name=modified,proto3" json:"modified,omitempty"`
-	// The timestamp of the first version since the key was last absent.
-	Created int64 `protobuf:"fixed64,4,opt,name=created,proto3" json:"created,omitempty"`
-	// The number of versions since then.
-	Version       int64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Item) Reset() {
-	*x = Item{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Item) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Item) ProtoMessage() {}
-
-func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+func (x *Response) GetTxn() *TxnReply {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Item.ProtoReflect.Descriptor instead.
-func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Item) GetKey() []byte {
-	if x != nil {
-		return x.Key
+		return x.Txn
 	}
 	return nil
 }
 
-func (x *Item) GetValue() []byte {
+func (x *Response) GetHolds() []*Hold {
 	if x != nil {
-		return x.Value
+		return x.Holds
 	}
 	return nil
-}
-
-func (x *Item) GetModified() int64 {
-	if x != nil {
-		return x.Modified
-	}
-	return 0
-}
-
-func (x *Item) GetCreated() int64 {
-	if x != nil {
-		return x.Created
-	}
-	return 0
-}
-
-func (x *Item) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
 }
 
 // Error ends one attempt. With any code but UNKNOWN_OUTCOME, that attempt
@@ -1778,7 +1565,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1577,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1590,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1858,7 +1645,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1657,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1670,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1974,7 +1761,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +1773,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +1786,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -2051,7 +1838,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +1850,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +1863,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2145,7 +1932,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +1944,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +1957,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2326,7 +2113,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2125,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2138,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2390,7 +2177,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2189,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2202,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2458,7 +2245,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2257,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2270,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2518,7 +2305,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -2546,7 +2333,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
-	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\xe4\x01\n" +
+	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\x8b\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -2556,7 +2343,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x14\n" +
-	"\x05dated\x182 \x01(\bR\x05dated\"\xca\x02\n" +
+	"\x05dated\x182 \x01(\bR\x05dated\x12%\n" +
+	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -2575,22 +2363,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\x9f\x02\n" +
-	"\tCondition\x121\n" +
-	"\x06target\x18\x01 \x01(\x0e2\x19.seam.v1.Condition.TargetR\x06target\x127\n" +
-	"\brelation\x18\x02 \x01(\x0e2\x1b.seam.v1.Condition.RelationR\brelation\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x03R\x06number\";\n" +
-	"\x06Target\x12\t\n" +
-	"\x05VALUE\x10\x00\x12\v\n" +
-	"\aVERSION\x10\x01\x12\v\n" +
-	"\aCREATED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\";\n" +
-	"\bRelation\x12\t\n" +
-	"\x05EQUAL\x10\x00\x12\r\n" +
-	"\tNOT_EQUAL\x10\x01\x12\b\n" +
-	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\xce\x03\n" +
+	"\x06_floor\"\xea\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2601,7 +2374,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1a\n" +
-	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1e\n" +
+	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1a\n" +
+	"\bsnapshot\x18F \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\x12\x1c\n" +
 	"\twitnessed\x18\x1f \x01(\bR\twitnessed\"'\n" +
 	"\x04Mode\x12\v\n" +
@@ -2626,17 +2400,18 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\xb2\x01\n" +
+	"\x04SEAL\x10\x02\"\xbd\x01\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bboundary\x18\x03 \x01(\fR\bboundary\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"8\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\"C\n" +
 	"\x04Kind\x12\f\n" +
 	"\bDESCRIBE\x10\x00\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
-	"\bTRANSFER\x10\x03\"\xa8\x04\n" +
+	"\bTRANSFER\x10\x03\x12\t\n" +
+	"\x05HOLDS\x10\x04\"\xf2\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2659,13 +2434,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05claim\x18\x1e \x01(\v2\x0e.seam.v1.ClaimR\x05claim\x12\x18\n" +
 	"\awritten\x18\x15 \x01(\x10R\awritten\x12\x12\n" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
-	"\achanged\x18\x17 \x01(\bR\achanged\"~\n" +
-	"\x04Item\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\bmodified\x18\x03 \x01(\x10R\bmodified\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x10R\acreated\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x03R\aversion\"\xa7\x02\n" +
+	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
+	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
+	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\"\xa7\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2764,80 +2535,82 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 	return file_api_seampb_kv_proto_rawDescData
 }
 
-var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_seampb_kv_proto_goTypes = []any{
-	(Mutation_Kind)(0),      // 0: seam.v1.Mutation.Kind
-	(Condition_Target)(0),   // 1: seam.v1.Condition.Target
-	(Condition_Relation)(0), // 2: seam.v1.Condition.Relation
-	(Read_Mode)(0),          // 3: seam.v1.Read.Mode
-	(Read_Shape)(0),         // 4: seam.v1.Read.Shape
-	(Fix_Step)(0),           // 5: seam.v1.Fix.Step
-	(RangeOp_Kind)(0),       // 6: seam.v1.RangeOp.Kind
-	(Error_Code)(0),         // 7: seam.v1.Error.Code
-	(*RequestBatch)(nil),    // 8: seam.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 9: seam.v1.ResponseBatch
-	(*Question)(nil),        // 10: seam.v1.Question
-	(*Word)(nil),            // 11: seam.v1.Word
-	(*Claim)(nil),           // 12: seam.v1.Claim
-	(*Request)(nil),         // 13: seam.v1.Request
-	(*Write)(nil),           // 14: seam.v1.Write
-	(*Mutation)(nil),        // 15: seam.v1.Mutation
-	(*Condition)(nil),       // 16: seam.v1.Condition
-	(*Read)(nil),            // 17: seam.v1.Read
-	(*Fix)(nil),             // 18: seam.v1.Fix
-	(*RangeOp)(nil),         // 19: seam.v1.RangeOp
-	(*Response)(nil),        // 20: seam.v1.Response
-	(*Item)(nil),            // 21: seam.v1.Item
-	(*Error)(nil),           // 22: seam.v1.Error
-	(*Descriptor)(nil),      // 23: seam.v1.Descriptor
-	(*Member)(nil),          // 24: seam.v1.Member
-	(*Route)(nil),           // 25: seam.v1.Route
-	(*ReplicaInfo)(nil),     // 26: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),   // 27: seam.v1.RoutesRequest
-	(*RoutesResponse)(nil),  // 28: seam.v1.RoutesResponse
-	(*Address)(nil),         // 29: seam.v1.Address
+	(Mutation_Kind)(0),     // 0: seam.v1.Mutation.Kind
+	(Read_Mode)(0),         // 1: seam.v1.Read.Mode
+	(Read_Shape)(0),        // 2: seam.v1.Read.Shape
+	(Fix_Step)(0),          // 3: seam.v1.Fix.Step
+	(RangeOp_Kind)(0),      // 4: seam.v1.RangeOp.Kind
+	(Error_Code)(0),        // 5: seam.v1.Error.Code
+	(*RequestBatch)(nil),   // 6: seam.v1.RequestBatch
+	(*ResponseBatch)(nil),  // 7: seam.v1.ResponseBatch
+	(*Question)(nil),       // 8: seam.v1.Question
+	(*Word)(nil),           // 9: seam.v1.Word
+	(*Claim)(nil),          // 10: seam.v1.Claim
+	(*Request)(nil),        // 11: seam.v1.Request
+	(*Write)(nil),          // 12: seam.v1.Write
+	(*Mutation)(nil),       // 13: seam.v1.Mutation
+	(*Read)(nil),           // 14: seam.v1.Read
+	(*Fix)(nil),            // 15: seam.v1.Fix
+	(*RangeOp)(nil),        // 16: seam.v1.RangeOp
+	(*Response)(nil),       // 17: seam.v1.Response
+	(*Error)(nil),          // 18: seam.v1.Error
+	(*Descriptor)(nil),     // 19: seam.v1.Descriptor
+	(*Member)(nil),         // 20: seam.v1.Member
+	(*Route)(nil),          // 21: seam.v1.Route
+	(*ReplicaInfo)(nil),    // 22: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),  // 23: seam.v1.RoutesRequest
+	(*RoutesResponse)(nil), // 24: seam.v1.RoutesResponse
+	(*Address)(nil),        // 25: seam.v1.Address
+	(*TxnCommand)(nil),     // 26: seam.v1.TxnCommand
+	(*Condition)(nil),      // 27: seam.v1.Condition
+	(*Item)(nil),           // 28: seam.v1.Item
+	(*TxnReply)(nil),       // 29: seam.v1.TxnReply
+	(*Hold)(nil),           // 30: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
-	13, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
-	10, // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	20, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	11, // 3: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
-	14, // 4: seam.v1.Request.write:type_name -> seam.v1.Write
-	17, // 5: seam.v1.Request.read:type_name -> seam.v1.Read
-	19, // 6: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	15, // 7: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	0,  // 8: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	16, // 9: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 10: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 11: seam.v1.Condition.target:type_name -> seam.v1.Condition.Target
-	2,  // 12: seam.v1.Condition.relation:type_name -> seam.v1.Condition.Relation
-	3,  // 13: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	4,  // 14: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	18, // 15: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	5,  // 16: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	6,  // 17: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	22, // 18: seam.v1.Response.error:type_name -> seam.v1.Error
-	21, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
-	21, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
-	26, // 21: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	12, // 22: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	7,  // 23: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	25, // 24: seam.v1.Error.route:type_name -> seam.v1.Route
-	24, // 25: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	23, // 26: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	25, // 27: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	25, // 28: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	29, // 29: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	8,  // 30: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	27, // 31: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	9,  // 32: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 33: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	32, // [32:34] is the sub-list for method output_type
-	30, // [30:32] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	11, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
+	8,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
+	17, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	9,  // 3: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
+	12, // 4: seam.v1.Request.write:type_name -> seam.v1.Write
+	14, // 5: seam.v1.Request.read:type_name -> seam.v1.Read
+	16, // 6: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	13, // 7: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	26, // 8: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	0,  // 9: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	27, // 10: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	13, // 11: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 12: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 13: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	15, // 14: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 15: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 16: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	18, // 17: seam.v1.Response.error:type_name -> seam.v1.Error
+	28, // 18: seam.v1.Response.item:type_name -> seam.v1.Item
+	28, // 19: seam.v1.Response.items:type_name -> seam.v1.Item
+	22, // 20: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	10, // 21: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	29, // 22: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	30, // 23: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	5,  // 24: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	21, // 25: seam.v1.Error.route:type_name -> seam.v1.Route
+	20, // 26: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	19, // 27: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	21, // 28: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	21, // 29: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	25, // 30: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	6,  // 31: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	23, // 32: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 33: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	24, // 34: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	33, // [33:35] is the sub-list for method output_type
+	31, // [31:33] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -2845,14 +2618,16 @@ func file_api_seampb_kv_proto_init() {
 	if File_api_seampb_kv_proto != nil {
 		return
 	}
+	file_api_seampb_item_proto_init()
+	file_api_seampb_legs_proto_init()
 	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   22,
+			NumEnums:      6,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

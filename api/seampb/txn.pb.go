@@ -306,7 +306,8 @@ type Step struct {
 	Delta int64  `protobuf:"zigzag64,5,opt,name=delta,proto3" json:"delta,omitempty"`
 	// If an ADD's total would be lower, the whole transaction is declined.
 	Floor *int64 `protobuf:"zigzag64,6,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
-	// Return the value that the key had before, not only its metadata.
+	// Return the value that the key had before, not only its metadata. An ADD without it
+	// returns nothing at all, and in exchange need not wait for other such adds.
 	WantValue     bool `protobuf:"varint,7,opt,name=want_value,json=wantValue,proto3" json:"want_value,omitempty"`
 	Nested        *Txn `protobuf:"bytes,8,opt,name=nested,proto3" json:"nested,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -402,9 +403,9 @@ func (x *Step) GetNested() *Txn {
 // TxnResult is the answer to a transaction that was decided.
 type TxnResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// All its writes carry this timestamp, and no other write to any key or span that
-	// it names does. So reads at timestamp - 1 show the state before it, and reads at
-	// timestamp the state after. That is how the contents of spans are fetched.
+	// All its writes carry this timestamp. No other write to a key or span that it names
+	// does, but for adds that return nothing. So reads at timestamp - 1 show the state before
+	// it, and reads at timestamp the state after. That is how the contents of spans are fetched.
 	Timestamp int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// An earlier call with the same request ID got this answer, and this one did nothing.
 	Replayed bool    `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
@@ -544,7 +545,7 @@ type StepResult struct {
 	Before *Item `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
 	// The value was wanted, but is too large to come with a vote. Read it at timestamp - 1.
 	ValueOmitted bool `protobuf:"varint,2,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
-	// The counter after an ADD.
+	// The counter after an ADD that wanted the value.
 	Total         int64   `protobuf:"zigzag64,3,opt,name=total,proto3" json:"total,omitempty"`
 	Nested        *Branch `protobuf:"bytes,4,opt,name=nested,proto3" json:"nested,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -684,7 +685,7 @@ var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\"\xb0\x01\n" +
+	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xb0\x01\n" +
 	"\x03Txn\x12&\n" +
 	"\x06checks\x18\x01 \x03(\v2\x0e.seam.v1.CheckR\x06checks\x12!\n" +
 	"\x04then\x18\x02 \x03(\v2\r.seam.v1.StepR\x04then\x12+\n" +
@@ -801,7 +802,7 @@ func file_api_seampb_txn_proto_init() {
 	if File_api_seampb_txn_proto != nil {
 		return
 	}
-	file_api_seampb_kv_proto_init()
+	file_api_seampb_item_proto_init()
 	file_api_seampb_txn_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_seampb_txn_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

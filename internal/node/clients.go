@@ -19,14 +19,15 @@ func (l local) Submit(reqs []*seampb.Request, to client.Responder) { l.Server.Su
 
 func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
 
-// serveClients adds the etcd API to the node's services, and opens them.
-func (n *Node) serveClients() (err error) {
+func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
 		Local: local{n.server}, Detour: n.detour, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+// serveClients adds the etcd API to the node's services, and opens them.
+func (n *Node) serveClients() error {
 	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, Budget: max(n.cfg.Settings.NodeMemory/16, 16<<20),
 		IDs: func() (cluster, store uint64) {

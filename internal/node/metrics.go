@@ -108,6 +108,12 @@ func (s scrape) store(st store.Stats) {
 	s.counter("follower_reads_total", "Reads answered by a replica that was not the leader.", st.FollowerReads)
 	s.counter("writes_total", "Writes answered.", st.Writes)
 	s.counter("fetches_total", "Reads that were left to the background, since they might wait for the disk.", st.Fetches)
+	s.counter("txn_commits_total", "Transactions decided, counted by the leader of their home range.", st.Transactions)
+	s.counter("txn_conflicts_total", "Requests that had to wait for a transaction's hold.", st.Conflicts)
+	s.counter("txn_recoveries_total", "Times that a leader set about finishing a transaction in place of its caller.", st.Recoveries)
+	s.gauge("txn_holds", "Keys and spans that transactions hold, in all this store's replicas.", float64(st.Holds))
+	s.gauge("txn_open_decisions", "Decisions that are kept until all their holds are known to be resolved.", float64(st.Decisions))
+	s.gauge("txn_oldest_hold_seconds", "How long this store has had its oldest hold.", st.OldestHold.Seconds())
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
 	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and garbage collection yielded to requests."),
 		prometheus.CounterValue, st.Rested.Seconds())

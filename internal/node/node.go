@@ -45,7 +45,7 @@ type Node struct {
 	port      *transport.Port
 	directory *directory.Table
 	server    *server.Server
-	client    *client.Client // behind the etcd API, and relayed reads
+	client    *client.Client // behind the etcd API, relayed reads and the recovery of transactions
 	surveyor  *admin.Client  // behind the console
 	web       *preauth.Listener
 	http      *http.Server
@@ -78,7 +78,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, directory: directory.New(), orders: make(chan rebuildOrder), failed: make(chan error, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	for _, step := range []func() error{n.takeFolder, n.listen, n.openUnlessFull, n.serveClients, n.serveHTTP} {
+	for _, step := range []func() error{n.takeFolder, n.listen, n.makeClient, n.openUnlessFull, n.serveClients, n.serveHTTP} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err

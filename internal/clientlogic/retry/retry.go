@@ -32,15 +32,20 @@ type State struct {
 func (s *State) InDoubt() bool { return s.doubt }
 
 // Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
-// is fixed by the first attempt that may have been applied, or by its caller if it is dated.
+// is fixed by the first attempt that may have been applied, or by its caller if it is dated or
+// is a step of a transaction.
 func (s *State) Prepare(w *seampb.Write, now int64) {
-	if w.Replay = s.doubt; !s.doubt && !w.Dated {
+	if w.Replay = s.doubt; !s.doubt && !w.Dated && w.Txn == nil {
 		w.Born = max(now, s.goodBirth)
 	}
 }
 
 // Unanswered takes an attempt that was sent, and whose answer will not be waited for.
-func (s *State) Unanswered(request *seampb.Request) { s.doubt = s.doubt || request.Write != nil }
+// Of a transaction's steps, only its Commit can leave a doubt.
+func (s *State) Unanswered(request *seampb.Request) {
+	w := request.Write
+	s.doubt = s.doubt || w != nil && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
+}
 
 // Failed takes the failure of an attempt.
 func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {

@@ -121,7 +121,7 @@ func (s *Scan) pick(part keys.Span) (latest int64, err error) {
 	w := Walk{Span: part, Width: MaxWidth, Relay: true}
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := bounds(piece)
-		read.Mode = s.Mode
+		read.Mode, read.Snapshot = s.Mode, true
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool {

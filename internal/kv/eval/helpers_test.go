@@ -37,14 +37,17 @@ func newReplica(t testing.TB) *replica {
 	return &replica{t: t, engine: e, batch: e.NewBatch()}
 }
 
-// apply leaves the write in the batch.
+// apply leaves the write in the batch. It returns nil if the write is blocked.
 func (r *replica) apply(w *seampb.Write) *seampb.Response {
 	r.t.Helper()
 	if err := Validate(&seampb.Request{Write: w}); err != nil {
 		r.t.Fatal(err)
 	}
 	out := new(seampb.Response)
-	check(r.t, Write(r.batch, &r.State, r.bounds, r.proposal, w, out))
+	blocked, err := Write(r.batch, &r.State, r.bounds, r.proposal, w, out)
+	if check(r.t, err); blocked {
+		return nil
+	}
 	return out
 }
 

@@ -160,7 +160,7 @@ func (w *ledgerWorker) send(k ledgerKey) (r *ledgerRange) {
 	if w.write.Nonce%3 == 0 {
 		out = &w.response
 	}
-	err := Write(w.batch, &r.State, keys.Span{}, Proposal{At: w.now}, &w.write, out)
+	_, err := Write(w.batch, &r.State, keys.Span{}, Proposal{At: w.now}, &w.write, out)
 	if version := w.version(k); err != nil || out != nil && out.Item.GetVersion() != int64(version) {
 		w.Errorf("a write to %s found %v, want version %d (%v)", w.write.Key, out, version, err)
 	}

@@ -68,14 +68,14 @@ func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
 
 func allHold(conditions []*seampb.Condition, v mvcc.Version) bool {
 	for _, c := range conditions {
-		if !holds(c, v) {
+		if !holdsOf(c, v) {
 			return false
 		}
 	}
 	return true
 }
 
-func holds(c *seampb.Condition, v mvcc.Version) bool {
+func holdsOf(c *seampb.Condition, v mvcc.Version) bool {
 	var order int
 	switch c.Target {
 	case seampb.Condition_VALUE:

@@ -31,6 +31,20 @@ const (
 	recordHeaderSize = 1 + 8
 )
 
+// newRecord returns a record's header, and room for the rest.
+func newRecord(fingerprint uint64, size int) []byte {
+	record := make([]byte, recordHeaderSize+size)
+	record[0] = recordFormat
+	binary.LittleEndian.PutUint64(record[1:], fingerprint)
+	return record
+}
+
+func attemptRecord(born int64, nonce uint64) (id mvcc.RecordID) {
+	binary.BigEndian.PutUint64(id.ID[:], uint64(born))
+	binary.BigEndian.PutUint64(id.ID[8:], nonce)
+	return id
+}
+
 func (a *attempt) byNonce(out *seampb.Response) error {
 	w, s := a.w, a.s
 	if w.Born < s.GCThreshold {
@@ -41,7 +55,7 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 		return a.evaluate(out)
 	}
 
-	id := attemptRecordID(w)
+	id := attemptRecord(w.Born, w.Nonce)
 	if found, err := a.answerFromRecord(id, s.GCThreshold, 0, out); found || err != nil {
 		return err
 	}
@@ -74,12 +88,6 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}
 	return a.evaluateAndRecord(id, stamp, fingerprint, out)
-}
-
-func attemptRecordID(w *seampb.Write) (id mvcc.RecordID) {
-	binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born))
-	binary.BigEndian.PutUint64(id.ID[8:], w.Nonce)
-	return id
 }
 
 func requestRecordID(w *seampb.Write) mvcc.RecordID {
@@ -167,25 +175,26 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint
 	if err := a.evaluate(&response); err != nil {
 		return err
 	}
-	record := make([]byte, recordHeaderSize+response.SizeVT())
-	record[0] = recordFormat
-	binary.LittleEndian.PutUint64(record[1:], fingerprint)
+	record := newRecord(fingerprint, response.SizeVT())
 	if _, err := response.MarshalToSizedBufferVT(record[recordHeaderSize:]); err != nil {
 		return err
 	}
+	if a.putRecord(a.w.Key, id, ts, record); out == nil {
+		return nil
+	}
+	return decodeRecord(record, fingerprint, out)
+}
+
+func (a *attempt) putRecord(key []byte, id mvcc.RecordID, ts int64, record []byte) {
 	s, before := a.s, a.b.Grown()
-	a.b.PutRecord(a.w.Key, id, ts, record)
+	a.b.PutRecord(key, id, ts, record)
 	switch size := a.b.Grown() - before; id.Kind {
 	case mvcc.AttemptRecord:
-		s.addGarbage(mvcc.GarbageSize(a.w.Key, record), ts)
+		s.addGarbage(mvcc.GarbageSize(key, record), ts)
 	case mvcc.NamedRecord:
 		s.NamedBytes, s.RequestsSince = s.NamedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
 	case mvcc.DatedRecord:
 		s.DatedBytes, s.RequestsSince = s.DatedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
 		s.DatedSince = mvcc.Earliest(s.DatedSince, ts)
 	}
-	if out == nil {
-		return nil
-	}
-	return decodeRecord(record, fingerprint, out)
 }

@@ -17,10 +17,12 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	switch {
 	case !bounds.Contains(w.Key):
 		return nil
+	case w.Txn != nil:
+		return prereadLegs(b, tombstones, bounds, w.Txn.Legs)
 	case len(w.RequestId) > 0:
 		_, _, err = b.Record(w.Key, requestRecordID(w), 0)
 	case w.Replay || a.deletesSpan():
-		if _, _, err = b.Record(w.Key, attemptRecordID(w), 0); err == nil && !a.deletesSpan() {
+		if _, _, err = b.Record(w.Key, attemptRecord(w.Born, w.Nonce), 0); err == nil && !a.deletesSpan() {
 			_, err = b.FindNonce(w.Key, w.Nonce, w.Born)
 		}
 	}
@@ -30,6 +32,25 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 		_, _, err = b.LiveKeys(keys.Span{Start: w.Key, End: w.Mutation.End}.Intersect(bounds), tombstones, maxPointDeletes)
 	default:
 		_, err = b.Get(w.Key, math.MaxInt64, tombstones)
+	}
+	return err
+}
+
+// prereadLegs also reads for the Resolve that will follow a Prepare.
+func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, legs []*seampb.Leg) (err error) {
+	for _, l := range legs {
+		if l.IsSpan() || !bounds.Contains(l.Key) {
+			continue
+		}
+		if l.Name != nil {
+			_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
+		}
+		if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
+			_, err = b.Get(l.Key, math.MaxInt64, tombstones)
+		}
+		if err != nil {
+			break
+		}
 	}
 	return err
 }

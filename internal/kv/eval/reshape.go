@@ -18,6 +18,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.LiveBytes = min(leftBytes, s.LiveBytes)
 	other.LiveBytes -= s.LiveBytes
 	s.Tombstones, other.Tombstones = s.Tombstones.Clip(left), s.Tombstones.Clip(right)
+	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
 	return other
 }
 
@@ -27,6 +28,7 @@ func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
+	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes
 	s.GarbageSince = mvcc.Earliest(s.GarbageSince, o.GarbageSince)
 	s.RequestsSince = mvcc.Earliest(s.RequestsSince, o.RequestsSince)

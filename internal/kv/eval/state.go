@@ -6,7 +6,10 @@
 // have got: what lies behind a threshold is ignored, whether it is there or not.
 package eval
 
-import "github.com/seamkv/seam/internal/storage/mvcc"
+import (
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
 
 // State is what a range must remember between writes, besides its data.
 type State struct {
@@ -27,6 +30,12 @@ type State struct {
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
 	Tombstones mvcc.Tombstones
+	// LateTombstones counts those that transactions added. Such a one may be older than
+	// others, and than the GC threshold. It is not saved.
+	LateTombstones int
+
+	// Holds is replicated too. A copy of the State shares it.
+	Holds *holds.Table
 
 	// Handled grows by the bytes of stored values that a write copies or examines. Those
 	// can be far more than its own, and are the same on every replica. It is not saved.
@@ -48,7 +57,7 @@ type State struct {
 }
 
 // SnapshotBytes is the most that a snapshot of the range would carry.
-func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() }
+func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() + s.Holds.Bytes() }
 
 // DataBytes is about how much is stored that is not history.
 func (s *State) DataBytes() int64 {

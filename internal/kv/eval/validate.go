@@ -74,6 +74,8 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
 	case w.Born < 0 || w.Born > maxBorn:
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
+	case w.Txn != nil:
+		return validateTxn(w)
 	case w.Dated && (len(w.RequestId) == 0 || w.Born == 0):
 		return invalid("a dated write needs a request ID and a date")
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
@@ -106,8 +108,7 @@ func validateChain(m *seampb.Mutation) *seampb.Error {
 			return invalid("the value has %d bytes; the limit is %d", len(m.Value), keys.MaxValueSize)
 		}
 		for _, c := range m.Conditions {
-			if c == nil || c.Target < seampb.Condition_VALUE || c.Target > seampb.Condition_MODIFIED ||
-				c.Relation < seampb.Condition_EQUAL || c.Relation > seampb.Condition_GREATER {
+			if !c.Known() {
 				return invalid("a condition is missing, or has an unknown target or relation")
 			}
 			size += len(c.Value)
@@ -146,6 +147,8 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 		if len(op.Boundary) > keys.MaxKeySize {
 			return validateKey(op.Boundary)
 		}
+	case seampb.RangeOp_HOLDS:
+		return validateSpan(op.Key, op.Boundary)
 	case seampb.RangeOp_TRANSFER:
 		if op.Store == 0 {
 			return invalid("the transfer names no store")

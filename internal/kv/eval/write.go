@@ -3,6 +3,7 @@ package eval
 import (
 	"bytes"
 	"strconv"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -18,31 +19,41 @@ type Proposal struct {
 	At, Latest int64
 	// NamesFull means that there is no room for more request IDs that are not dated.
 	NamesFull bool
+	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
+	Applied time.Duration
 }
 
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
 // it was proposed, to which it raises s.Closed. It fills in out unless that is nil. An
-// error is a failure of the disk; a refusal is in out.
-func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) error {
+// error is a failure of the disk; a refusal is in out. A write that is blocked by a
+// transaction's hold has changed nothing, out included (R27).
+func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) (blocked bool, err error) {
 	grown := b.Grown()
 	defer func() { s.grow(b.Grown() - grown) }()
+	a := attempt{b: b, s: s, bounds: bounds, proposed: proposed, w: w}
+	if w.Txn != nil {
+		return a.transact(out)
+	}
+	if set := s.Holds.Holds(); set != nil && Blocked(set, w, false) {
+		return true, nil
+	}
 	s.Closed = max(proposed.At, s.Closed+1)
-	a := attempt{b: b, s: s, bounds: bounds, w: w}
 	s.Closed = max(s.Closed, w.Born+1)
 	if len(w.RequestId) > 0 {
-		return a.byRequestID(proposed, out)
+		return false, a.byRequestID(proposed, out)
 	}
 	a.nonce = w.Nonce
-	return a.byNonce(out)
+	return false, a.byNonce(out)
 }
 
 // attempt is one arrival of a write. Its timestamp is s.Closed.
 type attempt struct {
-	b      *mvcc.Batch
-	s      *State
-	bounds keys.Span
-	w      *seampb.Write
-	nonce  uint64 // what its version is marked with
+	b        *mvcc.Batch
+	s        *State
+	bounds   keys.Span
+	proposed Proposal
+	w        *seampb.Write
+	nonce    uint64 // what its version is marked with
 }
 
 func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }
@@ -72,19 +83,19 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 	}
 	switch o.change {
 	case seampb.Mutation_PUT:
-		a.put(present, o.value)
+		a.put(key, present, o.value, 1, ts)
 	case seampb.Mutation_ADD:
 		var digits [20]byte
-		a.put(present, strconv.AppendInt(digits[:0], o.total, 10))
+		a.put(key, present, strconv.AppendInt(digits[:0], o.total, 10), 1, ts)
 	case seampb.Mutation_DELETE:
-		a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce)
+		a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce, ts)
 	}
 	return nil
 }
 
-func (a *attempt) put(present mvcc.Version, value []byte) {
-	key, ts := a.w.Key, a.s.Closed
-	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + 1, Nonce: a.nonce, Value: value}
+// put makes the version that some number of writes leave.
+func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts int64) {
+	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + writes, Nonce: a.nonce, Value: value}
 	if present.Live() {
 		v.Created = present.Created
 		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
@@ -95,33 +106,38 @@ func (a *attempt) put(present mvcc.Version, value []byte) {
 	a.b.Put(key, v)
 }
 
-func (a *attempt) delete(key []byte, liveSize int64, nonce uint64) {
-	ts := a.s.Closed
+func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) {
 	a.s.retire(liveSize, ts)
 	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
 	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
 	a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
 }
 
-// deleteSpan deletes a few keys one by one, and more with a tombstone. Replicas
-// may choose differently, as garbage counts too, and no read can tell. That is
-// also why the response cannot say how many keys there were.
 func (a *attempt) deleteSpan(out *seampb.Response) error {
 	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
-	span, ts := asked.Intersect(a.bounds), a.s.Closed
+	out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, asked)
+	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed)
+}
+
+// deleteKeys deletes a few keys one by one, and more with a tombstone. Replicas
+// may choose differently, as garbage counts too, and no read can tell. That is
+// also why the response cannot say how many keys there were.
+func (a *attempt) deleteKeys(span keys.Span, ts int64) error {
 	live, few, err := a.b.LiveKeys(span, a.s.Tombstones, maxPointDeletes)
 	if err != nil {
 		return err
 	}
 	if few {
 		for _, k := range live {
-			a.delete(k.Key, k.Size, 0)
+			a.delete(k.Key, k.Size, 0, ts)
 		}
 	} else {
 		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
 		a.s.addGarbage(0, ts)
+		if a.w.Txn != nil {
+			a.s.LateTombstones++
+		}
 	}
-	out.Timestamp, out.Resume = ts, resumeAfter(a.bounds, asked)
 	return nil
 }
 

@@ -60,7 +60,8 @@ func TestTimestampsAndVersions(t *testing.T) {
 	r := newReplica(t)
 	write := func(proposed, born int64, m *seampb.Mutation) *seampb.Response {
 		out := &seampb.Response{Tag: 7}
-		check(t, Write(r.batch, &r.State, r.bounds, Proposal{At: proposed}, &seampb.Write{Key: []byte("k"), Mutation: m, Born: born, Nonce: 1}, out))
+		_, err := Write(r.batch, &r.State, r.bounds, Proposal{At: proposed}, &seampb.Write{Key: []byte("k"), Mutation: m, Born: born, Nonce: 1}, out)
+		check(t, err)
 		return out
 	}
 	expect(t, write(100, 1, put("a")), `tag: 7 timestamp: 100`)

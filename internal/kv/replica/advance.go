@@ -16,8 +16,8 @@ func (q *requests) handleCurrentRead(c Call) {
 		c.ofRange, c.term, c.index = r.rangeID, r.raft.Term(), r.raft.Committed()
 	}
 	now := c.arrival(r.env.Peers.Now())
-	if _, ok := r.timestampFor(r.View(), c.Request.Read, c.index, now); ok {
-		r.host.Resubmit(c)
+	if _, ok := r.closedFor(r.View(), c.Request.Read, c.index, now); ok {
+		q.passHolds(c, now)
 		return
 	}
 	if oldest := r.oldestCurrent(now); r.data.Closed < oldest {
@@ -29,9 +29,12 @@ func (q *requests) handleCurrentRead(c Call) {
 func (q *requests) handleFollowerRead(c Call) {
 	r := q.replica
 	read, now := c.Request.Read, r.env.Peers.Now()
-	_, ready := r.timestampFor(r.View(), read, 0, now)
-	if _, hopeless := r.check(r.View(), read, now); ready || hopeless != "" {
+	if _, hopeless := r.check(r.View(), read, now); hopeless != "" {
 		r.host.Resubmit(c)
+		return
+	}
+	if _, ready := r.closedFor(r.View(), read, 0, now); ready {
+		q.passHolds(c, now)
 		return
 	}
 	need := read.Timestamp
@@ -64,6 +67,7 @@ func (q *requests) advanceTo(to int64) {
 	if r.state != Live {
 		return
 	}
+	q.hurry()
 	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
 		r.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return

@@ -23,7 +23,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	if !r.raft.CanApply() {
 		return nil
 	}
-	state, tombstones, handled := r.rangeState, r.data.Tombstones.Len(), r.data.Handled
+	state, tombstones, late, handled := r.rangeState, r.data.Tombstones.Len(), r.data.LateTombstones, r.data.Handled
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
 		if r.data.Handled-handled > maxHandled {
 			r.host.Schedule(r)
@@ -51,8 +51,13 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	if r.rangeState != state {
 		r.saveRangeState(b)
 	}
-	if r.data.Tombstones.Len() != tombstones {
+	if r.data.LateTombstones != late {
+		r.spanDeletes.replace(b, r.rangeID, r.data.Tombstones)
+	} else if r.data.Tombstones.Len() != tombstones {
 		r.spanDeletes.update(b, r.rangeID, r.data.Tombstones)
+	}
+	if r.data.Holds.Unsaved() {
+		r.saveHolds(b, r.data.Holds)
 	}
 	r.saveProgress(b)
 	return nil
@@ -101,7 +106,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
 func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes, calls []Call) error {
 	out, handled := &r.requests, r.data.Handled
-	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull}
+	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, Applied: r.host.Now()}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first
@@ -121,11 +126,19 @@ func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes,
 			response, answered = &responses[len(answered)], append(answered, calls[i])
 		}
 		r.meter.Count(w.Key)
-		if err := eval.Write(b, &r.data, span, proposed, w, response); err != nil {
+		blocked, err := eval.Write(b, &r.data, span, proposed, w, response)
+		switch {
+		case err != nil:
 			if calls != nil {
 				out.giveUp(append(answered, calls[i+1:]...))
 			}
 			return err
+		case calls == nil || w.Txn == nil && !blocked:
+		case blocked:
+			out.blocked(answered[len(answered)-1])
+			answered = answered[:len(answered)-1]
+		default:
+			out.applied(w.Txn, response)
 		}
 	}
 	if calls != nil {
@@ -146,7 +159,9 @@ func (r *Replica) applyAdvance(to int64, seals []Call) {
 			r.requests.retries = append(r.requests.retries, c)
 			continue
 		}
-		responses := []seampb.Response{{Changed: r.written(c.Request.Read) > c.Request.Read.Fix.Since}}
+		// A transaction that holds a key may have committed at any moment (R28).
+		read := c.Request.Read
+		responses := []seampb.Response{{Changed: r.written(read) > read.Fix.Since || r.data.Holds.Holds().Doubt(legOf(read)) != 0}}
 		r.requests.bounded(c, &responses[0])
 		r.requests.answers = append(r.requests.answers, answers{[]Call{c}, responses})
 	}
@@ -223,6 +238,9 @@ func (r *Replica) afterApply(before *View) {
 		r.host.Collect(r)
 	}
 	r.requests.unpark()
+	if r.data.Holds != nil {
+		r.requests.watchHolds()
+	}
 	r.raft.Settle(changed)
 	if r.raft.Serving() && (changed || !before.serving || r.leading.WantsSplit()) {
 		r.leading.ReconcileNow()

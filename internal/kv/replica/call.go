@@ -27,6 +27,8 @@ type Call struct {
 	ofRange, term, index uint64
 	// arrived is the cluster's clock when a current read first had to wait, or 0.
 	arrived int64
+	// waiting is set once it has had to wait for a transaction.
+	waiting *waiting
 }
 
 // arrival returns the moment by which a current read judges the closed timestamp to be too old. If that

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -33,7 +34,7 @@ func (c *checker) answerDigest(store uint64, q *wire.Digest) {
 	r := c.replica
 	able := func() bool {
 		return r.state.HasData() && r.View().trusted && r.desc().Generation == q.Generation &&
-			r.data.GCThreshold <= q.At && q.At <= r.data.Closed
+			r.data.GCThreshold <= q.At && q.At <= r.data.Closed && settledAt(r.data.Holds.Holds(), holds.Everything, q.At)
 	}
 	if c.digesting || !able() {
 		return

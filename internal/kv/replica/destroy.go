@@ -93,6 +93,7 @@ func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 			w.DeleteMeta(recordKey(kind, r.rangeID))
 		}
 		r.spanDeletes.replace(w, r.rangeID, mvcc.Tombstones{})
+		r.saveHolds(w, nil)
 	}
 	r.requests.release()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -46,6 +47,9 @@ type View struct {
 	LoggedMemberChanges uint32
 	// Halted says why the replica has stopped, if it has.
 	Halted string
+	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
+	Holds     *holds.Set
+	Decisions int
 
 	// fresh is Closed, but no later than the clock was when it got there. One that
 	// was pushed ahead says nothing of how long ago the replica had news.
@@ -119,6 +123,7 @@ func (r *Replica) newView() *View {
 		frozenDurably: r.state == Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
 		snapshots:     r.snapshots,
 		StoredBytes:   r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
+		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
 	}
 	if old := r.View(); old != nil && old.Closed == v.Closed {
 		v.fresh = old.fresh

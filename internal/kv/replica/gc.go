@@ -135,7 +135,9 @@ func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 	}
 	d.Recount(tally, &j.before)
 	c.recountAt = r.host.Now() + min(recountShare*(r.host.Now()-j.began), longestRecountPause)
-	d.Tombstones, c.collectedTo = d.Tombstones.DropThrough(j.options.GCThreshold), j.options.GCThreshold
+	if d.LateTombstones == j.before.LateTombstones { // or the pass did not see all that it would drop (R31)
+		d.Tombstones, c.collectedTo = d.Tombstones.DropThrough(j.options.GCThreshold), j.options.GCThreshold
+	}
 
 	b := r.env.Engine.NewBatch()
 	r.saveProgress(b)

@@ -11,9 +11,10 @@ import (
 // Env is what all the replicas of a store share. It is safe for concurrent use.
 type Env struct {
 	storeenv.Env
-	Engine *mvcc.Engine
-	Pacing *controller.Pacing
-	Keep   Keeper
+	Engine    *mvcc.Engine
+	Pacing    *controller.Pacing
+	Keep      Keeper
+	Recoverer Recoverer
 }
 
 // Host is a replica's worker, through which it and its parts act on the world. Every
@@ -55,6 +56,7 @@ type Host interface {
 type Scratch struct {
 	decoder wire.WritesDecoder
 	record  []byte
+	holds   [512]byte
 }
 
 // Urgency says who is waiting for a job.

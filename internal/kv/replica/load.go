@@ -58,11 +58,12 @@ func loadInitialized(env *Env, host Host, state *wire.RangeState) (*Replica, err
 	if err := errors.Join(
 		r.checker.lineage.load(env, r.rangeID),
 		r.spanDeletes.load(env, r.rangeID),
+		r.holdRecords.load(env, r.rangeID, host.Now()),
 		env.readRecord(progressRecord, r.rangeID, progress.UnmarshalVT),
 	); err != nil {
 		return nil, err
 	}
-	r.data, r.state = dataFrom(&progress, r.spanDeletes.saved), r.settledState()
+	r.data, r.state = dataFrom(&progress, Attachment{r.spanDeletes.saved, r.holdRecords.saved}), r.settledState()
 	if err := r.raft.Load(rangestate.Position{Index: progress.Index, Term: progress.Term}); err != nil {
 		return nil, err
 	}

@@ -51,7 +51,11 @@ func (o forRaft) RoleChanged() {
 }
 
 func (o forRaft) ProposeWaiting() {
-	if q := &o.r.requests; len(q.writes) > 0 && !q.fenced() {
+	if q := &o.r.requests; len(q.writes) == 0 || q.lazyUntil != 0 && !o.r.clock.Due(q.lazyUntil) {
+		return
+	} else if q.fenced() {
+		q.proposeFinishing()
+	} else {
 		q.proposeWaitingWrites()
 	}
 }

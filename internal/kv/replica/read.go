@@ -51,7 +51,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if code, why := r.check(v, read, now); why != "" {
 		return Reading{Call: c, Response: &seampb.Response{Error: &seampb.Error{Code: code, Message: why}}}, false, nil
 	}
-	at, ok := r.timestampFor(v, read, committed, now)
+	at, ok := r.timestampFor(v, &c, committed, now)
 	if !ok {
 		return Reading{}, true, nil
 	}
@@ -95,8 +95,17 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 }
 
 // timestampFor returns the moment at which the view can answer a read, if any.
-// The data is exact at every timestamp from the GC threshold up to the closed timestamp (R1).
-func (r *Replica) timestampFor(v *View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
+func (r *Replica) timestampFor(v *View, c *Call, committed uint64, now int64) (int64, bool) {
+	at, ok := r.closedFor(v, c.Request.Read, committed, now)
+	if ok && v.Holds != nil {
+		return v.avoidHolds(c, at, now)
+	}
+	return at, ok
+}
+
+// closedFor is timestampFor if no key is held. The data is then exact at every timestamp from
+// the GC threshold up to the closed timestamp (R1).
+func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
 	if !v.State.HasData() || !v.trusted || !v.Span().Contains(read.Key) {
 		return 0, false
 	}

@@ -161,6 +161,7 @@ func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor
 	if old != nil {
 		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
+		data.Holds = data.Holds.Clip(desc.Span())
 	}
 	data.Closed = max(data.Closed, req.Now)
 	data.GCThreshold = data.Closed

@@ -16,6 +16,7 @@ const (
 	rangeStateRecord       = 'l'
 	progressRecord         = 'p'
 	spanDeleteRecord       = 't'
+	holdRecord             = 'h'
 	replicaTombstoneRecord = 'g'
 )
 
@@ -49,6 +50,7 @@ func (r *Replica) saveAll(w metaWriter) {
 	r.checker.lineage.save(w, r.rangeID)
 	r.saveProgress(w)
 	r.spanDeletes.replace(w, r.rangeID, r.data.Tombstones)
+	r.saveHolds(w, r.data.Holds)
 }
 
 func (r *Replica) saveRangeState(w metaWriter) {
@@ -77,12 +79,12 @@ func (r *Replica) progress() wire.Progress {
 	}
 }
 
-func dataFrom(p *wire.Progress, tombstones mvcc.Tombstones) eval.State {
+func dataFrom(p *wire.Progress, a Attachment) eval.State {
 	return eval.State{
 		Closed: p.Closed, GCThreshold: p.GcThreshold, RequestThreshold: p.RequestThreshold, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
-		RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: tombstones,
+		RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}
 }

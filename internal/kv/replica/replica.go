@@ -37,6 +37,7 @@ type Replica struct {
 	changed bool
 	// spanDeletes is how much of data.Tombstones the engine has.
 	spanDeletes   spanDeleteRecords
+	holdRecords   holdRecords
 	checkpointing bool
 	snapshots     uint32
 
@@ -52,7 +53,8 @@ type Replica struct {
 // leadership is what a replica has only while it leads, for one term.
 type leadership struct {
 	*controller.Controller
-	fences fences
+	fences     fences
+	contention contention
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64
@@ -150,6 +152,7 @@ func (r *Replica) tick() {
 	r.gc.consider()
 	if r.raft.Tick() {
 		r.leading.Tick()
+		r.requests.sweepHolds()
 	}
 	if r.raft.CanApply() || r.raft.Running() && len(r.requests.writes) > 0 {
 		r.host.Schedule(r)

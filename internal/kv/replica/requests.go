@@ -26,6 +26,8 @@ type requests struct {
 	writes   []Call
 	proposed []proposal
 	commits  commitTime
+	// lazyUntil is when the writes must be proposed, if nobody waits for any of them.
+	lazyUntil time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.
 	// The log has shown the retries to have changed nothing.
 	answers []answers
@@ -132,6 +134,9 @@ func (q *requests) park(c Call, why string) {
 func (q *requests) unpark() {
 	calls := q.parked
 	q.parked = nil
+	if l := q.replica.leading; l != nil && len(calls) > 0 {
+		l.contention.waiters = nil // each will say so again
+	}
 	for _, c := range calls {
 		q.handle(c)
 	}

@@ -57,6 +57,12 @@ func (q *requests) handleFence(c Call) {
 		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
+	case r.data.Holds.Holds() != nil && !r.clock.Due(c.since+min(hold, maxHold)/2):
+		for h := range r.data.Holds.Holds().All() {
+			q.recoverHold(h) // its Commit may be behind another of the scan's fences
+		}
+		q.hurry()
+		q.park(c, "transactions hold its keys")
 	case changing && !r.clock.Due(c.since+min(hold, maxHold)/2): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:

@@ -1,11 +1,36 @@
 package replica
 
 import (
+	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
+
+// Attachment is what a snapshot carries of a range besides the entries under its keys.
+type Attachment struct {
+	tombstones mvcc.Tombstones
+	holds      *holds.Table
+}
+
+// encode returns the holds, each after its length, then a zero, and then the tombstones. An
+// empty attachment has no bytes.
+func (a Attachment) encode() []byte {
+	data := a.holds.Encode(nil)
+	if a.tombstones.Len() > 0 {
+		data = append(append(data, 0), a.tombstones.Encode()...)
+	}
+	return data
+}
+
+// DecodeAttachment takes a snapshot's, and does not keep data.
+func DecodeAttachment(data []byte) (a Attachment, err error) {
+	if a.holds, data, err = holds.Decode(data); err == nil && len(data) > 0 {
+		a.tombstones, err = mvcc.DecodeTombstones(data[1:])
+	}
+	return a, err
+}
 
 // PinSnapshot returns a snapshot for a store's replica, or nils if it no longer
 // needs one. The data is exactly that of the header's index. Call it on the worker.
@@ -18,7 +43,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	if !ok {
 		return nil, nil
 	}
-	h.RangeState, h.Progress, h.Tombstones = r.rangeState.RangeState, new(r.progress()), r.data.Tombstones.Encode()
+	h.RangeState, h.Progress, h.Attachment = r.rangeState.RangeState, new(r.progress()), Attachment{r.data.Tombstones, r.data.Holds}.encode()
 	h.Sources = r.checker.lineage.from(r.env.Store)
 	return h, data
 }
@@ -26,15 +51,16 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 // BeginSnapshot stops the replica, destroys those that the snapshot subsumes, and returns
 // the records to write with the data, in one atomic step (R16). Call it exclusively, for a
 // snapshot that the group wants, and FinishSnapshot when that step is durable.
-func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, tombstones mvcc.Tombstones, subsumed []*Replica) []mvcc.MetaWrite {
+func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment Attachment, subsumed []*Replica) []mvcc.MetaWrite {
 	var records metaList
 	for _, old := range subsumed {
 		old.destroy(&records, h.RangeState.Range)
 	}
 	r.snapshots++
+	attachment.holds.Arrived(r.host.Now())
 	r.checker.lineage = descendsFrom(h.Sources)
 	r.beginInstall(&records, installation{
-		state: rangestate.State{RangeState: h.RangeState}, data: dataFrom(h.Progress, tombstones),
+		state: rangestate.State{RangeState: h.RangeState}, data: dataFrom(h.Progress, attachment),
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,
 	})
 	return records

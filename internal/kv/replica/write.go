@@ -38,6 +38,7 @@ func (q *requests) handleWrite(c Call) {
 	w := c.Request.Write
 	kind := w.Mutation.Kind
 	switch {
+	case w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case kind == seampb.Mutation_DELETE_SPAN && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
@@ -46,8 +47,9 @@ func (q *requests) handleWrite(c Call) {
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case r.leading.Transferring():
 		q.park(c, "leadership is being transferred")
+	case r.data.Holds.Holds() != nil && q.awaitHolds(c):
 	default:
-		q.writes = append(q.writes, c)
+		q.writes, q.lazyUntil = append(q.writes, c), 0
 		r.host.Schedule(r)
 	}
 }
@@ -58,7 +60,7 @@ func (q *requests) proposeWaitingWrites() {
 	calls, now := q.writes, r.env.Peers.Now()
 	q.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
-		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Closed)
+		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Closed) && c.Request.Write.Txn == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
 		}
@@ -71,7 +73,7 @@ func (q *requests) proposeWaitingWrites() {
 			w := calls[len(writes.Writes)].Request.Write
 			writes.Writes = append(writes.Writes, w)
 			size += w.SizeVT()
-			named = named || len(w.RequestId) > 0
+			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
 			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= controller.RequestLimit(r.env.Settings)

@@ -47,6 +47,8 @@ type Config struct {
 	Network   Network
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table
+	// Recoverer finishes the transactions whose coordinators have not.
+	Recoverer replica.Recoverer
 	// SyncCounter may be nil, or return nil. Every restart then begins a new incarnation.
 	SyncCounter func(store uint64) (SyncCounter, error)
 	Logger      *slog.Logger

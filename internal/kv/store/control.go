@@ -221,7 +221,7 @@ func (c *control) Now() time.Duration { return c.now }
 func (c *control) Go(work, then func()) { c.paced(TaskSnapshot, snapshotPace, work, then) }
 
 func (c *control) Send(store uint64, t *wire.Transfer) {
-	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk)+len(t.Header.GetTombstones()) > 16<<10})
+	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk)+len(t.Header.GetAttachment()) > 16<<10})
 }
 
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {

@@ -77,6 +77,13 @@ type Stats struct {
 	SnapshotsSent, SnapshotsApplied, SnapshotsRefused uint64
 	ReplicasSubsumed, ReplicasCollected               uint64
 	Reads, FollowerReads, Refused, Fetches            uint64
+	// Transactions counts those that committed here as their home, Conflicts the requests that
+	// waited for a hold, and Recoveries the times that a leader set about finishing a transaction.
+	Transactions, Conflicts, Recoveries uint64
+
+	// Holds and Decisions are of the transactions under way, in all the replicas.
+	Holds, Decisions int
+	OldestHold       time.Duration
 
 	StagedBytes, LogBytes int64
 	Replicas, Leaders     int
@@ -108,6 +115,7 @@ func (s *Store) Stats() Stats {
 		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(), Fetches: c.Fetches.Load(),
+		Transactions: c.Transactions.Load(), Conflicts: c.Conflicts.Load(), Recoveries: c.Recoveries.Load(),
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}
@@ -118,6 +126,10 @@ func (s *Store) Stats() Stats {
 		}
 		stats.Replicas++
 		stats.DataBytes += v.DataBytes
+		stats.Holds, stats.Decisions = stats.Holds+v.Holds.Len(), stats.Decisions+v.Decisions
+		for h := range v.Holds.All() {
+			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)
+		}
 		if v.Unrecorded {
 			stats.Unrecorded++
 		}

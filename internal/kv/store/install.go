@@ -10,7 +10,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // A follower that missed merges gets a snapshot wider than itself, which covers
@@ -31,7 +30,7 @@ type installPlan struct {
 	target     *replica.Replica
 	subsumed   []*replica.Replica
 	clear      keys.Span
-	tombstones mvcc.Tombstones
+	attachment replica.Attachment
 }
 
 func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
@@ -40,7 +39,7 @@ func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
 
 func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {
 	s.withPlan(h, done, func(plan installPlan) {
-		records := plan.target.BeginSnapshot(h, plan.tombstones, plan.subsumed)
+		records := plan.target.BeginSnapshot(h, plan.attachment, plan.subsumed)
 		s.index.assign(plan.subsumed, holding{Span: plan.clear, Value: plan.target})
 		s.runtime.Go(TaskSnapshot, func() {
 			if err := staged.Install(plan.clear, records); err != nil {
@@ -90,7 +89,7 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)
 	}
-	plan.tombstones, err = mvcc.DecodeTombstones(h.Tombstones)
+	plan.attachment, err = replica.DecodeAttachment(h.Attachment)
 	return plan, err
 }
 

@@ -85,6 +85,7 @@ func Open(cfg Config) (*Store, error) {
 
 	cfg.FS = watchedFS{cfg.FS, s.fail}
 	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}.keep
+	s.env.Recoverer = cfg.Recoverer
 	err := s.openFiles(cfg, random)
 	if err == nil {
 		err = s.openReplicas(cfg, random)

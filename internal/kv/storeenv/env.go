@@ -42,6 +42,7 @@ type Counters struct {
 	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
 	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
 	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
+	Transactions, Conflicts, Recoveries                    atomic.Uint64
 }
 
 // Control wraps a control message from this store.

@@ -1,6 +1,10 @@
 package storeenv
 
-import "github.com/seamkv/seam/api/seampb"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
 
 // Space is how much room a store's disk has. It must never run out altogether,
 // because deleting data takes some too.
@@ -41,6 +45,11 @@ func (e *Env) TakesData(pressed bool) bool {
 
 // AddsData is false for the writes that a full disk still takes.
 func AddsData(w *seampb.Write) bool {
+	if c := w.GetTxn(); c != nil {
+		return slices.ContainsFunc(c.Legs, func(l *seampb.Leg) bool {
+			return l.Name != nil || slices.ContainsFunc(l.Writes, func(w *seampb.LegWrite) bool { return w.Kind != seampb.Step_DELETE })
+		})
+	}
 	m := w.GetMutation()
 	return m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
 }

@@ -1373,7 +1373,8 @@ type SnapshotHeader struct {
 	Term       uint64      `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	RangeState *RangeState `protobuf:"bytes,4,opt,name=range_state,json=rangeState,proto3" json:"range_state,omitempty"`
 	Progress   *Progress   `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
-	Tombstones []byte      `protobuf:"bytes,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The range's span deletes and holds. If it is large, it follows in pieces.
+	Attachment []byte `protobuf:"bytes,6,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// The sender's store, and those of its Lineage.
 	Sources []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	// As in Message.
@@ -1447,9 +1448,9 @@ func (x *SnapshotHeader) GetProgress() *Progress {
 	return nil
 }
 
-func (x *SnapshotHeader) GetTombstones() []byte {
+func (x *SnapshotHeader) GetAttachment() []byte {
 	if x != nil {
-		return x.Tombstones
+		return x.Attachment
 	}
 	return nil
 }
@@ -1688,8 +1689,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"rangeState\x122\n" +
 	"\bprogress\x18\x05 \x01(\v2\x16.seam.wire.v1.ProgressR\bprogress\x12\x1e\n" +
 	"\n" +
-	"tombstones\x18\x06 \x01(\fR\n" +
-	"tombstones\x12\x18\n" +
+	"attachment\x18\x06 \x01(\fR\n" +
+	"attachment\x12\x18\n" +
 	"\asources\x18< \x03(\x04R\asources\x12\x1a\n" +
 	"\bpressing\x18F \x01(\bR\bpressing\"I\n" +
 	"\aIDGrant\x12\x12\n" +

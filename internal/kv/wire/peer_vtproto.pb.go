@@ -345,10 +345,10 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.RangeState = m.RangeState.CloneVT()
 	r.Progress = m.Progress.CloneVT()
 	r.Pressing = m.Pressing
-	if rhs := m.Tombstones; rhs != nil {
+	if rhs := m.Attachment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Tombstones = tmpBytes
+		r.Attachment = tmpBytes
 	}
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -904,7 +904,7 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 	if !this.Progress.EqualVT(that.Progress) {
 		return false
 	}
-	if string(this.Tombstones) != string(that.Tombstones) {
+	if string(this.Attachment) != string(that.Attachment) {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -2183,10 +2183,10 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if len(m.Tombstones) > 0 {
-		i -= len(m.Tombstones)
-		copy(dAtA[i:], m.Tombstones)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tombstones)))
+	if len(m.Attachment) > 0 {
+		i -= len(m.Attachment)
+		copy(dAtA[i:], m.Attachment)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Attachment)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -2751,7 +2751,7 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 		l = m.Progress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Tombstones)
+	l = len(m.Attachment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5859,7 +5859,7 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attachment", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -5886,9 +5886,9 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tombstones = append(m.Tombstones[:0], dAtA[iNdEx:postIndex]...)
-			if m.Tombstones == nil {
-				m.Tombstones = []byte{}
+			m.Attachment = append(m.Attachment[:0], dAtA[iNdEx:postIndex]...)
+			if m.Attachment == nil {
+				m.Attachment = []byte{}
 			}
 			iNdEx = postIndex
 		case 60:
@@ -9177,7 +9177,7 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attachment", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -9204,7 +9204,7 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tombstones = dAtA[iNdEx:postIndex]
+			m.Attachment = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 60:
 			if wireType == 0 {

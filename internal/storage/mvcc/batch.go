@@ -214,6 +214,21 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	return live, limit >= 0, errors.Join(err, it.Close())
 }
 
+// Scan calls fn, in order, for the keys in span that have a value now, until it returns
+// false. What it is given is valid only during the call.
+func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, v Version) (more bool)) error {
+	lower, upper := storedSpan(span)
+	it, err := b.e.iterateOften(lower, upper, &b.changes)
+	if err != nil {
+		return err
+	}
+	c := cursor{it: it}
+	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
+		return !tombstones.visible(key, v, never).Live() || fn(key, v)
+	})
+	return errors.Join(err, it.Close())
+}
+
 // Clear deletes everything that is stored under span by now.
 func (b *Batch) Clear(span keys.Span) error {
 	b.nonces, b.vacantAt = nil, 0

@@ -248,7 +248,8 @@ func (x tombstone) appendTo(data []byte) []byte {
 // than through. Their names differ, and sort by time.
 func (t Tombstones) EncodeEach(after, through int64, fn func(name, data []byte)) {
 	for _, x := range t.between(after, through) {
-		fn(append(binary.BigEndian.AppendUint64(nil, uint64(x.timestamp)), x.span.Start...), x.appendTo([]byte{tombstonesFormat}))
+		name := binary.BigEndian.AppendUint64(nil, uint64(x.timestamp))
+		fn(append(appendBytes(name, x.span.Start), x.span.End...), x.appendTo([]byte{tombstonesFormat}))
 	}
 }
 

@@ -41,7 +41,7 @@ func (z *sizes) sent(b *wire.Batch, engine *mvcc.Engine, s *settings.Settings) e
 	case t.Kind == wire.Transfer_OFFER:
 		z.left[id], z.largest[b.To] = t.Bytes, max(z.largest[b.To], t.Bytes)
 	case t.Kind == wire.Transfer_CHUNK:
-		if z.left[id] -= mvcc.ChunkPayload(t.Chunk) + int64(len(t.Header.GetTombstones())); z.left[id] < 0 {
+		if z.left[id] -= mvcc.ChunkPayload(t.Chunk) + int64(len(t.Header.GetAttachment())); z.left[id] < 0 {
 			return fmt.Errorf("snapshot %d carries %d bytes more than it was offered with", t.Id, -z.left[id])
 		}
 	}

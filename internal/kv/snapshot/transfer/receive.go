@@ -193,13 +193,13 @@ func (r *Receiver) advance() {
 }
 
 func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
-	size := int64(len(m.Chunk) + len(m.Header.GetTombstones()))
+	size := int64(len(m.Chunk) + len(m.Header.GetAttachment()))
 	r.window.arrived(size, r.host.Now()-t.askedAt)
 	t.lent, t.asked = true, 0
 	t.sequence++
 	t.received += size
 	if m.Header != nil {
-		t.header.Tombstones = append(t.header.Tombstones, m.Header.Tombstones...)
+		t.header.Attachment = append(t.header.Attachment, m.Header.Attachment...)
 		r.resume(t, nil)
 		return
 	}

@@ -58,8 +58,8 @@ type outgoing struct {
 	Offer
 	id   uint64
 	data *mvcc.View
-	// tombstones are those of the header that are yet to be sent.
-	tombstones []byte
+	// attachment is what is yet to be sent of the header's.
+	attachment []byte
 	sequence   uint64
 	// chunkBytes is the size that the receiver has asked for, or 0 until it has.
 	chunkBytes int
@@ -105,9 +105,9 @@ func (s *Sender) begin(o Offer) {
 				s.end(t, false)
 				return
 			}
-			bytes := header.Progress.StoredBytes + int64(len(header.Tombstones))
-			if len(header.Tombstones) > s.options.ChunkBytes {
-				t.tombstones, header.Tombstones = header.Tombstones, nil
+			bytes := header.Progress.StoredBytes + int64(len(header.Attachment))
+			if len(header.Attachment) > s.options.ChunkBytes {
+				t.attachment, header.Attachment = header.Attachment, nil
 			}
 			s.send(t, awaitingRequest, &wire.Transfer{Kind: wire.Transfer_OFFER, Header: header, Bytes: bytes})
 		})
@@ -168,8 +168,8 @@ func (s *Sender) sendChunk(t *outgoing) {
 	m := &wire.Transfer{Kind: wire.Transfer_CHUNK, Sequence: t.sequence}
 	var err error
 	s.host.Go(func() {
-		if n := min(len(t.tombstones), t.chunkBytes); n > 0 {
-			m.Header, t.tombstones = &wire.SnapshotHeader{Tombstones: t.tombstones[:n]}, t.tombstones[n:]
+		if n := min(len(t.attachment), t.chunkBytes); n > 0 {
+			m.Header, t.attachment = &wire.SnapshotHeader{Attachment: t.attachment[:n]}, t.attachment[n:]
 		} else if m.Chunk, m.Last, err = t.data.Export(t.chunkBytes); m.Last {
 			t.data.Close()
 			t.data = nil
@@ -183,7 +183,7 @@ func (s *Sender) sendChunk(t *outgoing) {
 			return
 		}
 		t.sequence++
-		s.pay(t.Priority, len(m.Chunk)+len(m.Header.GetTombstones()))
+		s.pay(t.Priority, len(m.Chunk)+len(m.Header.GetAttachment()))
 		if m.Last {
 			s.send(t, awaitingVerdict, m)
 		} else {

@@ -68,7 +68,7 @@ func TestSpanDeletesOfAnySizeTravelInChunks(t *testing.T) {
 		}
 		header := &wire.SnapshotHeader{
 			RangeState: &wire.RangeState{Incarnations: &wire.Incarnations{}, Range: &seampb.Descriptor{Id: 1, NextReplica: 2, Members: []*seampb.Member{{Store: 1, Replica: 1}}}},
-			Progress:   &wire.Progress{Index: 1, Term: 1}, Tombstones: tombstones.Encode(),
+			Progress:   &wire.Progress{Index: 1, Term: 1}, Attachment: tombstones.Encode(),
 		}
 		s.Offer(Offer{To: 1, Ended: func(bool) {}, Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			pinned(header, must(engine.Pin(keys.Span{}, tombstones)))
@@ -77,7 +77,7 @@ func TestSpanDeletesOfAnySizeTravelInChunks(t *testing.T) {
 			l.queue[0]()
 			s.Tick(0)
 		}
-		if s.Sent.Load() != 1 || !bytes.Equal(l.installed.Tombstones, tombstones.Encode()) || l.largest > chunkBytes+100 {
+		if s.Sent.Load() != 1 || !bytes.Equal(l.installed.Attachment, tombstones.Encode()) || l.largest > chunkBytes+100 {
 			t.Errorf("%d span deletes: %d snapshots were installed, and the largest message had %d bytes", count, s.Sent.Load(), l.largest)
 		}
 	}

@@ -1,0 +1,131 @@
+package seampb
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// IsSpan reports whether the leg is of a span, and not of one key.
+func (l *Leg) IsSpan() bool { return l.End != nil }
+
+// Overlaps reports whether any of the leg's keys is in a span.
+func (l *Leg) Overlaps(s keys.Span) bool {
+	if l.IsSpan() {
+		return s.Overlaps(keys.Span{Start: l.Key, End: l.End})
+	}
+	return s.Contains(l.Key)
+}
+
+// Within reports whether all of the leg's keys are in a span.
+func (l *Leg) Within(s keys.Span) bool {
+	return s.Contains(l.Key) && (!l.IsSpan() || keys.CompareEnds(l.End, s.End) <= 0)
+}
+
+// Meets reports whether two legs have a key in common.
+func (l *Leg) Meets(o *Leg) bool {
+	switch {
+	case o.IsSpan():
+		return l.Overlaps(keys.Span{Start: o.Key, End: o.End})
+	case l.IsSpan():
+		return o.Meets(l)
+	}
+	return bytes.Equal(l.Key, o.Key)
+}
+
+// Clip returns the part of the leg that is in a span, or nil. It shares memory with both.
+func (l *Leg) Clip(s keys.Span) *Leg {
+	switch {
+	case l.Within(s):
+		return l
+	case !l.Overlaps(s):
+		return nil
+	}
+	s = s.Intersect(keys.Span{Start: l.Key, End: l.End})
+	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes}
+}
+
+// Merge adds what other legs found.
+func (o *Outcome) Merge(other *Outcome) {
+	if other == nil {
+		return
+	}
+	o.Timestamp = max(o.Timestamp, other.Timestamp)
+	for _, id := range other.Failed {
+		o.Fail(id)
+	}
+	for _, leg := range other.Occupied {
+		if !slices.Contains(o.Occupied, leg) {
+			o.Occupied = append(o.Occupied, leg)
+		}
+	}
+	o.Obstacles, o.Sightings = append(o.Obstacles, other.Obstacles...), append(o.Sightings, other.Sightings...)
+}
+
+// Fail notes that a check does not hold. Only the first of each block is kept.
+func (o *Outcome) Fail(id *CheckID) {
+	if i := slices.IndexFunc(o.Failed, func(f *CheckID) bool { return f.Block == id.Block }); i < 0 {
+		o.Failed = append(o.Failed, id)
+	} else if id.Index < o.Failed[i].Index {
+		o.Failed[i] = id
+	}
+}
+
+// JudgeIfEmpty checks a span as one absent key, if no part of it has a live one. All
+// its parts must have voted.
+func (o *Outcome) JudgeIfEmpty(l *Leg) {
+	if !l.IsSpan() || slices.Contains(o.Occupied, l.Index) {
+		return
+	}
+	for _, c := range l.Checks {
+		if !c.Condition.holdsOfNothing() {
+			o.Fail(c.Id)
+		}
+	}
+}
+
+func (c *Condition) holdsOfNothing() bool {
+	holds := [...]bool{Condition_EQUAL: c.Number == 0, Condition_NOT_EQUAL: c.Number != 0, Condition_LESS: c.Number > 0, Condition_GREATER: c.Number < 0}
+	return c.Target != Condition_VALUE && holds[c.Relation]
+}
+
+// Known reports whether the condition is there, and has a target and a relation that exist.
+func (c *Condition) Known() bool {
+	return c != nil && c.Target >= Condition_VALUE && c.Target <= Condition_MODIFIED &&
+		c.Relation >= Condition_EQUAL && c.Relation <= Condition_GREATER
+}
+
+// FirstFailed returns a block's first check that does not hold, or nil.
+func (o *Outcome) FirstFailed(block uint32) *CheckID {
+	for _, id := range o.Failed {
+		if id.Block == block {
+			return id
+		}
+	}
+	return nil
+}
+
+// Takes reports whether the checks lead to the branch that a guard names.
+func (o *Outcome) Takes(guard []int32) bool {
+	for _, block := range guard {
+		if succeeded := o.FirstFailed(uint32(max(block, -block))) == nil; succeeded != (block > 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// Declined returns the first obstacle in the branches that are taken, or nil.
+func (o *Outcome) Declined() (first *Obstacle) {
+	for _, b := range o.Obstacles {
+		if o.Takes(b.Guard) && (first == nil || b.Step < first.Step) {
+			first = b
+		}
+	}
+	return first
+}
+
+// Finishes reports whether the command only ends what another began. Nothing may keep it out
+// of the log, since others wait for it.
+func (c *TxnCommand) Finishes() bool { return c.GetKind() >= TxnCommand_RESOLVE }

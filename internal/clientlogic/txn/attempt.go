@@ -1,0 +1,231 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	maxPause = 50 * time.Millisecond
+	// usualPatience is what a leader gives a hold that asks for no more.
+	usualPatience = 150 * time.Millisecond
+)
+
+// A transaction makes one attempt at a time. It begins another only when the last can never
+// commit (R25), so at most one does.
+type transaction struct {
+	plan
+	co     *Coordinator
+	caller Caller
+
+	// since is its age, which outlasts an attempt.
+	since int64
+	// goodBirth is a range's word on when to be born, if its time has run ahead.
+	goodBirth int64
+	// patience is how long its holds should be left alone, if a slow attempt has shown that.
+	patience time.Duration
+	pauses   int
+}
+
+type attempt struct {
+	*transaction
+	id
+	began time.Duration
+	// These are as the transaction had them when the attempt began.
+	since    int64
+	patience time.Duration
+	home     []byte
+	// own are the legs in the home's range, and held the rest.
+	own, held []*seampb.Leg
+
+	mu sync.Mutex
+	// awaited counts the Prepares that have not been answered, and voted has those that have.
+	awaited int
+	voted   [][]*seampb.Leg
+	votes   seampb.Outcome
+	// over is set if it has ended without a Commit.
+	over bool
+}
+
+func (t *transaction) attempt() {
+	cluster := t.co.cluster
+	if err := t.caller.Expired(); err != nil {
+		t.caller.Done(nil, err)
+		return
+	}
+	a := &attempt{transaction: t, began: cluster.Mono()}
+	if !a.chooseHome() {
+		t.again()
+		return
+	}
+	a.id = id{nonce: max(cluster.Random(), 1), born: max(cluster.Now(), t.goodBirth)}
+	if t.since == 0 {
+		t.since = a.born
+	}
+	a.since, a.patience, a.awaited = t.since, max(t.patience, 4*time.Duration(t.co.usual.Load())), 1
+	a.prepare(a.held)
+	a.answered(nil)
+}
+
+func (t *transaction) again() {
+	most := min(time.Millisecond<<min(t.pauses, 10), maxPause)
+	t.pauses++
+	t.co.cluster.After(time.Duration(t.co.cluster.Random()%uint64(most)), t.attempt)
+}
+
+// chooseHome makes the hottest key the home, since a home is never held. It returns false
+// if the routes are not known yet.
+func (a *attempt) chooseHome() bool {
+	var bounds keys.Span
+	best := -1
+	for _, l := range a.legs {
+		r := a.co.cluster.Range(l.Key)
+		if r == nil {
+			return false
+		}
+		if score := a.co.heat.score(l); score > best {
+			best, bounds, a.home = score, r.Span(), l.Key
+		}
+	}
+	sorted := make([]*seampb.Leg, 0, len(a.legs))
+	for _, own := range [...]bool{true, false} {
+		a.own = sorted
+		for _, l := range a.legs {
+			if l.Within(bounds) == own {
+				sorted = append(sorted, l)
+			}
+		}
+	}
+	a.held = sorted[len(a.own):]
+	return true
+}
+
+func (a *attempt) prepare(legs []*seampb.Leg) {
+	for len(legs) > 0 {
+		var part []*seampb.Leg
+		part, legs = a.co.firstRange(legs)
+		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
+		w.Txn.Legs, w.Txn.Home, w.Txn.Since = part, a.home, a.since
+		if a.patience > usualPatience {
+			w.Txn.Patience = int64(a.patience)
+		}
+		a.mu.Lock()
+		a.awaited++
+		a.mu.Unlock()
+		a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeVote(part, resp, err) })
+	}
+}
+
+func (a *attempt) takeVote(part []*seampb.Leg, resp *seampb.Response, err error) {
+	voted := err == nil && resp.Txn.GetStatus() == seampb.TxnReply_DONE
+	a.mu.Lock()
+	wasOver, abandoned := a.over, [][]*seampb.Leg(nil)
+	if voted || err != nil {
+		a.voted = append(a.voted, part)
+	}
+	if a.over = a.over || !voted; a.over {
+		abandoned, a.voted = a.voted, nil
+	}
+	a.mu.Unlock()
+
+	// Only this attempt can send its Commit, so until it has, it may abort by itself.
+	for _, legs := range abandoned {
+		a.co.abort(a.id, legs)
+	}
+	switch {
+	case wasOver:
+	case err != nil:
+		a.caller.Done(nil, err)
+	case !voted:
+		a.refused(resp)
+	default:
+		a.prepare(beyond(part, resp.Resume))
+		a.answered(resp.Txn.Outcome)
+	}
+}
+
+// answered counts a vote, and sends the Commit if it was the last.
+func (a *attempt) answered(vote *seampb.Outcome) {
+	a.mu.Lock()
+	a.votes.Merge(vote)
+	a.awaited--
+	complete := a.awaited == 0 // a Prepare that failed is awaited for ever
+	a.mu.Unlock()
+	if !complete {
+		return
+	}
+	for _, l := range a.held {
+		a.votes.JudgeIfEmpty(l)
+	}
+	if a.empty != nil {
+		a.votes.JudgeIfEmpty(a.empty)
+	}
+	a.votes.Obstacles = append(a.votes.Obstacles, a.failures...)
+	w := a.step(seampb.TxnCommand_COMMIT, a.home)
+	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
+	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
+}
+
+func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err error) {
+	co, held := a.co, commit.Txn.Held
+	switch {
+	case errors.Is(err, ErrUnknownOutcome): // only the home can say, and the leaders will ask it
+		a.caller.Done(nil, err)
+	case err != nil:
+		co.abort(a.id, held)
+		a.caller.Done(nil, err)
+	case resp.Txn.GetStatus() != seampb.TxnReply_DONE:
+		co.abort(a.id, held)
+		a.refused(resp)
+	default:
+		outcome := resp.Txn.Outcome
+		if len(held) > 0 {
+			took, usual := int64(co.cluster.Mono()-a.began), co.usual.Load()
+			co.usual.Store(usual + (min(took, 2*usual+int64(usualPatience))-usual)/16)
+			c := closing{a.id, a.home, commit.Replay}
+			co.resolve(a.id, held, a.forLegs(outcome), func(resolved bool) {
+				if resolved {
+					co.close(c)
+				}
+			})
+		}
+		a.caller.Done(a.resultOf(outcome, false), nil)
+	}
+}
+
+// forLegs returns what the held legs need of an outcome, in memory that the caller is not given.
+// Only the record of a request ID has a use for what the legs saw.
+func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
+	if len(a.txn.RequestId) > 0 && len(o.Sightings) > 0 {
+		return o.CloneVT()
+	}
+	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles}
+}
+
+// refused takes a range's word that the attempt will never commit.
+func (a *attempt) refused(resp *seampb.Response) {
+	switch resp.Txn.GetStatus() {
+	case seampb.TxnReply_REPLAY:
+		a.caller.Done(a.resultOf(resp.Txn.Outcome, true), nil)
+		return
+	case seampb.TxnReply_REUSED:
+		a.caller.Done(nil, ErrRequestIDReused)
+		return
+	case seampb.TxnReply_FORGOTTEN:
+		a.caller.Done(nil, fmt.Errorf("%w: the request ID's date is older than the records of request IDs", ErrUnknownOutcome))
+		return
+	case seampb.TxnReply_NAMES_FULL:
+		a.caller.Done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
+		return
+	case seampb.TxnReply_BAD_BIRTH:
+		a.goodBirth, a.transaction.since = resp.Timestamp, 0
+	case seampb.TxnReply_BARRED: // perhaps for being slow
+		a.transaction.patience = min(2*max(a.patience, usualPatience), 2*(a.co.cluster.Mono()-a.began))
+	}
+	a.again()
+}

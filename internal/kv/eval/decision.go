@@ -1,0 +1,176 @@
+package eval
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A home remembers an attempt in one of two ways (R30). While other ranges may hold its legs,
+// the decision is in the table, for however long that is. Afterwards it only has to turn away
+// copies of the Commit, which a record does until the attempt's birth is behind the GC threshold.
+// A bar is such a record, with no outcome.
+
+// commit decides an attempt whose other legs have voted.
+func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked bool, err error) {
+	c, s := a.w.Txn, a.s
+	if known, err := a.recall(reply); known || err != nil {
+		return false, err
+	}
+	if a.w.Born < s.GCThreshold {
+		if reply.Status = seampb.TxnReply_BAD_BIRTH; a.w.Replay {
+			return false, a.refuseAsTooOld(out)
+		}
+		return false, nil
+	}
+	var few [4]ballot
+	ballots := few[:0]
+	for _, l := range c.Legs {
+		if ballots = append(ballots, ballot{leg: l}); !l.Within(a.bounds) {
+			reply.Status = seampb.TxnReply_MOVED
+		}
+	}
+	if reply.Status == seampb.TxnReply_DONE {
+		if blocked, err := a.poll(ballots, reply); blocked || err != nil {
+			return blocked, err
+		}
+	}
+	if reply.Status != seampb.TxnReply_DONE {
+		a.remember(a.w.Key, holds.IDOf(a.w), nil) // or a copy might commit once the reason has passed
+		return false, nil
+	}
+
+	decided := reply.Outcome
+	for _, l := range c.Legs {
+		decided.JudgeIfEmpty(l)
+	}
+	decided.Merge(c.Outcome)
+	a.tick(decided.Timestamp)
+	decided.Timestamp = s.Closed
+	for _, b := range ballots {
+		if err := a.applyLeg(b.leg, b.mode, decided); err != nil {
+			return false, err
+		}
+	}
+	if len(c.Held) == 0 {
+		a.remember(a.w.Key, holds.IDOf(a.w), decided)
+	} else {
+		a.table().Decide(&seampb.Decision{Nonce: a.w.Nonce, Born: a.w.Born, Home: a.w.Key, Outcome: decided, Held: c.Held}, a.proposed.Applied)
+	}
+	return false, nil
+}
+
+// inquire gives the decision, or makes sure that there will be none.
+func (a *attempt) inquire(reply *seampb.TxnReply) error {
+	if known, err := a.recall(reply); known || err != nil {
+		return err
+	}
+	if reply.Status = seampb.TxnReply_BARRED; a.w.Born >= a.s.GCThreshold {
+		a.remember(a.w.Key, holds.IDOf(a.w), nil)
+	}
+	return nil
+}
+
+func (a *attempt) close() {
+	c := a.w.Txn
+	for _, closed := range c.Closed {
+		id := holds.ID{Nonce: closed.Nonce, Born: closed.Born}
+		if !c.Unrepeated {
+			if d := a.s.Holds.Decision(id); d != nil {
+				a.remember(d.Home, id, d.Outcome)
+			}
+		}
+		a.s.Holds.Close(id)
+	}
+}
+
+// recall answers for an attempt that was decided or barred, if the range remembers that.
+func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
+	id := holds.IDOf(a.w)
+	if d := a.s.Holds.Decision(id); d != nil {
+		reply.Outcome = d.Outcome
+		return true, nil
+	}
+	if id.Born > a.s.RecordsUntil {
+		return false, nil
+	}
+	record, found, err := a.b.Record(a.w.Key, attemptRecord(id.Born, id.Nonce), a.s.GCThreshold)
+	if !found || err != nil {
+		return false, err
+	}
+	if reply.Outcome, _, err = decodeOutcome(record); reply.Outcome.GetTimestamp() == 0 {
+		reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
+	}
+	return true, err
+}
+
+// remember leaves a record of an attempt's outcome, or of its bar.
+func (a *attempt) remember(home []byte, id holds.ID, decided *seampb.Outcome) {
+	a.s.RecordsUntil = max(a.s.RecordsUntil, id.Born)
+	a.putRecord(home, attemptRecord(id.Born, id.Nonce), max(a.s.Closed, id.Born)+1, encodeOutcome(decided, 0))
+}
+
+// nameRecord returns the record of a transaction's request ID. It is apart
+// from those of writes to the key that is spelled like the ID.
+func nameRecord(name *seampb.Name) mvcc.RecordID {
+	id := mvcc.RecordID{Kind: mvcc.NamedRecord}
+	copy(id.ID[:], transactionName[:])
+	if name.Date != 0 {
+		id.Kind = mvcc.DatedRecord
+		binary.BigEndian.PutUint64(id.ID[:], uint64(name.Date))
+	}
+	return id
+}
+
+// transactionName is the hash of the one request ID that no write can have.
+var transactionName = sha256.Sum256(nil)
+
+// lookUpName says in reply why the request ID cannot be used, if it cannot (R32).
+func (a *attempt) lookUpName(l *seampb.Leg, reply *seampb.TxnReply) error {
+	dated, threshold := l.Name.Date != 0, a.s.RequestThreshold
+	if dated {
+		threshold = a.s.DatedThreshold
+	}
+	record, found, err := a.b.Record(l.Key, nameRecord(l.Name), threshold)
+	switch {
+	case err != nil:
+	case found:
+		a.s.Handled += int64(len(record))
+		var fingerprint uint64
+		reply.Status = seampb.TxnReply_REPLAY
+		if reply.Outcome, fingerprint, err = decodeOutcome(record); fingerprint != l.Name.Fingerprint {
+			reply.Status, reply.Outcome = seampb.TxnReply_REUSED, nil
+		}
+	case dated && l.Name.Date < threshold:
+		reply.Status = seampb.TxnReply_FORGOTTEN
+	case !dated && a.proposed.NamesFull:
+		reply.Status = seampb.TxnReply_NAMES_FULL
+	}
+	return err
+}
+
+func (a *attempt) recordName(l *seampb.Leg, decided *seampb.Outcome) {
+	stamp := max(a.s.Closed, l.Name.Date+1)
+	if l.Name.Date == 0 {
+		stamp = max(stamp, a.proposed.Latest) // as for a write
+	}
+	a.putRecord(l.Key, nameRecord(l.Name), stamp, encodeOutcome(decided, l.Name.Fingerprint))
+}
+
+func encodeOutcome(o *seampb.Outcome, fingerprint uint64) []byte {
+	record := newRecord(fingerprint, o.SizeVT())
+	_, _ = o.MarshalToSizedBufferVT(record[recordHeaderSize:]) // generated code has no way to fail
+	return record
+}
+
+func decodeOutcome(record []byte) (o *seampb.Outcome, fingerprint uint64, err error) {
+	o = new(seampb.Outcome)
+	if len(record) < recordHeaderSize || record[0] != recordFormat || o.UnmarshalVT(record[recordHeaderSize:]) != nil {
+		return nil, 0, fmt.Errorf("%w: a transaction's record", mvcc.ErrCorrupt)
+	}
+	return o, binary.LittleEndian.Uint64(record[1:]), nil
+}

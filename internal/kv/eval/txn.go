@@ -1,0 +1,141 @@
+package eval
+
+import (
+	"bytes"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+)
+
+// An attempt at a transaction is decided by one entry in the log of its home range (R25).
+//
+//	other ranges                 coordinator              home range
+//	hold the legs, and vote <--- Prepare
+//	                             Commit, with the votes -> applies its own legs, and keeps the decision
+//	apply them, and let go  <--- Resolve
+//	                             Close ------------------> forgets the decision
+//
+// Whoever tires of a hold sends Inquire to the home, which gives the decision or bars the
+// attempt from ever committing, and then sends Resolve.
+
+// transact applies a step of a transaction. It changes nothing if the step is blocked.
+func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
+	var reply seampb.TxnReply
+	switch a.w.Txn.Kind {
+	case seampb.TxnCommand_PREPARE:
+		blocked, err = a.prepare(&reply)
+	case seampb.TxnCommand_COMMIT:
+		blocked, err = a.commit(&reply, out)
+	case seampb.TxnCommand_RESOLVE:
+		err = a.resolve()
+	case seampb.TxnCommand_INQUIRE:
+		err = a.inquire(&reply)
+	case seampb.TxnCommand_CLOSE:
+		a.close()
+	}
+	if out != nil && !blocked {
+		out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, keys.Span{})
+		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome}
+	}
+	return blocked, err
+}
+
+// tick gives the command a timestamp of its own, later than another.
+func (a *attempt) tick(after int64) { a.s.Closed = max(a.proposed.At, a.s.Closed+1, after+1) }
+
+func (a *attempt) table() *holds.Table {
+	if a.s.Holds == nil {
+		a.s.Holds = new(holds.Table)
+	}
+	return a.s.Holds
+}
+
+// prepare holds the legs, as far as the range has them, and votes (R26).
+func (a *attempt) prepare(reply *seampb.TxnReply) (blocked bool, err error) {
+	var few [4]ballot
+	ballots := few[:0]
+	for _, whole := range a.w.Txn.Legs {
+		if l := whole.Clip(a.bounds); l != nil {
+			ballots = append(ballots, ballot{leg: l})
+		}
+	}
+	if blocked, err := a.poll(ballots, reply); blocked || err != nil || reply.Status != seampb.TxnReply_DONE {
+		return blocked, err
+	}
+	a.tick(0)
+	reply.Outcome.Timestamp = a.s.Closed
+	for _, b := range ballots {
+		if !b.held {
+			a.table().Add(a.holdOn(b.leg, b.mode))
+		}
+	}
+	return false, nil
+}
+
+// holdOn returns a hold that shares no memory with the command.
+func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
+	c := a.w.Txn
+	kept := seampb.Leg{Key: l.Key, End: l.End, Index: l.Index, Writes: l.Writes, Name: l.Name}
+	return holds.Hold{At: a.proposed.Applied, Hold: &seampb.Hold{
+		Mode: mode, Nonce: a.w.Nonce, Born: a.w.Born, Timestamp: a.s.Closed, Leg: kept.CloneVT(),
+		Home: bytes.Clone(c.Home), Since: c.Since, Patience: c.Patience,
+	}}
+}
+
+// resolve drops the attempt's holds, and applies them if it has committed (R26).
+func (a *attempt) resolve() error {
+	var few [4]holds.Hold
+	taken, outcome := a.s.Holds.Take(holds.IDOf(a.w), few[:0]), a.w.Txn.Outcome
+	if len(taken) > 0 && outcome != nil {
+		// Even a leg that only read must keep later writes from landing beneath the transaction.
+		a.s.Closed = max(a.s.Closed+1, outcome.Timestamp)
+	}
+	for _, h := range taken {
+		// A later hold is from a copy of the Prepare, which came after the first was resolved.
+		if outcome != nil && h.Timestamp < outcome.Timestamp {
+			if err := a.applyLeg(h.Leg, h.Mode, outcome); err != nil {
+				return err
+			}
+		}
+		if h.Mode == seampb.Hold_RESERVED {
+			if err := a.settle(h.Leg); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Blockers calls fn for each hold that a write may have to wait for, until it returns false.
+// Adds that can be reserved together are left out, unless all is set.
+func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (more bool)) {
+	if w.Txn == nil {
+		l := seampb.Leg{Key: w.Key}
+		if w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN {
+			l.End = append([]byte{}, w.Mutation.End...)
+		}
+		set.On(&l)(fn)
+		return
+	}
+	for _, l := range w.Txn.Legs {
+		mode := holds.ModeOf(l)
+		if all && mode == seampb.Hold_RESERVED {
+			mode = seampb.Hold_EXCLUSIVE
+		}
+		for h := range set.On(l) {
+			if h.Blocks(holds.IDOf(w), mode) && !fn(h) {
+				return
+			}
+		}
+	}
+}
+
+// Blocked reports whether Blockers would find any.
+func Blocked(set *holds.Set, w *seampb.Write, all bool) (blocked bool) {
+	Blockers(set, w, all, func(holds.Hold) bool {
+		blocked = true
+		return false
+	})
+	return blocked
+}

@@ -1,0 +1,224 @@
+package eval
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// maxReportedValue is the largest value that comes with a vote. Votes go into the home's
+// log and into the record of a request ID, so they must stay small.
+const maxReportedValue = 4 << 10
+
+// A ballot is a leg that is about to vote.
+type ballot struct {
+	leg  *seampb.Leg
+	mode seampb.Hold_Mode
+	// held is set if an earlier copy of the Prepare has its key already.
+	held bool
+}
+
+// poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
+func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, err error) {
+	for _, b := range ballots {
+		if b.leg.Name != nil {
+			if err := a.lookUpName(b.leg, reply); err != nil || reply.Status != seampb.TxnReply_DONE {
+				return false, err
+			}
+		}
+	}
+	set := a.s.Holds.Holds()
+	if set != nil && Blocked(set, a.w, false) {
+		return true, nil
+	}
+	found := new(seampb.Outcome)
+	for i := range ballots {
+		b := &ballots[i]
+		if b.mode = holds.ModeOf(b.leg); b.leg.IsSpan() {
+			err = a.pollSpan(b.leg, found)
+		} else {
+			blocked, err = a.pollKey(set, b, found)
+		}
+		if blocked || err != nil {
+			return blocked, err
+		}
+	}
+	reply.Outcome = found
+	return false, nil
+}
+
+func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blocked bool, err error) {
+	l := b.leg
+	for h := range set.On(l) {
+		if h.ID() == holds.IDOf(a.w) && !h.Leg.IsSpan() && h.Undecided() {
+			b.held, b.mode = true, h.Mode
+		}
+	}
+	if b.held && b.mode == seampb.Hold_RESERVED || !looksAtKey(l) {
+		return false, nil
+	}
+	present, err := a.b.Get(l.Key, a.s.Closed, a.s.Tombstones)
+	if a.s.Handled += int64(len(present.Value)); err != nil {
+		return false, err
+	}
+	if b.mode == seampb.Hold_RESERVED {
+		if counter, ok := counterOf(present); ok && set.Admits(l, counter) {
+			return false, nil
+		}
+		// It may not succeed. That can be told only when the key is its own.
+		if b.mode = seampb.Hold_EXCLUSIVE; set.Reserved(l) {
+			return true, nil
+		}
+	}
+	for _, c := range l.Checks {
+		if !holdsOf(c.Condition, present) {
+			found.Fail(c.Id.CloneVT())
+		}
+	}
+	for _, w := range l.Writes {
+		if reason, counter := obstacleTo(w, present); reason != seampb.Decline_UNSPECIFIED {
+			found.Obstacles = append(found.Obstacles, &seampb.Obstacle{Guard: slices.Clone(w.Guard), Step: w.Step, Reason: reason, Counter: counter})
+		}
+	}
+	if l.Report != seampb.Leg_NOTHING && present.Live() {
+		omit := l.Report == seampb.Leg_VALUE && len(present.Value) > maxReportedValue
+		if omit || l.Report != seampb.Leg_VALUE {
+			present.Value = nil
+		}
+		found.Sightings = append(found.Sightings, &seampb.Sighting{Leg: l.Index, Item: present.Item(), ValueOmitted: omit})
+	}
+	return false, nil
+}
+
+// looksAtKey reports whether a leg's vote depends on what its key holds.
+func looksAtKey(l *seampb.Leg) bool {
+	return len(l.Checks) > 0 || l.Report != seampb.Leg_NOTHING ||
+		slices.ContainsFunc(l.Writes, func(w *seampb.LegWrite) bool { return w.Kind == seampb.Step_ADD || w.Kind == seampb.Step_TOUCH })
+}
+
+func (a *attempt) pollSpan(l *seampb.Leg, found *seampb.Outcome) error {
+	if len(l.Checks) == 0 {
+		return nil
+	}
+	standing, occupied := slices.Clone(l.Checks), false
+	err := a.b.Scan(keys.Span{Start: l.Key, End: l.End}, a.s.Tombstones, func(key []byte, v mvcc.Version) bool {
+		occupied, a.s.Handled = true, a.s.Handled+mvcc.GarbageSize(key, v.Value)
+		standing = slices.DeleteFunc(standing, func(c *seampb.LegCheck) bool {
+			fails := !holdsOf(c.Condition, v)
+			if fails {
+				found.Fail(c.Id.CloneVT())
+			}
+			return fails
+		})
+		return len(standing) > 0
+	})
+	if occupied {
+		found.Occupied = append(found.Occupied, l.Index)
+	}
+	return err
+}
+
+func counterOf(v mvcc.Version) (counter int64, ok bool) {
+	if !v.Live() {
+		return 0, true
+	}
+	counter, err := strconv.ParseInt(string(v.Value), 10, 64)
+	return counter, err == nil
+}
+
+// obstacleTo says why a write cannot be done to a version, if it cannot.
+func obstacleTo(w *seampb.LegWrite, present mvcc.Version) (_ seampb.Decline_Reason, counter int64) {
+	if w.Kind == seampb.Step_TOUCH && !present.Live() {
+		return seampb.Decline_ABSENT, 0
+	} else if w.Kind != seampb.Step_ADD {
+		return seampb.Decline_UNSPECIFIED, 0
+	}
+	counter, ok := counterOf(present)
+	if !ok {
+		return seampb.Decline_NOT_A_COUNTER, 0
+	}
+	var o outcome
+	switch o.add(&seampb.Mutation{Delta: w.Delta, Floor: w.Floor}, present); {
+	case o.belowFloor:
+		return seampb.Decline_BELOW_FLOOR, counter
+	case o.err != nil:
+		return seampb.Decline_OVERFLOW, counter
+	}
+	return seampb.Decline_UNSPECIFIED, 0
+}
+
+// applyLeg does what a decision asks of a leg that has voted.
+func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb.Outcome) error {
+	if l.Name != nil {
+		a.recordName(l, decided)
+	}
+	i := slices.IndexFunc(l.Writes, func(w *seampb.LegWrite) bool { return decided.Takes(w.Guard) })
+	if i < 0 || decided.Declined() != nil {
+		return nil
+	}
+	w, ts := l.Writes[i], decided.Timestamp
+	switch {
+	case l.IsSpan():
+		return a.deleteKeys(keys.Span{Start: l.Key, End: l.End}, ts)
+	case mode == seampb.Hold_RESERVED && a.s.Holds.Holds() != nil && a.sharesKey(l):
+		leg := &seampb.Leg{Key: bytes.Clone(l.Key), Index: l.Index, Writes: []*seampb.LegWrite{{Kind: w.Kind, Delta: w.Delta}}}
+		a.s.Holds.Add(holds.Hold{At: a.proposed.Applied, Hold: &seampb.Hold{Mode: seampb.Hold_COMMITTED, Nonce: a.w.Nonce, Born: a.w.Born, Timestamp: ts, Leg: leg}})
+		return nil
+	case w.Kind == seampb.Step_ADD:
+		return a.add(l.Key, w.Delta, 1, ts)
+	}
+	present, err := a.b.Get(l.Key, ts, a.s.Tombstones)
+	switch {
+	case err != nil:
+	case w.Kind == seampb.Step_PUT:
+		a.put(l.Key, present, w.Value, 1, ts)
+	case w.Kind == seampb.Step_TOUCH:
+		a.s.Handled += int64(len(present.Value))
+		a.put(l.Key, present, present.Value, 1, ts)
+	case present.Live():
+		a.delete(l.Key, mvcc.LiveSize(l.Key, present.Value), 0, ts)
+	}
+	return err
+}
+
+// sharesKey reports whether other adds hold a leg's key.
+func (a *attempt) sharesKey(l *seampb.Leg) bool {
+	for h := range a.s.Holds.Holds().On(l) {
+		if !h.Leg.IsSpan() {
+			return true
+		}
+	}
+	return false
+}
+
+// settle writes the committed adds to a key that nothing can come beneath any more (R29).
+// Those of one timestamp share a version.
+func (a *attempt) settle(l *seampb.Leg) error {
+	var few [8]holds.Hold
+	for adds := a.s.Holds.TakeSettled(l, few[:0]); len(adds) > 0; {
+		var ts, sum, count int64
+		for ts = adds[0].Timestamp; len(adds) > 0 && adds[0].Timestamp == ts; adds = adds[1:] {
+			sum, count = sum+adds[0].Leg.Writes[0].Delta, count+1
+		}
+		if err := a.add(l.Key, sum, count, ts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add writes some adds that are known to succeed.
+func (a *attempt) add(key []byte, sum, count, ts int64) error {
+	present, err := a.b.Get(key, ts, a.s.Tombstones)
+	if err == nil {
+		var digits [20]byte
+		counter, _ := counterOf(present)
+		a.put(key, present, strconv.AppendInt(digits[:0], counter+sum, 10), count, ts)
+	}
+	return err
+}

@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
+)
+
+// This file is a leader's part in transactions: who waits for whom, and for how long (R33).
+// No answer depends on it. Package eval keeps conflicting writes apart whatever is proposed,
+// and a recovery is decided by the transaction's home.
+//
+// Every request has an age, which a transaction keeps through its attempts. A request that
+// has waited a while has the younger holders recovered, and keeps younger Prepares behind it.
+// So nothing waits long for anything younger: there is no deadlock, and the oldest gets through.
+
+const (
+	// usualPatience is how long a hold is left to its coordinator, unless it asks for up to maxPatience.
+	usualPatience = 150 * time.Millisecond
+	maxPatience   = 5 * time.Second
+	// closePatience is the same for a decision, for which nobody waits.
+	closePatience = 3 * time.Second
+	// grace is how long a request waits before it asserts its age. Most holds are gone by then.
+	grace = 10 * time.Millisecond
+	// askAgain is how long a recovery is given before it is asked for again.
+	askAgain = 500 * time.Millisecond
+	// A Resolve and a Close wait this long for an entry to ride in, while nobody waits for them.
+	resolveDelay, closeDelay = 0 * time.Millisecond, 500 * time.Millisecond
+
+	maxWaiters = 64
+	maxHolds   = 16 << 10
+)
+
+// Recoverer finishes transactions in place of their coordinators, as a client of the cluster.
+// Its methods are called on a worker, and must only start the work.
+type Recoverer interface {
+	RecoverHold(*seampb.Hold)
+	RecoverDecision(*seampb.Decision)
+}
+
+// contention is not replicated, and goes with the leadership.
+type contention struct {
+	// waiters are the parked calls that younger Prepares must stay behind.
+	waiters []waiter
+	// asked is when the recovery of each attempt's holds was last asked for.
+	asked map[holds.ID]time.Duration
+	// decisionsAt is when the decisions are next looked over.
+	decisionsAt time.Duration
+}
+
+type waiter struct {
+	leg   *seampb.Leg
+	since int64
+}
+
+// waiting is what a call keeps while it waits for holds.
+type waiting struct {
+	// since is its age, as a timestamp.
+	since int64
+	// alone is set for an add that cannot be reserved beside the others, and must have its key.
+	alone bool
+	// A snapshot read found the holds up to a timestamp, in a generation of the range.
+	generation uint64
+	found      int64
+}
+
+// admitStep returns false if it has dealt with a step of a transaction, which is otherwise
+// handled like any write.
+func (q *requests) admitStep(c Call) bool {
+	r, w := q.replica, c.Request.Write
+	step, limit := w.Txn, max(r.env.Peers.Limit(), r.data.Closed)
+	latest := step.Outcome.GetTimestamp()
+	for _, l := range step.Legs {
+		latest = max(latest, l.Name.GetDate())
+	}
+	switch early := w.Born > limit; {
+	case early && (step.Kind == seampb.TxnCommand_PREPARE || step.Kind == seampb.TxnCommand_COMMIT && !w.Replay):
+		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BAD_BIRTH}})
+	case early && step.Kind != seampb.TxnCommand_RESOLVE && step.Kind != seampb.TxnCommand_CLOSE, latest > limit:
+		r.clock.WakeIn(followerTimeout)
+		q.park(c, "a timestamp or a date of the transaction is ahead of the clock")
+	case step.Finishes() && r.leading.Transferring():
+		q.park(c, "leadership is being transferred")
+	case step.Finishes() && len(q.writes) < 2*maxWaiting:
+		q.finish(c)
+	case r.data.Holds.Holds().Len() >= maxHolds, r.data.Holds.Bytes() >= max(r.env.Settings.NodeMemory/64, 8<<20):
+		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
+	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.outranked(step):
+		q.noteConflict(&c)
+		r.clock.WakeIn(grace) // the other may give up
+		q.park(c, "an older request waits for the key")
+	default:
+		return true
+	}
+	return false
+}
+
+// finish takes a step that ends a transaction, however busy or full the store is.
+func (q *requests) finish(c Call) {
+	r := q.replica
+	var delay time.Duration
+	switch c.Request.Write.Txn.Kind {
+	case seampb.TxnCommand_CLOSE: // if it is lost, the leader closes the decisions itself
+		request := c.Request.CloneVT()
+		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
+		c.Request, c.To, delay = request, nobody{}, closeDelay
+	case seampb.TxnCommand_RESOLVE:
+		if len(q.parked) == 0 {
+			delay = resolveDelay
+		}
+	}
+	switch until := r.host.Now() + delay; {
+	case delay == 0:
+		q.lazyUntil = 0
+		r.host.Schedule(r)
+	case len(q.writes) == 0 || until < q.lazyUntil:
+		q.lazyUntil = until
+		r.clock.WakeAt(until)
+	}
+	q.writes = append(q.writes, c)
+}
+
+type nobody struct{}
+
+func (nobody) Respond(*seampb.Response) {}
+
+// hurry proposes the steps that were waiting for an entry to ride in.
+func (q *requests) hurry() {
+	if q.lazyUntil != 0 {
+		q.lazyUntil = 0
+		q.replica.host.Schedule(q.replica)
+	}
+}
+
+// proposeFinishing lets past a fence the steps that it waits for.
+func (q *requests) proposeFinishing() {
+	var finishing []Call
+	fenced := slices.DeleteFunc(q.writes, func(c Call) bool {
+		finishes := c.Request.Write.Txn.Finishes()
+		if finishes {
+			finishing = append(finishing, c)
+		}
+		return finishes
+	})
+	q.writes = finishing
+	q.proposeWaitingWrites()
+	q.writes = fenced
+}
+
+// applied completes the response to a step.
+func (q *requests) applied(step *seampb.TxnCommand, response *seampb.Response) {
+	r := q.replica
+	if step.Kind == seampb.TxnCommand_COMMIT && response.Txn.Status == seampb.TxnReply_DONE {
+		r.env.Counters.Transactions.Add(1)
+	}
+	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return !l.Within(r.desc().Span()) }) {
+		response.Replica = &seampb.ReplicaInfo{Route: r.View().Route()}
+	}
+}
+
+// blocked takes a write that met a hold when it was applied.
+func (q *requests) blocked(c Call) {
+	q.noteConflict(&c)
+	c.waiting.alone = c.waiting.alone || !eval.Blocked(q.replica.data.Holds.Holds(), c.Request.Write, false)
+	q.retries = append(q.retries, c)
+}
+
+// awaitHolds parks a write that would be blocked, and reports whether it did.
+func (q *requests) awaitHolds(c Call) bool {
+	set, w, alone := q.replica.data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
+	if !eval.Blocked(set, w, alone) {
+		return false
+	}
+	q.noteConflict(&c)
+	eval.Blockers(set, w, alone, func(h holds.Hold) bool {
+		asserts := q.contend(c, h.Leg)
+		if asserts {
+			q.wound(c, h)
+		}
+		return asserts
+	})
+	q.park(c, "a transaction holds the key")
+	return true
+}
+
+func (q *requests) noteConflict(c *Call) {
+	if r := q.replica; c.waiting == nil {
+		r.env.Counters.Conflicts.Add(1)
+		c.waiting = &waiting{since: cmp.Or(c.Request.Write.GetTxn().GetSince(), r.env.Peers.Now())}
+	}
+}
+
+// contend has a call wait for some keys, and reports whether it has waited long enough to assert its age.
+func (q *requests) contend(c Call, l *seampb.Leg) bool {
+	r := q.replica
+	q.hurry()
+	if r.host.Now()-c.since >= grace/4 {
+		r.leading.contention.add(waiter{l, c.waiting.since})
+	} else {
+		r.clock.WakeAt(c.since + grace/4)
+	}
+	return r.clock.Due(c.since + q.commits.hold(grace))
+}
+
+func (n *contention) add(w waiter) {
+	covered := func(o waiter) bool {
+		return o.since <= w.since && !o.leg.IsSpan() && !w.leg.IsSpan() && o.leg.Meets(w.leg)
+	}
+	if len(n.waiters) < maxWaiters && !slices.ContainsFunc(n.waiters, covered) {
+		n.waiters = append(n.waiters, w)
+	}
+}
+
+func (n *contention) outranked(prepare *seampb.TxnCommand) bool {
+	return slices.ContainsFunc(n.waiters, func(w waiter) bool {
+		return w.since < prepare.Since && slices.ContainsFunc(prepare.Legs, w.leg.Meets)
+	})
+}
+
+// wound has a hold recovered if it is younger than a call that waits for it.
+func (q *requests) wound(c Call, h holds.Hold) {
+	if cmp.Or(cmp.Compare(c.waiting.since, h.Since), cmp.Compare(c.Request.Write.GetNonce(), h.Nonce)) < 0 {
+		q.recoverHold(h)
+	}
+}
+
+func (q *requests) recoverHold(h holds.Hold) {
+	r := q.replica
+	n := &r.leading.contention
+	if at, asked := n.asked[h.ID()]; !h.Undecided() || asked && !r.clock.Due(at+askAgain) {
+		return
+	}
+	if n.asked == nil {
+		n.asked = map[holds.ID]time.Duration{}
+	}
+	n.asked[h.ID()] = r.host.Now()
+	r.clock.WakeIn(askAgain)
+	r.env.Counters.Recoveries.Add(1)
+	r.env.Recoverer.RecoverHold(h.Hold)
+}
+
+// watchHolds makes sure that sweepHolds will run in time.
+func (q *requests) watchHolds() {
+	switch r := q.replica; {
+	case !r.raft.Serving():
+	case r.data.Holds.Holds() != nil:
+		r.clock.WakeIn(usualPatience)
+	case r.data.Holds.Decisions() > 0:
+		r.clock.WakeIn(closePatience)
+	}
+}
+
+// sweepHolds recovers the transactions whose coordinators seem to be gone.
+func (q *requests) sweepHolds() {
+	r := q.replica
+	table := r.data.Holds
+	if table == nil || !r.raft.Serving() {
+		return
+	}
+	n, now := &r.leading.contention, r.host.Now()
+	maps.DeleteFunc(n.asked, func(_ holds.ID, at time.Duration) bool { return now >= at+askAgain })
+	for h := range table.Holds().All() {
+		if h.Undecided() && r.clock.Due(h.At+min(max(time.Duration(h.Patience), usualPatience), maxPatience)) {
+			q.recoverHold(h)
+		}
+	}
+	if table.Decisions() == 0 || !r.clock.Due(n.decisionsAt) {
+		return
+	}
+	n.decisionsAt = now + closePatience/2
+	r.clock.WakeAt(n.decisionsAt)
+	for _, id := range table.DecidedBy(now - closePatience) {
+		r.env.Counters.Recoveries.Add(1)
+		r.env.Recoverer.RecoverDecision(table.Decision(id))
+	}
+}

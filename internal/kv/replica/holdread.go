@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+)
+
+// A key that a transaction holds for writing may yet get a version beneath the closed
+// timestamp, at any time after the hold's vote. So a read must keep clear of holds (R28).
+
+// maxListed is the most holds in one response.
+const maxListed = 1024
+
+func legOf(read *seampb.Read) *seampb.Leg {
+	if read.Shape == seampb.Read_GET {
+		return &seampb.Leg{Key: read.Key}
+	}
+	return &seampb.Leg{Key: read.Key, End: append([]byte{}, read.End...)}
+}
+
+// settledAt reports whether a leg's keys have all the versions that they will have at a timestamp.
+func settledAt(set *holds.Set, l *seampb.Leg, at int64) bool {
+	doubt := set.Doubt(l)
+	return doubt == 0 || at <= doubt
+}
+
+// avoidHolds is timestampFor for a read that could be answered at a timestamp if nothing were held.
+func (v *View) avoidHolds(c *Call, at, now int64) (int64, bool) {
+	read := c.Request.Read
+	doubt := v.Holds.Doubt(legOf(read))
+	switch {
+	case doubt == 0, read.Describe:
+		return at, true
+	case read.Mode == seampb.Read_AT:
+		return at, at <= doubt
+	case read.Mode == seampb.Read_RECENT:
+		return doubt, doubt >= v.gcThreshold && now-doubt <= recentAge
+	}
+	// Any of the transactions may have been acknowledged. Only a snapshot can do without the later ones.
+	w := c.waiting
+	return at, read.Snapshot && read.Shape == seampb.Read_BOUNDS && w != nil && w.generation == v.RangeState.Range.Generation && doubt > w.found
+}
+
+// passHolds takes a read that only holds can keep from the gate.
+func (q *requests) passHolds(c Call, now int64) {
+	r, read := q.replica, c.Request.Read
+	v := r.View()
+	if _, ok := r.timestampFor(v, &c, c.index, now); ok {
+		r.host.Resubmit(c)
+		return
+	}
+	q.noteConflict(&c)
+	if w := c.waiting; w.generation != v.RangeState.Range.Generation {
+		w.generation, w.found = v.RangeState.Range.Generation, v.Closed
+	}
+	if read.Mode != seampb.Read_CURRENT || read.Snapshot {
+		q.seekAdvance(r.data.Closed) // which hurries the news of a Resolve
+	} else if l := legOf(read); q.contend(c, l) {
+		for h := range v.Holds.On(l) {
+			if len(h.Leg.Writes) > 0 {
+				q.wound(c, h)
+			}
+		}
+	}
+	q.park(c, "a transaction holds the key")
+}
+
+func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
+	r := q.replica
+	response := &seampb.Response{Timestamp: r.data.Closed}
+	if end := r.desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
+		response.Resume = end
+	}
+	for h := range r.data.Holds.Holds().On(&seampb.Leg{Key: op.Key, End: append([]byte{}, op.Boundary...)}) {
+		if response.More = len(response.Holds) == maxListed; response.More {
+			break
+		}
+		listed := h.CloneVT()
+		listed.Age = int64(r.host.Now() - h.At)
+		for _, w := range listed.Leg.Writes {
+			w.Value = nil
+		}
+		response.Holds = append(response.Holds, listed)
+	}
+	c.Respond(response)
+}
