@@ -14,7 +14,7 @@ import (
 // A replica's records are in the engine's metadata, under a kind and the range's ID.
 const (
 	rangeStateRecord       = 'l'
-	progressRecord         = 'p'
+	progressRecord         = mvcc.Restless
 	spanDeleteRecord       = 't'
 	holdRecord             = 'h'
 	replicaTombstoneRecord = 'g'

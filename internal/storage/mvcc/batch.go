@@ -82,9 +82,18 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	through := b.e.db.NewBatch()
 	defer through.Close()
 	for i := range b.list {
-		b.write(through, &b.list[i])
+		if c := &b.list[i]; !isRestless(b.key(c)) {
+			b.write(through, c)
+		}
 	}
-	if err := b.e.commit(through, durability); err != nil {
+	b.e.behind.committing.Lock()
+	b.e.packs.pack(through, &b.changes)
+	err := b.e.commit(through, pebble.NoSync)
+	b.e.behind.committing.Unlock()
+	if err == nil && durability.Sync {
+		err = b.e.syncSteps()
+	}
+	if err != nil {
 		return err
 	}
 	position, err := b.e.position()

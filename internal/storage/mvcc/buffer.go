@@ -94,7 +94,7 @@ func (e *Engine) drain() error {
 	w.sorting.Lock()
 	full := e.takeBuffer()
 	if full != nil {
-		full.order = full.writeSorted(full.batch, full.order)
+		full.order = full.writeSorted(full.batch, full.order, isRestless)
 	}
 	w.committing.Lock()
 	defer w.committing.Unlock()
@@ -102,6 +102,7 @@ func (e *Engine) drain() error {
 	if full == nil {
 		return e.err()
 	}
+	e.packs.pack(full.batch, &full.changes)
 	if err := e.commit(full.batch, pebble.NoSync); err != nil {
 		return err
 	}
@@ -120,7 +121,7 @@ func (e *Engine) drain() error {
 	w.mu.Lock()
 	w.spares = append(w.spares, full)
 	w.mu.Unlock()
-	return nil
+	return e.unpackBeyond(e.opts.packBytes())
 }
 
 // takeBuffer starts a new buffer and returns the last, unless that is empty.

@@ -17,6 +17,7 @@ import (
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
 //	'd' key 0x00 kindDated id ^timestamp       a record named and dated by the caller
 //	'm' key                                    the caller's own metadata
+//	'n' number                                 a pack of changes to metadata
 //	'r' kind step                              a receipt, by which a hole shows
 //
 // A zero byte in a user's key is followed by escaped. So everything that belongs
@@ -24,6 +25,7 @@ import (
 const (
 	dataPrefix    = 'd'
 	metaPrefix    = 'm'
+	packPrefix    = 'n'
 	receiptPrefix = 'r'
 
 	kindFirst   = 0x00 // sorts before all of a key's entries; never stored

@@ -67,6 +67,7 @@ type Engine struct {
 
 	// Writing.
 	behind   writeBehind
+	packs    packs
 	receipts receipts
 	syncs    atomic.Uint64
 	pressure
@@ -155,6 +156,11 @@ func (e *Engine) err() error { return e.failure.Err() }
 // arguments are valid only during the call.
 func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
 	lower := appendMetaKey(nil, prefix)
+	if len(prefix) == 0 || isRestless(lower) {
+		if err := e.unpackAll(); err != nil {
+			return err
+		}
+	}
 	it, err := e.iterateOften(lower, prefixEnd(lower), nil)
 	if err != nil {
 		return err

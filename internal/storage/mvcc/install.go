@@ -66,6 +66,9 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
+	if err := e.unpackAll(); err != nil { // or a pack would override the table's metadata
+		return err
+	}
 	slip, ingested, err := e.beginIngest()
 	if err != nil {
 		return err

@@ -39,6 +39,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		err = e.checkReceipts()
 	}
 	if err == nil {
+		err = e.packs.load(e.db)
+	}
+	if err == nil {
 		e.fs.AllowDeleting()
 		e.fs.Backoff.Allow()
 		e.cache, e.filter = pointread.NewCache(e.opts.versionCacheBytes()), pointread.NewKeyFilter(e.opts.keyFilterBytes())

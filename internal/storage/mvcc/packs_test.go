@@ -1,0 +1,66 @@
+package mvcc
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Restless metadata reaches Pebble by a drain, with a clearing, and with either kind of install.
+// Whichever came last counts, both now and after a crash.
+func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) {
+	fs, rnd := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 5))
+	e := must(Open(fs, "db", Options{MemTableBytes: 64 << 10, Go: neverRuns}))
+	defer e.Close()
+	b, want := e.NewBatch(), map[string]string{}
+	wanted := func() (all string) {
+		for _, key := range slices.Sorted(maps.Keys(want)) {
+			all += fmt.Sprintf("%s=%s ", key, want[key])
+		}
+		return all
+	}
+	for n := range 1500 {
+		key, value := numbered(string(Restless), rnd.IntN(8)), numbered("v", n)
+		want[string(key)] = string(value)
+		switch kind := rnd.IntN(100); {
+		case kind < 2:
+			installWithMeta(t, e, sender(t, sizes[[]string{"small", "large"}[kind]]), string(key))
+			want[string(key)] = "v"
+		case kind < 10:
+			b.DeleteMeta(key)
+			delete(want, string(key))
+		case kind < 15:
+			b.Put([]byte("a"), Version{Timestamp: int64(n + 1), Created: 1, Count: 1})
+			check(t, b.Clear(span("a", "b")))
+			fallthrough
+		default:
+			b.SetMeta(key, value)
+		}
+		check(t, b.Commit())
+		switch kind := rnd.IntN(300); {
+		case kind == 0:
+			equal(t, metadata(t, e, string(Restless)), wanted())
+		case kind < 10:
+			check(t, e.Sync())
+			after := must(Open(fs.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}))
+			equal(t, metadata(t, after, ""), wanted())
+			check(t, after.Close())
+		case kind < 150:
+			check(t, e.drain())
+		}
+	}
+}
+
+func TestPacksAreBounded(t *testing.T) {
+	e := openEngine(t, vfs.NewMem())
+	b := e.NewBatch()
+	for n := range 20_000 {
+		b.SetMeta(numbered(string(Restless), n%1000), numbered("v", n))
+		check(t, b.Commit())
+		equal(t, e.packs.size() <= e.opts.packBytes(), true)
+	}
+}
