@@ -50,7 +50,7 @@ type Listener struct {
 
 // Listen opens a TCP port.
 func Listen(addr string) (*Listener, error) {
-	tcp, err := net.Listen("tcp", addr)
+	tcp, err := socket.Listen(addr)
 	if err != nil {
 		return nil, err
 	}

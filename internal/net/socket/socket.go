@@ -8,9 +8,14 @@ import (
 
 // Dial opens a TCP connection, and tunes it.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{Control: chooseCongestionControl}).DialContext(ctx, "tcp", addr)
 	if err == nil {
 		Tune(conn)
 	}
 	return conn, err
+}
+
+// Listen opens a TCP port. Tune the connections that it accepts.
+func Listen(addr string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: chooseCongestionControl}).Listen(context.Background(), "tcp", addr)
 }

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,6 +16,19 @@ const (
 	// Linux takes nothing below two ticks, and the slowest kernels tick at 100 Hz.
 	leastTimeout = 20 * time.Millisecond
 )
+
+// chooseCongestionControl takes a new socket off BBR, if that is the machine's default. BBR
+// paces a burst of requests at the rate that it has seen so far, and every ten seconds keeps only
+// four packets in flight for 200 ms; see journal/sixty-million.md. Whether a process may
+// choose CUBIC is up to the machine, and Reno is open to all.
+func chooseCongestionControl(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
+}
 
 // Tune has a lost packet sent again after 20 ms. The default is 200, and stalls
 // everything behind that packet; see journal/scale.md. An older kernel refuses,

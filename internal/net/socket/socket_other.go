@@ -2,7 +2,12 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
+
+func chooseCongestionControl(_, _ string, _ syscall.RawConn) error { return nil }
 
 // Tune does nothing: only Linux lets a connection choose its retransmission timeout.
 func Tune(net.Conn) {}
