@@ -81,20 +81,17 @@ type Owner interface {
 
 // Group is a replica's log, and its part in the elections and the replication that fill it.
 type Group struct {
-	env         *storeenv.Env
-	host        Host
-	owner       Owner
-	clock       *storeenv.Alarm
-	rangeID, id uint64
+	env     *storeenv.Env
+	host    Host
+	owner   Owner
+	clock   *storeenv.Alarm
+	rangeID uint64
+	shared
 
-	// committed is the commit index. It is stored before any message reveals it.
-	committed atomic.Uint64
 	// lastTerm and lastIndex are where the log ends, for operators' commands.
 	lastTerm, lastIndex atomic.Uint64
-	// promised is the term. It is stored before any vote is sent.
-	promised  atomic.Uint64
-	awaited   atomic.Pointer[[]uint64]
-	condition condition
+	awaited             atomic.Pointer[[]uint64]
+	condition           condition
 
 	phase phase
 	// reloaded is set if the replica had data when the store started.
@@ -115,6 +112,15 @@ type Group struct {
 	durable uint64
 	// members follows from state and changes.
 	members *quorum.Config
+}
+
+// shared is what a read uses of a group, on any goroutine.
+type shared struct {
+	id uint64
+	// committed is the commit index. It is stored before any message reveals it.
+	committed atomic.Uint64
+	// promised is the term. It is stored before any vote is sent.
+	promised atomic.Uint64
 }
 
 // noPromise is the term of a replica that confirms no leader's reads.

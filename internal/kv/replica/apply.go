@@ -98,7 +98,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)
 	default:
-		return r.applyWrites(b, r.desc().Span(), writes, calls)
+		return r.applyWrites(b, r.span, writes, calls)
 	}
 	return nil
 }
@@ -249,17 +249,18 @@ func (r *Replica) afterApply(before *View) {
 
 // checkpoint has the applied state made durable before long, so the log can be truncated.
 func (r *Replica) checkpoint() {
-	if r.checkpointing || r.raft.Durable() >= r.raft.Applied().Index || !r.state.HasData() {
-		return
+	if r.checkpointing == 0 && r.raft.Durable() < r.raft.Applied().Index && r.state.HasData() {
+		r.checkpointing = r.raft.Applied().Index
+		r.host.Checkpoint(r)
 	}
-	r.checkpointing = true
-	index := r.raft.Applied().Index
-	r.host.AfterCheckpoint(func() {
-		r.checkpointing = false
-		r.madeDurable(index)
-		r.raft.Truncate()
-		r.checkpoint()
-	})
+}
+
+// Checkpointed follows each Host.Checkpoint. Call it on the worker.
+func (r *Replica) Checkpointed() {
+	r.madeDurable(r.checkpointing)
+	r.checkpointing = 0
+	r.raft.Truncate()
+	r.checkpoint()
 }
 
 func (r *Replica) madeDurable(index uint64) {

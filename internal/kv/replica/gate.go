@@ -51,6 +51,7 @@ type View struct {
 	Holds     *holds.Set
 	Decisions int
 
+	span keys.Span
 	// fresh is Closed, but no later than the clock was when it got there. One that
 	// was pushed ahead says nothing of how long ago the replica had news.
 	fresh       int64
@@ -121,8 +122,8 @@ func (r *Replica) newView() *View {
 		State: r.state, RangeState: r.rangeState, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
 		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, gcThreshold: r.data.GCThreshold, tombstones: r.data.Tombstones,
 		frozenDurably: r.state == Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
-		snapshots:     r.snapshots,
-		StoredBytes:   r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
+		snapshots:     r.snapshots, span: r.span,
+		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
 		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
 	}
 	if old := r.View(); old != nil && old.Closed == v.Closed {
@@ -164,4 +165,4 @@ func (g *gate) whileUnchanged(epoch uint64, write func() error) (bool, error) {
 }
 
 // Span returns the keys that the replica owns, if it is initialized.
-func (v *View) Span() keys.Span { return v.RangeState.Range.Span() }
+func (v *View) Span() keys.Span { return v.span }

@@ -41,7 +41,7 @@ func (h *idleHost) AfterLog(fn func())                    { fn() }
 func (*idleHost) Scratch() *Scratch                       { return new(Scratch) }
 func (*idleHost) SendAfterLog(uint64, *wire.Message)      {}
 func (*idleHost) AfterSync(func())                        {}
-func (*idleHost) AfterCheckpoint(func())                  {}
+func (*idleHost) Checkpoint(*Replica)                     {}
 func (*idleHost) Schedule(*Replica)                       {}
 func (*idleHost) SetTimer(*storeenv.Alarm, time.Duration) {}
 func (*idleHost) Local(uint64) *Replica                   { return nil }

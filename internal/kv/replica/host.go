@@ -28,9 +28,9 @@ type Host interface {
 	Schedule(*Replica)
 	Scratch() *Scratch
 	// AfterSync waits until all that is committed to the engine is durable.
-	// AfterCheckpoint is the same, but in no hurry.
+	// Checkpoint is the same, but in no hurry, and ends by calling Checkpointed.
 	AfterSync(func())
-	AfterCheckpoint(func())
+	Checkpoint(*Replica)
 
 	// Local returns the store's replica of a range, or nil. It may belong to
 	// another worker.

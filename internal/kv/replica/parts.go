@@ -28,7 +28,7 @@ func (o forRaft) QuietFor() time.Duration {
 
 func (o forRaft) Started() {
 	o.r.gc.consider()
-	o.r.tick()
+	o.r.Tick()
 }
 
 func (o forRaft) Halted() {

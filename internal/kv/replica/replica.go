@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -15,12 +16,7 @@ import (
 
 // Replica is one copy of one range.
 type Replica struct {
-	env     *Env
-	host    Host
-	rangeID uint64
-
-	gate  gate
-	meter controller.Meter
+	front
 
 	// The rest belongs to the worker.
 	clock storeenv.Alarm
@@ -33,12 +29,15 @@ type Replica struct {
 	rangeState  rangestate.State
 	data        eval.State
 	lastWritten lastWriteCache
+	// span is the descriptor's, without the pointers to follow.
+	span keys.Span
 	// changed is set from applying a change until it is published.
 	changed bool
 	// spanDeletes is how much of data.Tombstones the engine has.
-	spanDeletes   spanDeleteRecords
-	holdRecords   holdRecords
-	checkpointing bool
+	spanDeletes spanDeleteRecords
+	holdRecords holdRecords
+	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
+	checkpointing uint64
 	snapshots     uint32
 
 	requests requests
@@ -48,6 +47,16 @@ type Replica struct {
 
 	// Queued is the worker's mark that the replica is in its list for the round.
 	Queued bool
+}
+
+// front is the part of a replica that a read uses, on any goroutine.
+type front struct {
+	env     *Env
+	host    Host
+	rangeID uint64
+
+	gate  gate
+	meter controller.Meter
 }
 
 // leadership is what a replica has only while it leads, for one term.
@@ -70,8 +79,8 @@ func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Rep
 }
 
 func newReplica(env *Env, host Host, rangeID uint64) *Replica {
-	r := &Replica{env: env, host: host, rangeID: rangeID}
-	r.clock = storeenv.NewAlarm(host, r.tick)
+	r := &Replica{front: front{env: env, host: host, rangeID: rangeID}}
+	r.clock = storeenv.NewAlarm(host, r)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
 	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())
 	r.requests.replica, r.gc.replica, r.checker.replica = r, r, r
@@ -138,12 +147,12 @@ func (r *Replica) Unquiesce() {
 // PeerChanged tells the replica of a change in a store's health. Call it on the worker.
 func (r *Replica) PeerChanged(c peers.Change) {
 	if r.raft.PeerChanged(c) {
-		r.tick()
+		r.Tick()
 	}
 }
 
-// tick has every part do what is due.
-func (r *Replica) tick() {
+// Tick has every part do what is due. Call it on the worker.
+func (r *Replica) Tick() {
 	if r.state >= Destroyed {
 		return
 	}
@@ -162,7 +171,9 @@ func (r *Replica) tick() {
 func (r *Replica) desc() *seampb.Descriptor { return r.rangeState.GetRange() }
 
 func (r *Replica) setRangeState(s rangestate.State) {
-	r.rangeState = s
+	if r.rangeState = s; s.Initialized() {
+		r.span = s.Range.Span()
+	}
 	r.raft.SetState(s)
 }
 

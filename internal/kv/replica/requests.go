@@ -58,7 +58,7 @@ func (q *requests) handle(c Call) {
 	request, v := c.Request, r.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	switch {
-	case r.state >= Destroyed, r.state.HasData() && !r.desc().Span().Contains(request.Key()):
+	case r.state >= Destroyed, r.state.HasData() && !r.span.Contains(request.Key()):
 		r.host.Resubmit(c)
 	case r.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())

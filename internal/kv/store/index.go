@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
@@ -43,6 +44,18 @@ func (x *index) get(rangeID uint64) *replica.Replica {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	return x.replicas[rangeID]
+}
+
+// addressees finds the replicas that some messages are for.
+func (x *index) addressees(deliveries []delivery) {
+	for i := range deliveries {
+		prefetch.Value(deliveries[i].Message)
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for i := range deliveries {
+		deliveries[i].to = x.replicas[deliveries[i].Range]
+	}
 }
 
 func (x *index) len() int {

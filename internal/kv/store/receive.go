@@ -19,6 +19,8 @@ type delivery struct {
 	*wire.Message
 	from raftgroup.Sender
 	boot uint64
+	// to is filled in by the worker, and is nil if it had no such replica.
+	to *replica.Replica
 }
 
 // Receive takes a batch from another store, and keeps it. One for a third store is passed on.
@@ -80,10 +82,11 @@ func (w *worker) accept(b *wire.Batch) {
 	if first < 0 {
 		return
 	}
+	from := raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}
 	w.deposit(func(in *inbox) {
 		for _, m := range b.Messages[first:] {
 			if mine(m) && in.bytes < maxInboxBytes {
-				in.messages, in.bytes = append(in.messages, delivery{m, raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.FromBoot}), in.bytes+weight(m)
+				in.messages, in.bytes = append(in.messages, delivery{Message: m, from: from, boot: b.FromBoot}), in.bytes+weight(m)
 			}
 		}
 	})
@@ -98,34 +101,31 @@ func (s *Store) announce(c peers.Change) {
 	s.visitAll(func(r *replica.Replica) { r.PeerChanged(c) })
 }
 
-// visitAll has each replica's worker call visit.
-func (s *Store) visitAll(visit func(*replica.Replica)) {
-	visits := s.newBulkPosts()
-	for _, r := range s.index.all() {
-		visits.add(s.workerOf(r.RangeID()), func() { visit(r) })
-	}
-	s.postBulk(visits)
-}
+// visitAll has each replica's worker call do.
+func (s *Store) visitAll(do func(*replica.Replica)) { s.visit(s.index.all(), do) }
 
 // deliver drops messages from a boot that has ended while they waited, so that
 // a leader hears a follower's incarnations in the order in which they began.
 func (w *worker) deliver(deliveries []delivery) {
+	w.store.index.addressees(deliveries)
 	var store, boot uint64
-	for _, d := range deliveries {
+	for d := range prefetched(deliveries, func(d *delivery) *replica.Replica { return d.to }) {
 		if d.from.Store != store || d.boot != boot {
 			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
 		}
 		if d.boot == boot && d.WellFormed() {
-			w.step(d.from, d.Message)
+			w.step(d.from, d.to, d.Message)
 		}
 	}
 }
 
-func (w *worker) step(from raftgroup.Sender, m *wire.Message) {
+func (w *worker) step(from raftgroup.Sender, r *replica.Replica, m *wire.Message) {
 	if news := m.Control.GetNews(); news.GetRange() != nil {
 		w.store.env.Directory.Learn(news)
 	}
-	r := w.Local(m.Range)
+	if r == nil { // an earlier message of the round may have made it
+		r = w.Local(m.Range)
+	}
 	switch {
 	case m.Control.GetSurveyQuestion() != nil:
 		w.answerSurvey(from.Store, m.Range, m.Control.SurveyQuestion)

@@ -9,15 +9,18 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
-// maxInboxCalls bounds the calls waiting for a worker.
-const maxInboxCalls = 32 << 10
+const (
+	// maxInboxCalls bounds the calls waiting for a worker.
+	maxInboxCalls = 32 << 10
+	// routeGroup is how many calls are routed without taking memory.
+	routeGroup = 64
+)
 
 // Submit takes requests from clients. It keeps them, but not the slice. Reads of
 // one key are done on the caller's goroutine, and never wait for a worker or the disk.
 func (s *Store) Submit(requests []*seampb.Request, to Responder) {
-	var few [8]replica.Call
-	calls := few[:0]
-	if len(requests) > len(few) {
+	calls := make([]replica.Call, 0, routeGroup)
+	if len(requests) > routeGroup {
 		calls = make([]replica.Call, 0, len(requests))
 	}
 	for _, request := range requests {
@@ -35,8 +38,7 @@ func (s *Store) Submit(requests []*seampb.Request, to Responder) {
 func (s *Store) route(calls []replica.Call) {
 	s.visitors.Add(1)
 	defer s.visitors.Add(-1)
-	var few [8]assignedCall
-	queued := few[:0]
+	queued := make([]assignedCall, 0, routeGroup)
 	for _, c := range calls {
 		if c.Request.Read != nil {
 			continue
@@ -56,14 +58,7 @@ func (s *Store) route(calls []replica.Call) {
 	queued = queued[:0]
 	var current []readindex.Read
 	now := s.Now()
-	for _, c := range calls {
-		if c.Request.Read == nil {
-			continue
-		}
-		r := s.holderFor(c)
-		if r == nil {
-			continue
-		}
+	for c, r := range s.readers(calls) {
 		switch reading, wait, err := r.Read(c, now); {
 		case err != nil:
 			s.failCall(c, err)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -38,6 +39,8 @@ func (s *Store) logSynced(sequence uint64) {
 type syncer struct {
 	mu      sync.Mutex
 	waiting []syncWaiter
+	// checkpointing replicas wait too, but are in no hurry.
+	checkpointing []*replica.Replica
 	// wanted is set when somebody is in a hurry, and running while a task is out.
 	wanted, running bool
 	busySince       atomic.Int64
@@ -46,19 +49,20 @@ type syncer struct {
 type syncWaiter struct {
 	worker *worker
 	fn     func()
-	urgent bool
 }
 
-func (y *syncer) add(waiter syncWaiter) {
+func (w *worker) Checkpoint(r *replica.Replica) {
+	y := &w.store.syncer
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	y.waiting = append(y.waiting, waiter)
+	y.checkpointing = append(y.checkpointing, r)
 }
 
-func (w *worker) AfterCheckpoint(fn func()) { w.store.syncer.add(syncWaiter{w, fn, false}) }
-
 func (w *worker) AfterSync(fn func()) {
-	w.store.syncer.add(syncWaiter{w, fn, true})
+	y := &w.store.syncer
+	y.mu.Lock()
+	y.waiting = append(y.waiting, syncWaiter{w, fn})
+	y.mu.Unlock()
 	w.store.syncEngine()
 }
 
@@ -66,7 +70,7 @@ func (w *worker) AfterSync(fn func()) {
 func (s *Store) syncEngine() {
 	y := &s.syncer
 	y.mu.Lock()
-	y.wanted = len(y.waiting) > 0
+	y.wanted = len(y.waiting)+len(y.checkpointing) > 0
 	start := y.wanted && !y.running
 	y.running = y.running || start
 	y.mu.Unlock()
@@ -79,8 +83,8 @@ func (s *Store) syncEngine() {
 func (s *Store) runSync() {
 	y := &s.syncer
 	y.mu.Lock()
-	waiting := y.waiting
-	y.waiting, y.wanted = nil, false
+	waiting, checkpointing := y.waiting, y.checkpointing
+	y.waiting, y.checkpointing, y.wanted = nil, nil, false
 	y.mu.Unlock()
 
 	y.busySince.Store(int64(s.runtime.Mono()))
@@ -90,15 +94,10 @@ func (s *Store) runSync() {
 		s.fail(err)
 		return
 	}
-	unhurried := s.newBulkPosts()
 	for _, waiter := range waiting {
-		if waiter.urgent {
-			waiter.worker.Post(waiter.fn)
-		} else {
-			unhurried.add(waiter.worker, waiter.fn)
-		}
+		waiter.worker.Post(waiter.fn)
 	}
-	s.postBulk(unhurried)
+	s.visit(checkpointing, (*replica.Replica).Checkpointed)
 
 	y.mu.Lock()
 	again := y.wanted

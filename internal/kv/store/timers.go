@@ -4,12 +4,20 @@ import (
 	"container/heap"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 type timer struct {
 	at    time.Duration
 	alarm *storeenv.Alarm
+}
+
+// replica returns whom the timer would wake, or nil.
+func (t *timer) replica() *replica.Replica {
+	r, _ := t.alarm.RingsFor(t.at).(*replica.Replica)
+	return r
 }
 
 // timerHeap also holds timers that were replaced, which Ring ignores.
@@ -36,6 +44,7 @@ func (h *timerHeap) add(t timer) {
 func (h *timerHeap) expired(now time.Duration, list []timer) []timer {
 	for len(*h) > 0 && (*h)[0].at <= now && len(list) < maxTimers {
 		list = append(list, (*h)[0])
+		prefetch.Value((*h)[0].alarm)
 		heap.Pop(h)
 	}
 	return list

@@ -16,7 +16,7 @@ import (
 const (
 	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made.
 	gatherAtMost = time.Millisecond
-	// A round takes only so many timers and bulk posts, so that requests are not kept
+	// A round takes only so many timers and visits, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
 	maxTimers, maxBulk = 48, 96
 	// Likewise it reads only so many old entries for followers that are behind.
@@ -50,7 +50,7 @@ type worker struct {
 	wakesAt time.Duration
 	// wroteAt is the last round that wrote to the log, and gatherUntil may be set by it.
 	wroteAt, gatherUntil time.Duration
-	bulk                 []func()
+	bulk                 []visit
 	scheduled            []*replica.Replica
 	active               []*replica.Replica
 	replays              []*raftgroup.Group
@@ -69,8 +69,8 @@ type worker struct {
 
 type inbox struct {
 	posts []func()
-	// bulk posts come by the thousand, and a few are run in each round.
-	bulk     []func()
+	// bulk is visits, which come by the thousand. A few are made in each round.
+	bulk     []visit
 	messages []delivery
 	calls    []assignedCall
 	// bytes is the size of the log entries in messages.
@@ -79,16 +79,20 @@ type inbox struct {
 	since time.Duration
 }
 
-// bulkPosts are sorted by worker, so that each inbox is locked once for them all.
-type bulkPosts [][]func()
+type visit struct {
+	replica *replica.Replica
+	do      func(*replica.Replica)
+}
 
-func (s *Store) newBulkPosts() bulkPosts { return make(bulkPosts, len(s.workers)) }
-
-func (c bulkPosts) add(w *worker, post func()) { c[w.loop] = append(c[w.loop], post) }
-
-func (s *Store) postBulk(c bulkPosts) {
+// visit has the worker of each of some replicas call do, in no hurry.
+func (s *Store) visit(replicas []*replica.Replica, do func(*replica.Replica)) {
+	visits := make([][]visit, len(s.workers))
+	for _, r := range replicas {
+		loop := s.workerOf(r.RangeID()).loop
+		visits[loop] = append(visits[loop], visit{r, do})
+	}
 	for _, w := range s.workers {
-		w.deposit(func(in *inbox) { in.bulk = append(in.bulk, c[w.loop]...) })
+		w.deposit(func(in *inbox) { in.bulk = append(in.bulk, visits[w.loop]...) })
 	}
 }
 
@@ -207,17 +211,18 @@ func (w *worker) takeInputs() time.Duration {
 		post()
 	}
 	w.bulk = append(w.bulk, in.bulk...)
-	for range min(len(w.bulk), maxBulk) {
-		post := w.bulk[0]
-		w.bulk[0], w.bulk = nil, w.bulk[1:]
-		post()
+	visits := w.bulk[:min(len(w.bulk), maxBulk)]
+	for v := range prefetched(visits, func(v *visit) *replica.Replica { return v.replica }) {
+		v.do(v.replica)
 	}
+	clear(visits)
+	w.bulk = w.bulk[len(visits):]
 	w.deliver(in.messages)
-	for _, c := range in.calls {
+	for c := range prefetched(in.calls, func(c *assignedCall) *replica.Replica { return c.replica }) {
 		c.replica.Handle(c.Call)
 	}
 	var due [maxTimers]timer
-	for _, t := range w.timers.expired(w.now, due[:0]) {
+	for t := range prefetched(w.timers.expired(w.now, due[:0]), (*timer).replica) {
 		t.alarm.Ring(t.at)
 	}
 

@@ -18,12 +18,23 @@ type Clock interface {
 // looks at every concern, and each one that is still open sets it again.
 type Alarm struct {
 	Clock
-	ring func()
-	at   time.Duration
+	owner Ticker
+	at    time.Duration
 }
 
+// A Ticker is whom an alarm rings for.
+type Ticker interface{ Tick() }
+
 // NewAlarm returns an alarm that is not set.
-func NewAlarm(clock Clock, ring func()) Alarm { return Alarm{Clock: clock, ring: ring} }
+func NewAlarm(clock Clock, owner Ticker) Alarm { return Alarm{Clock: clock, owner: owner} }
+
+// RingsFor returns whom the timer set for at would wake, or nil if it was replaced.
+func (a *Alarm) RingsFor(at time.Duration) Ticker {
+	if at != a.at {
+		return nil
+	}
+	return a.owner
+}
 
 // WakeAt makes sure that the alarm rings no later than at.
 func (a *Alarm) WakeAt(at time.Duration) {
@@ -66,6 +77,6 @@ func (a *Alarm) Jitter(d time.Duration) time.Duration {
 func (a *Alarm) Ring(at time.Duration) {
 	if at == a.at {
 		a.at = 0
-		a.ring()
+		a.owner.Tick()
 	}
 }

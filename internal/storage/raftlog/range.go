@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // Meta is what a replica keeps beside its entries. The log does not interpret it.
@@ -145,6 +147,20 @@ func limit[T any](entries []T, maxSize uint64, size func(T) int) []T {
 		}
 	}
 	return entries
+}
+
+// PrefetchEnds fetches into the processor's cache the memory that appending and applying use.
+func (r *Range) PrefetchEnds() {
+	prefetch.Slice(r.terms[len(r.terms)-1:])
+	prefetch.Next(r.slots.buf)
+	prefetch.Slice(r.cache.buf[r.cache.head:cap(r.cache.buf)])
+}
+
+// PrefetchEntry fetches the first entry that is not released, once PrefetchEnds has had time.
+func (r *Range) PrefetchEntry() {
+	if r.cache.len() > 0 {
+		prefetch.Slice(r.cache.all()[0])
+	}
 }
 
 // Cached reports whether the entries from index on are in memory.
