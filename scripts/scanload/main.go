@@ -4,6 +4,8 @@
 // the whole span over and over: with no scans, with snapshot scans, and with current
 // scans. One more caller writes to the first key and then the last, so that a scan
 // which is not linearizable shows a last key that is ahead of the first.
+//
+// With -ledger it measures instead how many short scans a second a ledger's cluster serves.
 package main
 
 import (
@@ -71,6 +73,10 @@ func (t *tally) String() string {
 func main() {
 	flag.Parse()
 	c := connect()
+	if *ledger != "" {
+		statements(c)
+		return
+	}
 	split(c, 0, *ranges+1)
 	time.Sleep(6 * time.Second) // until the new ranges are quiet
 	run(c, "no scans", 0)

@@ -19,6 +19,7 @@ import (
 var (
 	ledgerScale = flag.Int("ledger.scale", 5, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
+	ledgerTight = flag.Int("ledger.tight", 1, "or divide its caches by this as well")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
 	ledgerScans = flag.Int("ledger.scans", 100, "it scans 10 to 100 keys once in this many rounds")
 	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
@@ -49,7 +50,7 @@ func BenchmarkLedger(b *testing.B) {
 	}
 	var background sync.WaitGroup
 	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{
-		CacheBytes: ledgerCache / share, MemTableBytes: ledgerMemTable / share,
+		CacheBytes: ledgerCache / share / int64(*ledgerTight), MemTableBytes: ledgerMemTable / share,
 		Go: func(work func()) { background.Go(labeled(b, "drain", work)) },
 	})
 	check(b, err)
@@ -92,6 +93,8 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(used.Microseconds())/float64(len(took)*(stepWrites+stepReads)), "cpu-us/req")
 	b.ReportMetric(float64(after.Lookups-before.Lookups)/float64(len(took)*(stepWrites+stepReads)), "lookups/req")
 	b.ReportMetric(float64(after.DirectReads-before.DirectReads)/float64(len(took)*(stepWrites+stepReads)), "direct/req")
+	b.ReportMetric(float64(after.BlockReads-before.BlockReads)/float64(len(took)*(stepWrites+stepReads)), "blocks/req")
+	b.ReportMetric(float64(after.SummaryBytes>>20), "summary-MiB")
 	b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-us/round")
 	b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-us/round")
 	b.ReportMetric(float64(scanning.Microseconds())*float64(*ledgerScans)/float64(len(took)), "us/scan")

@@ -206,7 +206,7 @@ func (w *ledgerWorker) scan() {
 	first := ledgerKey(2 * w.rnd.IntN(len(w.versions)/2-length))
 	start, _ := w.locate(nil, first)
 	end, _ := w.locate(nil, first+ledgerKey(2*length))
-	v, err := w.engine.Pin(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
+	v, err := w.engine.PinForScan(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
 	var out seampb.Response
 	if err == nil {
 		err = Scan(v, keys.Span{}, w.now, &seampb.Read{Shape: seampb.Read_SCAN, Key: start, Limit: uint32(length)}, &out)

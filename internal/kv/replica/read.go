@@ -71,7 +71,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 			reading.Response.Replica = r.info(v)
 		}
 	default:
-		reading.pinned, err = r.env.Engine.Pin(eval.SpanOf(read).Intersect(v.Span()), v.tombstones)
+		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span()), v.tombstones)
 	}
 	return reading, false, err
 }

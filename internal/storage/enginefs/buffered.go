@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 // transferBytes is how much of a table is written, or read in sequence, at a time.
@@ -33,11 +35,15 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return &tableWriter{f, w}, nil
 }
 
-// Open buffers the files that Pebble opens for one iterator that goes straight ahead.
+// Open buffers the files that Pebble opens for one iterator that goes straight ahead. The kernel
+// is kept from reading further ahead: it may ask for megabytes at once, and a request would wait behind them.
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
-		return f, err
+	if !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
+		return fs.FS.Open(name, opts...)
+	}
+	f, err := fs.FS.Open(name, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
 	}
 	return &tableReader{File: f, buffer: tableReaders.Get().(*[transferBytes]byte)}, nil
 }
@@ -87,10 +93,10 @@ type tableReader struct {
 
 func (f *tableReader) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) > transferBytes/2 {
-		return f.File.ReadAt(p, offset)
+		return pagecache.ReadOnce(f.File, p, offset)
 	}
 	if offset < f.offset || offset+int64(len(p)) > f.offset+int64(len(f.held)) {
-		n, err := f.File.ReadAt(f.buffer[:], offset)
+		n, err := pagecache.ReadOnce(f.File, f.buffer[:], offset)
 		if f.held, f.offset = f.buffer[:n], offset; n < len(p) {
 			return copy(p, f.held), err
 		}

@@ -24,7 +24,6 @@ type Batch struct {
 	e *Engine
 	changes
 	cleared []clearing
-	added   int64 // how many keys and records are new
 	grown   int64
 	nonces  map[string]*nonceIndex
 	// vacant is the last key that was found to have no version, as of vacantAt.
@@ -68,7 +67,7 @@ func (b *Batch) Commit() (err error) {
 	if err == nil {
 		b.announce()
 		b.reset(maxIdleBatch)
-		b.cleared, b.added = nil, 0
+		b.cleared = nil
 	}
 	return err
 }
@@ -79,6 +78,7 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	if err := b.e.drain(); err != nil {
 		return err
 	}
+	defer b.e.tables.Deleting()()
 	through := b.e.db.NewBatch()
 	defer through.Close()
 	for i := range b.list {
@@ -105,24 +105,16 @@ func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
 	return err
 }
 
-// announce tells the cache and the key filter what was committed.
+// announce tells the cache what was committed.
 func (b *Batch) announce() {
 	for i := range b.list {
 		c := &b.list[i]
 		stored := b.key(c)
-		at := kindOffset(stored)
-		if c.op != opSet || at < 0 {
-			continue
-		}
-		b.e.filter.Add(c.hash)
-		if stored[at] == kindVersion {
+		if at := kindOffset(stored); c.op == opSet && at >= 0 && stored[at] == kindVersion {
 			b.e.gaps.written(stored, at)
 			b.stored = appendUserKey(b.stored[:0], stored[:at])
 			b.e.cache.Committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
 		}
-	}
-	if b.added > 0 {
-		b.e.filter.Grew(b.added)
 	}
 	for _, c := range b.cleared {
 		b.e.cache.Void(c.span)
@@ -150,9 +142,6 @@ func (b *Batch) Put(key []byte, v Version) {
 	b.grown += entrySize(len(b.stored), len(b.encoded))
 	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
 	b.vacantAt = 0
-	if v.Count == 1 {
-		b.added++
-	}
 }
 
 // Get returns what key held at a timestamp, or the zero Version. Its Value is
@@ -212,8 +201,8 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	if err != nil {
 		return nil, false, err
 	}
-	c := cursor{it: it}
-	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
+	c := cursor{it: it.Iterator}
+	err = c.eachKey(appendKey(nil, span.Start, kindFirst), never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
 			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
 		}
@@ -231,8 +220,8 @@ func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, 
 	if err != nil {
 		return err
 	}
-	c := cursor{it: it}
-	err = c.eachKey(nil, never, func(key []byte, v Version) bool {
+	c := cursor{it: it.Iterator}
+	err = c.eachKey(lower, never, func(key []byte, v Version) bool {
 		return !tombstones.visible(key, v, never).Live() || fn(key, v)
 	})
 	return errors.Join(err, it.Close())

@@ -84,7 +84,10 @@ func (e *Engine) drainSoon() {
 	w.asked = true
 	w.mu.Unlock()
 	if !asked {
-		e.opts.Go(func() { _ = e.drain() }) // an error has failed the engine
+		e.opts.Go(func() {
+			_ = e.drain() // an error has failed the engine
+			e.tables.CatchUp(e.db)
+		})
 	}
 }
 
@@ -173,7 +176,7 @@ func (it iterator) Close() error {
 
 // iterate opens an iterator over all that is committed between two stored keys,
 // and over some further changes, which may be nil.
-func (e *Engine) iterate(lower, upper []byte, further *changes) (it iterator, err error) {
+func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (it iterator, err error) {
 	w := &e.behind
 	layers := make([]changes, 0, 4)
 	w.mu.Lock()
@@ -194,7 +197,7 @@ func (e *Engine) iterate(lower, upper []byte, further *changes) (it iterator, er
 	if it.overlay != nil {
 		r = it.overlay
 	}
-	it.Iterator, err = r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: true})
+	it.Iterator, err = r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: filters})
 	return it, err
 }
 
@@ -213,7 +216,7 @@ func (e *Engine) overlay(b *pebble.Batch, cs *changes, lower, upper []byte) *peb
 }
 
 // iterateOften is iterate for what requests may ask for at any rate.
-func (e *Engine) iterateOften(lower, upper []byte, further *changes) (iterator, error) {
+func (e *Engine) iterateOften(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (iterator, error) {
 	w := &e.behind
 	w.mu.Lock()
 	long := len(w.filling().list) > maxOverlooked
@@ -221,5 +224,5 @@ func (e *Engine) iterateOften(lower, upper []byte, further *changes) (iterator, 
 	if long {
 		e.drainSoon()
 	}
-	return e.iterate(lower, upper, further)
+	return e.iterate(lower, upper, further, filters...)
 }

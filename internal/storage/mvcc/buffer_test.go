@@ -80,7 +80,6 @@ func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
 			check(t, e.drain())
 		}
 	}
-	e.filter.Grew(1 << 30) // so that a rebuilding of the key filter is due
 	for range 2 {
 		for at := range int64(5) {
 			equal(t, must(e.Get(key, at, Tombstones{})).GetVersion(), at)
@@ -90,7 +89,7 @@ func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
 		equal(t, string(data), "4")
 		b.Put([]byte("new"), Version{Timestamp: 9, Created: 9, Count: 1, Value: make([]byte, 100)})
 		check(t, b.Commit())
-		check(t, e.rebuildFilter(100))
+		check(t, e.drain())
 		equal(t, must(e.Get([]byte("new"), 9, Tombstones{})).GetVersion(), 1)
 	}
 }

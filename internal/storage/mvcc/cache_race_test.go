@@ -136,7 +136,7 @@ func (r *racedKeys) read(t *testing.T) {
 func (r *racedKeys) scan(t *testing.T) {
 	r.gate.RLock()
 	v := r.view.Load()
-	pinned := must(r.e.Pin(r.span(), v.tombstones))
+	pinned := must(r.e.PinForScan(r.span(), v.tombstones))
 	r.gate.RUnlock()
 	defer pinned.Close()
 	runtime.Gosched()
@@ -184,7 +184,7 @@ func TestReadsRacingWithEveryChangeAreExact(t *testing.T) {
 	}
 }
 
-// Neighbors share buffers, tables and a key filter, so one's install or clearing cuts
+// Neighbors share buffers and tables, so one's install or clearing cuts
 // through what the others are reading, while the engine's upkeep goes on.
 func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 1 << (10 + rand.IntN(8)), MemTableBytes: 64 << 10, Go: inBackground}))
@@ -198,10 +198,7 @@ func TestNeighborsRacingWithUpkeepAreExact(t *testing.T) {
 		})
 	}
 	repeat(e.Tidy)
-	repeat(func() {
-		e.filter.Grew(1 << 30) // so a rebuilding of the key filter is always due
-		check(t, errors.Join(e.rebuildFilter(5), e.Reclaim(t.Context()), flush(e)))
-	})
+	repeat(func() { check(t, errors.Join(e.Reclaim(t.Context()), flush(e))) })
 	for _, prefix := range []string{"a", "b", "c"} {
 		r, rnd := newRacedKeys(e, prefix), rand.New(rand.NewPCG(rand.Uint64(), 1))
 		repeat(func() { r.read(t) })

@@ -40,7 +40,7 @@ const (
 	recordIDSize  = 16
 )
 
-// comparer orders plain bytes, and keeps timestamps out of the Bloom filters.
+// comparer orders plain bytes, and keeps timestamps out of the filters.
 // Pebble refuses a folder written under another name, which versions the layout.
 var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
@@ -144,6 +144,14 @@ func parseEntry(stored []byte) (entry, error) {
 
 func timestampOf(stored []byte) int64 {
 	return int64(^binary.BigEndian.Uint64(stored[len(stored)-timestampSize:]))
+}
+
+// timestampIfAny is timestampOf for any stored key, and returns 0 for one that has none.
+func timestampIfAny(stored []byte) int64 {
+	if stored[0] != dataPrefix {
+		return 0
+	}
+	return timestampOf(stored)
 }
 
 // appendUserKey appends the user's key that an entry's owner stands for.

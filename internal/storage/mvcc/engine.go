@@ -74,7 +74,6 @@ type Engine struct {
 
 	// Reading.
 	cache                *pointread.Cache
-	filter               *pointread.KeyFilter
 	tables               *pointread.Tables
 	gaps                 gaps
 	cold                 coldness

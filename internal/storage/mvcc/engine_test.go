@@ -93,7 +93,7 @@ func TestFailedDiskFailsEveryLaterWrite(t *testing.T) {
 func TestCorruptTableIsNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e := must(Open(fs, "db", Options{}))
-	fill(t, e, "a", 2*rebuildAtOpen, 1) // so that Open does not get as far
+	fill(t, e, "a", 1<<15, 1)
 	check(t, flush(e))
 	lower, upper := storedSpan(everything)
 	check(t, e.db.Compact(t.Context(), lower, upper, false))
@@ -113,6 +113,9 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 		equal(t, item == nil, err != nil)
 	}
 	equal(t, pebble.IsCorruptionError(err), true)
+	scanned := must(e.PinForScan(span("k", ""), Tombstones{}))
+	defer scanned.Close()
+	equal(t, pebble.IsCorruptionError(scanned.Scan(1, func(*seampb.Item) bool { return true })), true)
 	v := must(e.Pin(span("k", ""), Tombstones{}))
 	defer v.Close()
 	_, _, err = v.SplitKey(1, 1<<20)

@@ -35,7 +35,7 @@ func (q *queue) trim(before int) {
 	q.tombstones = q.tombstones.Add(keys.Span{Start: queueSpan.Start, End: numbered("q", before)}, q.last)
 }
 
-func (q *queue) pin() *View { return must(q.e.Pin(queueSpan, q.tombstones)) }
+func (q *queue) pin() *View { return must(q.e.PinForScan(queueSpan, q.tombstones)) }
 
 // head closes the view, and returns its first key and how many entries it took to find.
 func (q *queue) head(v *View, at int64) (key string, steps uint64) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -53,6 +54,9 @@ type Garbage struct {
 	// The keys with a version that only a tombstone hides. The cache must forget
 	// them before that is dropped; any other garbage is hidden there by a newer version.
 	uncovered []byte
+	// unmarks is set if it has a deletion. Tables that lack this step may still have what that hid.
+	unmarks bool
+	span    keys.Span
 }
 
 // Len returns the number of entries to delete.
@@ -87,7 +91,7 @@ type gcPass struct {
 // that no read at or after the GC threshold can see, and the expired records. The
 // steps must be collected in order, but the pass may be dropped after any.
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
-	s, g := &v.gc, new(Garbage)
+	s, g := &v.gc, &Garbage{span: v.span}
 	if s.done {
 		return g, true, nil
 	}
@@ -97,7 +101,7 @@ func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err err
 			return nil, false, err
 		}
 	}
-	g.extent.lower, g.extent.upper = storedSpan(v.span)
+	g.extent.lower, g.extent.upper = v.lower, v.upper
 	defer func() { s.tally.StoredBytes -= g.exported }()
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
@@ -211,7 +215,7 @@ func (s *gcPass) leave(stored []byte, size int, threshold int64) {
 func (s *gcPass) release(g *Garbage) {
 	if len(s.held) > 0 {
 		g.add(s.held, nonceSize)
-		s.held = s.held[:0]
+		s.held, g.unmarks = s.held[:0], true
 	}
 }
 
@@ -230,6 +234,10 @@ func (e *Engine) Collect(g *Garbage) error {
 	if g.Len() == 0 {
 		return nil
 	}
+	revealing := g.unmarks || len(g.uncovered) > 0
+	if revealing {
+		defer e.tables.Deleting()()
+	}
 	b := e.db.NewBatch()
 	defer b.Close()
 	d := decoder{rest: g.stored}
@@ -240,6 +248,9 @@ func (e *Engine) Collect(g *Garbage) error {
 		return err
 	}
 	at, err := e.position()
+	if revealing {
+		e.tables.SpanSwept(g.span, at)
+	}
 	for d := (decoder{rest: g.uncovered}); d.more(); {
 		key := d.bytes()
 		hash := pointread.Hash(key)

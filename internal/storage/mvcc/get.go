@@ -37,9 +37,6 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 		return decodeVersion(ts, f.Found)
 	}
 	if ticket.Missed {
-		if !e.filter.MayHave(hash) {
-			return Version{}, nil
-		}
 		newest, err := f.version(e, hash, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err
@@ -54,9 +51,13 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 // version is committed without the cache.
 func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
 	f.Target = appendVersionKey(f.Target[:0], key, at)
-	ts := f.seekBuffers(&e.behind, hash)
-	if ts != 0 {
-		return f.decode(ts, nil)
+	return f.decode(f.lookUp(e, hash, key))
+}
+
+// lookUp is seek, among all that is committed and by the cheapest way.
+func (f *finder) lookUp(e *Engine, hash uint64, key []byte) (int64, error) {
+	if ts := f.seekBuffers(&e.behind, hash); ts != 0 {
+		return ts, nil
 	}
 	ts, ok := e.tables.Seek(&f.Lookup, hash, key)
 	if f.Cold {
@@ -65,9 +66,9 @@ func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version,
 	}
 	if ok {
 		e.directReads.Add(1)
-		return f.decode(ts, nil)
+		return ts, nil
 	}
-	return f.decode(f.seek(e))
+	return f.seek(e)
 }
 
 // decode takes the outcome of a seek for a version.
@@ -85,11 +86,15 @@ func (f *finder) seek(e *Engine) (ts int64, err error) {
 		return 0, ErrWouldWait
 	}
 	e.lookups.Add(1)
-	it, err := e.db.NewIter(&pointLookup)
+	having := e.tables.Having(f.Target)
+	defer having.Close()
+	it, err := e.db.NewIter(&pebble.IterOptions{
+		LowerBound: f.Target, UpperBound: prefixEnd(f.Target[:prefixLen(f.Target)]), PointKeyFilters: []pebble.BlockPropertyFilter{having},
+	})
 	if err != nil {
 		return 0, err
 	}
-	return f.take(it, it.SeekPrefixGE(f.Target)), it.Close()
+	return f.take(it, it.First()), it.Close()
 }
 
 // take keeps the entry that an iterator has found, if any, and returns its timestamp.
@@ -110,7 +115,3 @@ func (f *finder) seekChanges(cs *changes, hash uint64) int64 {
 	f.Found = append(f.Found[:0], cs.value(c)...)
 	return timestampOf(cs.key(c))
 }
-
-// pointLookup uses the bottom level's filters too, since every insert looks for
-// a key that is not there.
-var pointLookup = pebble.IterOptions{UseL6Filters: true}

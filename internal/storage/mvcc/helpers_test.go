@@ -74,7 +74,7 @@ func scan(t testing.TB, v *View, at int64) (items []string) {
 
 // contents describes the newest data under a span.
 func contents(t testing.TB, e *Engine, s keys.Span) string {
-	v := must(e.Pin(s, Tombstones{}))
+	v := must(e.PinForScan(s, Tombstones{}))
 	defer v.Close()
 	return fmt.Sprint(scan(t, v, never))
 }

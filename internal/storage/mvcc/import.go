@@ -38,8 +38,7 @@ type Import struct {
 
 	chunks   int64
 	sawLast  bool
-	previous []byte   // the last stored key
-	hashes   []uint64 // for the key filter
+	previous []byte // the last stored key
 
 	// The entries are kept in small until they outgrow it and spill to a table.
 	small   []byte
@@ -103,9 +102,6 @@ func (i *Import) check(stored, value []byte) error {
 		return fmt.Errorf("%w: stored key %q is out of order or outside %v", ErrCorrupt, stored, i.span)
 	}
 	i.previous = append(i.previous[:0], stored...)
-	if hash := filterHash(stored); len(i.hashes) == 0 || hash != i.hashes[len(i.hashes)-1] {
-		i.hashes = append(i.hashes, hash)
-	}
 	if e.kind == kindVersion {
 		_, err = decodeVersion(e.timestamp, value)
 	}
@@ -158,7 +154,7 @@ func (i *Import) Discard() {
 		i.e.remove(i.path)
 		i.e.remove(i.metaPath())
 	}
-	i.state, i.small, i.hashes, i.spilled = importEnded, nil, nil, false
+	i.state, i.small, i.spilled = importEnded, nil, false
 }
 
 func (i *Import) metaPath() string { return i.path + ".meta" }
@@ -180,6 +176,7 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.tuning.BytesPerSync})
 	// Not the options of the bottom level, which mark deletions as obsolete.
 	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
+	opts.DisableValueBlocks = true // as in the tables that Pebble writes
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
 }
 

@@ -30,13 +30,8 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	if !clear.Covers(i.span) {
 		return fmt.Errorf("mvcc: installing %v, but clearing only %v", i.span, clear)
 	}
-	defer func() {
-		for _, hash := range i.hashes {
-			e.filter.Add(hash)
-		}
-		e.filter.Grew(int64(len(i.hashes)))
-		_ = e.spanChanged(clear) // an error has failed the engine
-	}()
+	defer e.tables.Deleting()()
+	defer func() { _ = e.spanChanged(clear) }() // an error has failed the engine
 	if i.spilled {
 		return e.installTable(i, clear, meta)
 	}

@@ -72,6 +72,7 @@ func (j *janitor) tidy() {
 func (e *Engine) Tidy() {
 	e.fs.Backoff.End(false)
 	e.tables.Refresh(e.db)
+	e.cache.Yield(e.tables.SummaryBytes())
 	e.janitor.tidy()
 	e.gaps.tidy()
 	e.cold.tidy()

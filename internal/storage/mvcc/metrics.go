@@ -13,6 +13,9 @@ type Metrics struct {
 	// Of the reads of one key that missed the cache, DirectReads counts those that
 	// went straight to the tables, and Lookups those that only Pebble could answer.
 	DirectReads, Lookups int64
+	// BlockReads counts the blocks that DirectReads took, and SummaryBytes is the memory
+	// of the filters and indexes that keep them few.
+	BlockReads, SummaryBytes int64
 	// BlockHits and BlockMisses count lookups in the cache of table blocks.
 	BlockHits, BlockMisses int64
 }
@@ -31,6 +34,8 @@ func (e *Engine) Metrics() Metrics {
 		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn),
 		DirectReads:    e.directReads.Load(),
 		Lookups:        e.lookups.Load(),
+		BlockReads:     e.tables.BlockReads(),
+		SummaryBytes:   e.tables.SummaryBytes(),
 		BlockHits:      m.BlockCache.Hits,
 		BlockMisses:    m.BlockCache.Misses,
 	}

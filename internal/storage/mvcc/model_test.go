@@ -170,7 +170,7 @@ func (w *world) read() {
 			equal(w, describe(nil, must(w.e.Get([]byte(key), at, w.tombstones))), describe(nil, w.model.get(key, at).Item()))
 		}
 		s := w.span()
-		v := must(w.e.Pin(s, w.tombstones))
+		v := must(w.e.PinForScan(s, w.tombstones))
 		want, _ := w.model.scan(s, at)
 		equal(w, fmt.Sprint(scan(w, v, at)), fmt.Sprint(want))
 		v.Close()

@@ -62,7 +62,7 @@ func (b *Batch) eachVersion(key []byte, after, through int64, visit func(Version
 	if err != nil {
 		return err
 	}
-	for ok := it.SeekPrefixGE(lower); ok; ok = it.Next() {
+	for ok := it.First(); ok; ok = it.Next() {
 		if v, err := versionAt(it.Iterator); err != nil || !visit(v) {
 			return errors.Join(err, it.Close())
 		}

@@ -23,7 +23,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, Options: e.tuning, TimestampOf: timestampOf,
-		OpenBytes: opts.openTableBytes(), ChangedBytes: opts.MemTableBytes / 4,
+		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
 	})
 	err := enginefs.SyncRecoverable(disk, dir)
 	if err == nil {
@@ -44,9 +44,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err == nil {
 		e.fs.AllowDeleting()
 		e.fs.Backoff.Allow()
-		e.cache, e.filter = pointread.NewCache(e.opts.versionCacheBytes()), pointread.NewKeyFilter(e.opts.keyFilterBytes())
+		e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 		e.behind.buffers = []*buffer{e.newBuffer()}
-		err = errors.Join(e.settleRecovered(), e.rebuildFilter(rebuildAtOpen))
+		err = e.settleRecovered()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, e.closePebble()))

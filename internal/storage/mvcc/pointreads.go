@@ -1,22 +1,13 @@
 package mvcc
 
 import (
-	"bytes"
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
-// This file keeps the cache, the key filter and the direct table reader true.
-
-// How many keys and records a rebuilding of the key filter reads in Open, and in each later step.
-const (
-	rebuildAtOpen = 1 << 14
-	rebuildStep   = 1 << 19
-)
+// This file keeps the cache and the direct table reader true.
 
 // position returns one that is later than all that Pebble has been given.
 func (e *Engine) position() (int64, error) {
@@ -52,8 +43,8 @@ func (e *Engine) keysChanged(cs *changes, position int64, hashes []uint64) []uin
 	return hashes
 }
 
-// filterHash returns the hash by which the key filter knows a stored entry.
-func filterHash(stored []byte) uint64 {
+// entryHash returns the hash by which the buffers and the direct table reader know a stored entry.
+func entryHash(stored []byte) uint64 {
 	at := kindOffset(stored)
 	if stored[at] != kindVersion {
 		return pointread.Hash(stored[:len(stored)-timestampSize])
@@ -62,37 +53,10 @@ func filterHash(stored []byte) uint64 {
 	return pointread.Hash(appendUserKey(key[:0], stored[:at]))
 }
 
-// rebuildFilter takes one step in rebuilding the key filter, if that is due or under way.
-func (e *Engine) rebuildFilter(entries int) error {
-	return e.filter.Rebuild(func(from []byte, add func(hash uint64)) (next []byte, err error) {
-		if from == nil {
-			from = []byte{dataPrefix}
-			if err := e.drain(); err != nil {
-				return nil, err
-			}
-		}
-		it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{dataPrefix + 1}})
-		if err != nil {
-			return nil, err
-		}
-		for it.First(); it.Valid() && entries > 0; it.NextPrefix() {
-			if _, err := parseEntry(it.Key()); err != nil {
-				return nil, errors.Join(err, it.Close())
-			}
-			add(filterHash(it.Key()))
-			entries--
-		}
-		if it.Valid() {
-			next = bytes.Clone(it.Key())
-		}
-		return next, it.Close()
-	})
-}
-
 // prepareMemory faults in memory ahead of the workers. It waits until there is data, so
 // that a node with little to do stays small.
 func (e *Engine) prepareMemory() {
-	if e.filter.Prefault() {
+	if e.cache.InUse() {
 		e.prefaulted.Do(func() {
 			e.cache.PrefaultIndex()
 			e.tables.Prefault()

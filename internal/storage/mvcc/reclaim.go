@@ -71,16 +71,14 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 	return list
 }
 
-// Reclaim compacts the spans from which much was deleted, clears deleted keys out
-// of the key filter, and prepares memory. It blocks while it works, and returns at once
-// if there is nothing to do. Call it every few seconds from the start: after Open,
-// inserts are slower until it has finished building the key filter.
+// Reclaim compacts the spans from which much was deleted, and prepares memory. It blocks
+// while it works, and returns at once if there is nothing to do. Call it every few seconds.
 //
 // It compacts old versions away only while few writes are coming. Otherwise Pebble gets
 // there by itself, and at less cost, since a compaction by hand first forces a flush. But
 // nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
-	if err := errors.Join(e.drain(), e.rebuildFilter(rebuildStep)); err != nil {
+	if err := e.drain(); err != nil {
 		return err
 	}
 	e.prepareMemory()

@@ -26,21 +26,18 @@ func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
 // name, which garbage collection may be about to delete.
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
-	b.add(opSet, filterHash(b.stored), b.stored, data)
+	b.add(opSet, entryHash(b.stored), b.stored, data)
 	b.grown += entrySize(len(b.stored), len(data))
-	b.added++
 }
 
 // Record returns the newest record with an ID, if it is later than after. The
 // data is valid until the next read from b.
 func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bool, err error) {
 	b.Target = appendRecordKey(b.Target[:0], key, id, never)
-	hash := filterHash(b.Target)
+	hash := entryHash(b.Target)
 	ts, settled, err := b.seekOwn(hash)
-	if !settled && b.e.filter.MayHave(hash) {
-		if ts = b.seekBuffers(&b.e.behind, hash); ts == 0 {
-			ts, err = b.seek(b.e)
-		}
+	if !settled {
+		ts, err = b.lookUp(b.e, hash, key)
 	}
 	return b.Found, ts > max(after, 0), err
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/seamkv/seam/internal/storage/enginefs"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 const (
@@ -37,13 +37,10 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// The shares of CacheBytes. There are two key filters while one is rebuilt.
-func (o Options) versionCacheBytes() int64 { return o.CacheBytes / 2 }
-func (o Options) blockCacheBytes() int64   { return o.CacheBytes * 3 / 8 }
-func (o Options) keyFilterBytes() int64    { return o.CacheBytes / 16 }
-
-// openTableBytes is the most that open tables may take out of the block cache.
-func (o Options) openTableBytes() int64 { return max(o.blockCacheBytes()*3/4, 1<<20) }
+// The shares of CacheBytes. The cache of versions yields what the tables' filters and indexes take.
+func (o Options) versionCacheBytes() int64 { return o.CacheBytes * 7 / 8 }
+func (o Options) blockCacheBytes() int64   { return o.CacheBytes / 8 }
+func (o Options) summaryBytes() int64      { return max(o.CacheBytes*11/16, 1<<20) }
 
 // pebbleOptions holds the choices measured in journal/engine-tuning.md, steady-state.md and value-separation.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
@@ -87,8 +84,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
-	o.Levels[0].IndexBlockSize = 1 << 20 // so that a table has only one, as the direct table reader needs
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
+	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
 	o.EnsureDefaults()

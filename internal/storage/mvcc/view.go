@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // View is a span as it was when it was pinned, whatever is cleared or installed
@@ -16,10 +17,12 @@ import (
 // It is an open iterator, because a pebble.Snapshot silently loses a span that
 // is excised.
 type View struct {
-	e *Engine
-	cursor
-	span       keys.Span
-	tombstones Tombstones
+	e            *Engine
+	it           iterator
+	merge        *pointread.Merge // nil unless it is only for scans
+	span         keys.Span
+	lower, upper []byte // the span, as stored keys
+	tombstones   Tombstones
 	// gap is the one that the span began in just before it was pinned, or nil.
 	gap    *gap
 	export export
@@ -28,13 +31,31 @@ type View struct {
 
 // Pin opens a view, which must be closed.
 func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
+	return e.pin(span, tombstones)
+}
+
+// PinForScan opens a view that can only Scan, and does so faster. It is for requests: it keeps
+// every table's filter and index in memory until it is closed.
+func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error) {
+	merge := e.tables.NewMerge()
+	v, err := e.pin(span, tombstones, merge.Filters()...)
+	if err != nil {
+		merge.Close()
+		return nil, err
+	}
+	v.merge = merge
+	merge.Start(v.it.Iterator, span, v.lower, v.upper)
+	return v, nil
+}
+
+func (e *Engine) pin(span keys.Span, tombstones Tombstones, filters ...pebble.BlockPropertyFilter) (*View, error) {
 	lower, upper := storedSpan(span)
 	gap := e.gaps.at(lower)
-	it, err := e.iterateOften(lower, upper, nil)
+	it, err := e.iterateOften(lower, upper, nil, filters...)
 	if err != nil {
 		return nil, err
 	}
-	return &View{e: e, cursor: cursor{it: it}, span: span, tombstones: tombstones, gap: gap}, nil
+	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap}, nil
 }
 
 // Close releases the view. It may be called again.
@@ -43,23 +64,30 @@ func (v *View) Close() {
 		_ = v.it.Close() // the call that met an error has returned it
 		v.it = iterator{}
 	}
+	if v.merge != nil {
+		v.merge.Close()
+		v.merge = nil
+	}
 }
 
 // Scan calls fn, in order, for the keys that had a value at a timestamp, until
 // it returns false. The item and its bytes are valid only during the call.
 func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	item := new(seampb.Item)
-	lower, upper := storedSpan(v.span)
+	lower, upper := v.lower, v.upper
 	from, _ := v.gap.skip(lower, at)
 	if v.gap != nil {
 		v.gap.used.Store(v.e.gaps.ticks.Load())
 	}
-	v.it.ResetStats()
+	c, before := cursor{it: v.it.Iterator}, v.steps()
+	if v.merge != nil {
+		c.it = v.merge
+	}
 	inGap := true
-	err := v.eachKey(from, at, func(key []byte, version Version) bool {
+	err := c.eachKey(from, at, func(key []byte, version Version) bool {
 		live := v.tombstones.visible(key, version, at).Live()
-		if inGap && (live || v.newer) {
-			if inGap = false; v.steppedOverGap() {
+		if inGap && (live || c.newer) {
+			if inGap = false; v.steps() >= before+minGap {
 				v.e.gaps.learn(v.gap, lower, appendKey(nil, key, kindFirst), at)
 			}
 		}
@@ -70,14 +98,20 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 		item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
 		return fn(item)
 	})
-	if err == nil && inGap && v.steppedOverGap() {
+	if err == nil && inGap && v.steps() >= before+minGap {
 		v.e.gaps.learn(v.gap, lower, upper, at)
 	}
 	return err
 }
 
-// steppedOverGap asks Pebble, which also steps over what was collected until that is compacted.
-func (v *View) steppedOverGap() bool { return v.it.Stats().InternalStats.PointCount >= minGap }
+// steps counts the entries that were passed, with those that were collected and are not yet compacted away.
+func (v *View) steps() int {
+	steps := int(v.it.Stats().InternalStats.PointCount)
+	if v.merge != nil {
+		steps += v.merge.Steps()
+	}
+	return steps
+}
 
 // SplitKey returns the first live key with at least leftBytes of live data, and
 // at least one live key, before it, and how much there is. It may find none.
@@ -116,18 +150,27 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 	return key, v.it.Error()
 }
 
-// cursor walks an iterator key by key.
+// entries is one of Pebble's iterators, or a pointread.Merge.
+type entries interface {
+	SeekGE(stored []byte) bool
+	Next() bool
+	Key() []byte
+	ValueAndErr() ([]byte, error)
+	Error() error
+}
+
+// cursor walks entries key by key.
 type cursor struct {
-	it          iterator
+	it          entries
 	key, target []byte // scratch
 	// newer is set if the present key has a version later than the time asked for.
 	newer bool
 }
 
 // eachKey calls fn for each key under which anything is stored, with its newest
-// version at a timestamp, or the zero Version. It begins as resume does.
+// version at a timestamp, or the zero Version. It begins at a stored key.
 func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (more bool)) error {
-	for ok := c.resume(from); ok; {
+	for ok := c.it.SeekGE(from); ok; {
 		e, err := parseEntry(c.it.Key())
 		if err != nil {
 			return err
@@ -144,7 +187,7 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		}
 		var v Version
 		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
-			if v, err = versionAt(c.it.Iterator); err != nil {
+			if v, err = versionAt(c.it); err != nil {
 				return err
 			}
 		}
@@ -158,7 +201,7 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 }
 
 // versionAt decodes the version that an iterator is on.
-func versionAt(it *pebble.Iterator) (Version, error) {
+func versionAt(it entries) (Version, error) {
 	data, err := it.ValueAndErr()
 	if err != nil {
 		return Version{}, err
@@ -182,12 +225,12 @@ func (c *cursor) advance() bool {
 
 // resume moves to the first entry at or after a stored key, or to the very
 // first if that is nil.
-func (c *cursor) resume(stored []byte) bool {
+func (v *View) resume(stored []byte) bool {
 	switch {
 	case stored == nil:
-		return c.it.First()
-	case c.it.Valid() && bytes.Equal(c.it.Key(), stored):
+		return v.it.First()
+	case v.it.Valid() && bytes.Equal(v.it.Key(), stored):
 		return true
 	}
-	return c.it.SeekGE(stored)
+	return v.it.SeekGE(stored)
 }

@@ -16,3 +16,12 @@ func readCached(fd uintptr, p []byte, offset int64) (n int, known bool) {
 	n, err := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
 	return max(n, 0), err == nil || errors.Is(err, unix.EAGAIN)
 }
+
+// readUncached returns how much it has read. It too leaves errors for an ordinary read.
+func readUncached(fd uintptr, p []byte, offset int64) int {
+	if fd == vfs.InvalidFd {
+		return 0
+	}
+	n, _ := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_DONTCACHE)
+	return n
+}

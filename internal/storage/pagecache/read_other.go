@@ -3,3 +3,5 @@
 package pagecache
 
 func readCached(uintptr, []byte, int64) (n int, known bool) { return 0, false }
+
+func readUncached(uintptr, []byte, int64) int { return 0 }

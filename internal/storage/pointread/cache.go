@@ -32,8 +32,9 @@ type Cache struct {
 	shards  []shard
 	buckets []bucket // of all the shards
 
-	voidMu sync.Mutex
-	voided atomic.Pointer[voided]
+	yieldMu sync.Mutex // so that no lap grows over memory that is being given back
+	voidMu  sync.Mutex
+	voided  atomic.Pointer[voided]
 }
 
 // voided lists the spans that were cleared or installed, since a hash table
@@ -62,6 +63,18 @@ func NewCache(size int64) *Cache {
 	c.shards, c.buckets = makeShards(shards, size)
 	c.voided.Store(new(voided))
 	return c
+}
+
+// Yield has the cache do without some of the bytes that it was made with, from now on and
+// in place of what it did without so far. It keeps an eighth at least. Call it now and then:
+// the memory is given back once it has been written past.
+func (c *Cache) Yield(bytes int64) {
+	c.yieldMu.Lock()
+	defer c.yieldMu.Unlock()
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.limit(uint64(max(int64(len(s.ring))-bytes/int64(len(c.shards)), 0)))
+	}
 }
 
 // lock returns the key's shard, locked, and its place in it.

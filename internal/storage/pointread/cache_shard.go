@@ -11,12 +11,16 @@ import (
 // garbage collector has nothing to scan, and nothing is ever evicted explicitly:
 // a position counts all the bytes ever written, and tells whether it is still good.
 type shard struct {
-	mu       sync.Mutex
-	ring     []byte
-	end      uint64 // the position after the last node
-	prepared uint64 // how much of the ring has been faulted in
-	buckets  []bucket
-	_        [cacheLine]byte // keeps the next shard's lock off this cache line
+	mu   sync.Mutex
+	ring []byte
+	end  uint64 // the position after the last node
+	// lap is how much of the ring is used. Positions skip the rest, which takes no memory
+	// from released on.
+	lap, released uint64
+	shortened     uint64 // the number of the lap in which that length was set
+	prepared      uint64 // how much of the ring has been faulted in
+	buckets       []bucket
+	_             [cacheLine]byte // keeps the next shard's lock off this cache line
 }
 
 // bucket fills one cache line. A slot is a position over a tag of the key's hash.
@@ -70,6 +74,7 @@ func makeShards(n int, size int64) (shards []shard, buckets []bucket) {
 		s := &shards[i]
 		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]
 		s.end = uint64(len(s.ring)) + 1 // so position 0 is never good
+		s.lap, s.released = uint64(len(s.ring)), uint64(len(s.ring))
 	}
 	return shards, buckets
 }
@@ -163,8 +168,8 @@ func (s *shard) push(p place, key []byte, ts int64, version []byte, first bool) 
 // allocate makes room for a key's newest node.
 func (s *shard) allocate(p place, size uint64) node {
 	ring := uint64(len(s.ring))
-	if room := ring - s.end%ring; room < size {
-		s.end += room
+	if at := s.end % ring; at+size > s.lap {
+		s.end += ring - at
 	}
 	*p.slot = s.end<<tagBits | p.tag
 	n := s.node(s.end)
@@ -175,8 +180,33 @@ func (s *shard) allocate(p place, size uint64) node {
 // renew copies a key's newest node if the ring is coming for it, so that a key
 // stays for as long as it is read.
 func (s *shard) renew(p place) {
-	if age := s.end - *p.slot>>tagBits; age > uint64(len(s.ring))/2 {
+	ring := uint64(len(s.ring))
+	age := int64(s.end%ring) - int64(*p.slot>>tagBits%ring)
+	if age <= 0 { // it is from the lap before
+		age += int64(s.lap)
+	}
+	if age > int64(s.lap/2) || age <= 0 {
 		old := p.newest[:nodeKey+len(p.newest.key())+len(p.newest.version())]
 		copy(s.allocate(p, uint64(len(old))), old)
+	}
+}
+
+// limit sets the length of a lap, and gives back the memory beyond it once no node there is good.
+func (s *shard) limit(lap uint64) {
+	ring := uint64(len(s.ring))
+	s.mu.Lock()
+	laps := s.end / ring
+	if lap = min(max(lap, ring/8), ring); max(lap, s.lap)-min(lap, s.lap) > ring/64 {
+		s.lap, s.released, s.shortened = lap, max(s.released, lap), laps
+	}
+	from, to := s.lap, s.released
+	// The lap that was under way may have gone further, and its nodes last through the next.
+	due := from < to && laps >= s.shortened+2
+	if due {
+		s.released = from
+	}
+	s.mu.Unlock()
+	if due {
+		release(s.ring[from:to])
 	}
 }

@@ -41,6 +41,9 @@ func prefaultHuge[T any](table []T) {
 	prefault(table)
 }
 
+// release gives back a part of a table, which then holds anything.
+func release[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_DONTNEED) }
+
 // advise covers the whole pages within a table, in steps: one holds up whoever maps memory.
 func advise[T any](table []T, page int, advice ...int) {
 	start := unsafe.Pointer(unsafe.SliceData(table))

@@ -7,3 +7,5 @@ func makeTable[T, Owner any](_ *Owner, n int) []T { return make([]T, n) }
 
 func prefault[T any]([]T)     {}
 func prefaultHuge[T any]([]T) {}
+
+func release[T any]([]T) {}

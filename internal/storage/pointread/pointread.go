@@ -2,8 +2,9 @@
 // searches every memtable and every level. The engine asks these in turn:
 //
 //   - Cache has the latest versions of the keys in use.
-//   - KeyFilter knows that a key does not exist.
-//   - Tables, the direct table reader, finds a key that has not changed lately.
+//   - Tables, the direct table reader, finds a key that has not changed lately, or knows that there is none.
+//
+// The direct table reader serves short scans too, by a Merge.
 //
 // Each may answer that it does not know. None sees the engine's writes by itself: each
 // says what a writer must tell it, and when.
@@ -44,6 +45,14 @@ func (m spanMarks) at(key []byte) int64 {
 		return m[i-1].number
 	}
 	return 0
+}
+
+func (m spanMarks) highest(span keys.Span) int64 {
+	number := m.at(span.Start)
+	for i := m.after(span.Start); i < len(m) && keys.Before(m[i].start, span.End); i++ {
+		number = max(number, m[i].number)
+	}
+	return number
 }
 
 func (m spanMarks) with(span keys.Span, number int64) spanMarks {

@@ -1,7 +1,5 @@
 package pointread
 
-import "runtime"
-
 const (
 	smallPage, hugePage = 4 << 10, 2 << 20
 	// A ring is made ready for this many times what it has taken so far, once that
@@ -11,23 +9,19 @@ const (
 
 // Memory is taken only as it is used, and without these calls it is workers that wait for it.
 
-// Prefault faults in the filter, once it has about a key for each page. It reports whether it has.
-func (c *KeyFilter) Prefault() bool {
-	if c.count.Load() < int64(c.words)*8/smallPage {
-		return false
-	}
-	if f := c.filters.Load().current; f != nil {
-		f.prefaulted.Do(func() { prefault(f.words) })
-		runtime.KeepAlive(f)
-	}
-	return true
-}
-
 // Prefault faults in the record of changed keys.
 func (s *Tables) Prefault() { prefault(s.changed.lines) }
 
 // PrefaultIndex faults in the cache's hash table.
 func (c *Cache) PrefaultIndex() { prefault(c.buckets) }
+
+// InUse reports whether the cache has taken in enough to have touched much of its hash table.
+func (c *Cache) InUse() bool {
+	s := &c.shards[0]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end-uint64(len(s.ring)) >= minRingUse
+}
 
 // PrefaultRings faults in what the cache will fill next.
 func (c *Cache) PrefaultRings() {
@@ -40,7 +34,7 @@ func (s *shard) prepareRing() {
 	size := uint64(len(s.ring))
 	s.mu.Lock()
 	used := s.end - size
-	from, to := max(used, s.prepared), min(used*ringAhead, size)
+	from, to := max(used, s.prepared), min(used*ringAhead, s.lap)
 	// Large steps, since the page at each end of one is made of small ones.
 	due := used >= minRingUse && from < to && used*ringAhead/2 > s.prepared
 	if due {

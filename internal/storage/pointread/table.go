@@ -3,182 +3,156 @@ package pointread
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
-	"sync"
+	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/seamkv/seam/internal/storage/pagecache"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// maxKeptBlock is the largest block in a table that is kept open, which then keeps
-// the last ones that it read.
-const maxKeptBlock = 32 << 10
+// fileOverhead is about what an open table takes beside its filter and index.
+const fileOverhead = 1 << 10
 
 var errNotPlain = errors.New("pointread: a table that only Pebble should read")
 
-// tableFile is an open table, with its filter and its index in memory.
+// tableFile is an open table, with its summary in memory: a filter and an index. It is
+// immutable, and any number of lookups may read it at once.
 type tableFile struct {
-	config *TablesConfig
-	filter []byte
+	file     vfs.File
+	checksum block.ChecksumType
+	id       tableID
+	filter   filter
+	index    index
+	// cleared is its range deletions, which are left to Pebble.
+	cleared []keys.Span
+	// memory holds the summary, off the Go heap.
+	memory block.Value
 
-	mu      sync.Mutex
-	it      sstable.Iterator
-	buffers block.BufferPool
-	lookup  *Lookup // the one that has the iterator
-
-	reader      *sstable.Reader
-	filterBlock block.BufferHandle
-	size        int64
-	// release gives that much memory back to Pebble's cache.
-	release func()
+	// The rest is for refreshes.
+	size, groups int64
+	listings     int // how many have it
 }
 
-var errWouldWait = errors.New("pointread: a block is not in memory")
-
-// lookupFile reads as the table's present lookup asks.
-type lookupFile struct {
-	vfs.File
-	t *tableFile
-}
-
-func (f lookupFile) ReadAt(p []byte, offset int64) (int, error) {
-	l := f.t.lookup
-	if l == nil {
-		return f.File.ReadAt(p, offset)
-	}
-	cached, err := pagecache.Read(f.File, p, offset, !l.NoWait)
-	if l.Cold = l.Cold || !cached; !cached && l.NoWait {
-		err = errWouldWait
-	}
-	if err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-// openTable returns nil for a table that is not plain, or that cannot be read. If
-// that is because of damage, Pebble will say so when it is asked instead.
-func openTable(c *TablesConfig, info pebble.SSTableInfo) *tableFile {
-	f, err := c.FS.Open(c.FS.PathJoin(c.Dir, info.BackingSSTNum.String()+".sst"), vfs.RandomReadsOption)
+// openTable keeps width columns of the filter. It returns nil for a table that cannot be
+// read. If that is because of damage, Pebble will say so when it is asked instead.
+func openTable(c *TablesConfig, name string, width int) *tableFile {
+	f, err := c.FS.Open(c.FS.PathJoin(c.Dir, name), vfs.RandomReadsOption)
 	if err != nil {
 		return nil
 	}
-	t := &tableFile{config: c}
-	readable, err := sstable.NewSimpleReadable(lookupFile{f, t})
-	if err == nil {
-		t.reader, err = sstable.NewReader(context.Background(), readable, c.Options.MakeReaderOptions())
-	}
-	if err != nil {
+	t := &tableFile{file: f}
+	if err := t.load(c, width); err != nil {
 		_ = f.Close() // it was only read
 		return nil
 	}
-	t.buffers.Init(4)
-	if err := t.load(); err != nil {
-		t.close()
-		return nil
-	}
-	t.release = c.Options.Cache.Reserve(int(t.size))
 	return t
 }
 
-func (t *tableFile) load() error {
-	ctx, r := context.Background(), t.reader
-	if r.Attributes.Has(sstable.AttributeRangeDels) || r.Attributes.Has(sstable.AttributeTwoLevelIndex) {
-		return errNotPlain
+func (t *tableFile) load(c *TablesConfig, width int) error {
+	readable, err := sstable.NewSimpleReadable(t.file)
+	if err != nil {
+		return err
+	}
+	t.size = readable.Size()
+	_ = t.file.Prefetch(t.size-t.size/32, t.size/32) // about where the filter and the index are
+	// The reader has nothing to close but the file.
+	r, err := sstable.NewReader(context.Background(), readable, c.Options.MakeReaderOptions())
+	if err != nil {
+		return err
 	}
 	layout, err := r.Layout()
 	if err != nil {
 		return err
 	}
-	var largest uint64
-	for _, h := range layout.Data {
-		largest = max(largest, h.Length)
-	}
-	for _, h := range layout.ValueBlock {
-		largest = max(largest, h.Length)
-	}
-	if largest > maxKeptBlock || len(layout.Filter) != 1 || layout.Filter[0].Name != "fullfilter."+t.filterPolicy().Name() {
+	property := []byte(r.UserProperties[propertyName])
+	if len(property) != 1+tablePropertySize || r.Attributes.Has(sstable.AttributeValueBlocks) {
 		return errNotPlain
 	}
-	properties, err := r.ReadPropertiesBlock(ctx, nil)
+	t.checksum, t.id = r.BlockReader().ChecksumType(), tableID(property[1+blockPropertySize:])
+	if t.cleared, err = rangeDeletions(r); err != nil || len(layout.Filter) == 0 { // without one it has no keys
+		return err
+	}
+	var buffer blockBuffer
+	built, err := t.buildIndex(c, layout, &buffer, int64(binary.LittleEndian.Uint64(property[1:])))
 	if err != nil {
 		return err
 	}
-	t.filterBlock, err = r.BlockReader().Read(ctx, block.NoReadEnv, nil, layout.Filter[0].Handle, blockkind.Filter,
-		func(*block.Metadata, []byte) error { return nil })
+	stored, err := buffer.read(t, layout.Filter[0].Handle)
 	if err != nil {
 		return err
 	}
-	t.filter = t.filterBlock.BlockData()
-	t.size = int64(len(t.filter)) + int64(properties.IndexSize+4*largest)
-	t.it, err = r.NewPointIter(ctx, sstable.IterOptions{
-		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
-		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &t.buffers}},
-		ReaderProvider:       sstable.MakeTrivialReaderProvider(r),
-	})
-	return err
+	t.keep(stored, width, built)
+	return nil
 }
 
-func (t *tableFile) memory() int64 {
-	if t == nil {
-		return 0
+func rangeDeletions(r *sstable.Reader) (spans []keys.Span, err error) {
+	it, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if it == nil || err != nil {
+		return nil, err
 	}
-	return t.size
+	defer it.Close()
+	s, err := it.First()
+	for ; s != nil; s, err = it.Next() {
+		spans = append(spans, keys.Span{Start: bytes.Clone(s.Start), End: bytes.Clone(s.End)})
+	}
+	return spans, err
 }
+
+func (t *tableFile) buildIndex(c *TablesConfig, layout *sstable.Layout, buffer *blockBuffer, newest int64) (index, error) {
+	b := indexBuilder{index: index{newest: newest}}
+	var offset uint64
+	for _, part := range layout.Index {
+		data, err := buffer.read(t, part)
+		if err != nil {
+			return index{}, err
+		}
+		var it colblk.IndexIter
+		if err := it.Init(c.Options.Comparer, data, block.NoTransforms); err != nil {
+			return index{}, err
+		}
+		for ok := it.First(); ok; ok = it.Next() {
+			// Properties are listed with a number and a length before each.
+			h, err := it.BlockHandleWithProperties()
+			if err != nil || h.Offset != offset || !bytes.HasPrefix(h.Props, []byte{0, blockPropertySize}) {
+				return index{}, errNotPlain
+			}
+			b.add(it.Separator(), h.Handle, int64(binary.LittleEndian.Uint64(h.Props[2:])))
+			offset += h.Length + block.TrailerLen
+		}
+	}
+	return b.index, nil
+}
+
+// keep moves the summary into one allocation.
+func (t *tableFile) keep(storedFilter []byte, width int, x index) {
+	t.groups = int64(storedGroups(storedFilter))
+	words := int(t.groups) * width
+	t.memory = block.Alloc(8*words+4*len(x.runs)+len(x.entries), nil)
+	memory := t.memory.BlockData() // aligned for words
+	t.filter = narrowFilter(storedFilter, unsafe.Slice((*uint64)(unsafe.Pointer(&memory[0])), words))
+	t.index = index{memory[8*words+4*len(x.runs):], unsafe.Slice((*uint32)(unsafe.Pointer(&memory[8*words])), len(x.runs)), x.newest}
+	copy(t.index.runs, x.runs)
+	copy(t.index.entries, x.entries)
+}
+
+// hasKeys is false for a table of nothing but range deletions.
+func (t *tableFile) hasKeys() bool { return t.groups > 0 }
+
+// fixedBytes is the memory that it takes whatever the width of its filter, and columnBytes what each column adds.
+func (t *tableFile) fixedBytes() int64 {
+	return fileOverhead + int64(len(t.index.entries)+4*len(t.index.runs))
+}
+func (t *tableFile) columnBytes() int64 { return 8 * t.groups }
+func (t *tableFile) bytes() int64       { return t.fixedBytes() + int64(t.filter.width)*t.columnBytes() }
 
 func (t *tableFile) close() {
-	if t == nil {
-		return
+	if t.hasKeys() {
+		t.memory.Release()
 	}
-	if t.it != nil {
-		_ = t.it.Close() // an error has been met, and has made a lookup decline
-	}
-	t.filterBlock.Release()
-	t.buffers.Release()
-	_ = t.reader.Close()
-	if t.release != nil {
-		t.release()
-	}
-}
-
-func (t *tableFile) filterPolicy() pebble.FilterPolicy {
-	return t.config.Options.Levels[0].FilterPolicy
-}
-
-func (t *tableFile) mayHave(prefix []byte) bool {
-	return t.filterPolicy().MayContain(pebble.TableFilter, t.filter, prefix)
-}
-
-// seek returns the timestamp of the table's first entry for f's target, or 0, and
-// whether that is a version. If so, and it is later than best, f has its bytes.
-func (t *table) seek(f *Lookup, prefix []byte, best int64) (ts int64, plain bool, err error) {
-	if !f.NoWait {
-		t.mu.Lock()
-	} else if !t.mu.TryLock() {
-		return 0, false, errWouldWait
-	}
-	defer t.mu.Unlock()
-	t.lookup = f
-	kv := t.it.SeekGE(f.Target, 0)
-	if kv == nil {
-		return 0, false, t.it.Error()
-	}
-	stored := kv.K.UserKey
-	if len(stored) != len(f.Target) || !bytes.HasPrefix(stored, prefix) {
-		return 0, false, nil
-	}
-	if bytes.Compare(stored, t.first) < 0 || bytes.Compare(stored, t.last) >= 0 && t.partial {
-		return 0, false, errNotPlain
-	}
-	ts, plain = t.config.TimestampOf(stored), kv.Kind() == pebble.InternalKeyKindSet || kv.Kind() == pebble.InternalKeyKindSetWithDelete
-	if plain && ts > best {
-		var value []byte
-		value, _, err = kv.Value(nil)
-		f.Found = append(f.Found[:0], value...)
-	}
-	return ts, plain, err
+	_ = t.file.Close() // it was only read
 }

@@ -1,0 +1,98 @@
+package pointread
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+// blocksPerRun is how many entries of an index follow one that has a whole key.
+const blocksPerRun = 32
+
+// index finds a key's block in a table. It takes about 10 bytes for a block, a fifth of
+// what Pebble's takes.
+//
+// An entry has the block's separator, which is at or after all of its keys and before the
+// next block's, less what that shares with the one before. Then come the block's length, and
+// the logarithm of how much older than the table it is. A run begins with its first block's offset.
+type index struct {
+	entries []byte
+	runs    []uint32 // where each begins in entries
+	newest  int64    // the table's latest timestamp
+}
+
+// indexBuilder is given a table's blocks in order. They must lie end to end.
+type indexBuilder struct {
+	index
+	separator []byte
+	blocks    int
+}
+
+func (b *indexBuilder) add(separator []byte, h block.Handle, newest int64) {
+	shared := 0
+	if b.blocks%blocksPerRun == 0 {
+		b.runs = append(b.runs, uint32(len(b.entries)))
+		b.entries = binary.AppendUvarint(b.entries, h.Offset)
+	} else {
+		for shared < min(len(separator), len(b.separator)) && separator[shared] == b.separator[shared] {
+			shared++
+		}
+	}
+	b.entries = binary.AppendUvarint(b.entries, uint64(shared))
+	b.entries = append(binary.AppendUvarint(b.entries, uint64(len(separator)-shared)), separator[shared:]...)
+	b.entries = append(binary.AppendUvarint(b.entries, h.Length), byte(bits.Len64(uint64(b.newest-newest))))
+	b.separator, b.blocks = append(b.separator[:0], separator...), b.blocks+1
+}
+
+// indexCursor is on one block of a table.
+type indexCursor struct {
+	separator []byte
+	block.Handle
+	// newest is no earlier than any timestamp in the block.
+	newest int64
+
+	rest  []byte
+	inRun int
+}
+
+// seek moves to the first block that may have a key or a later one.
+func (c *indexCursor) seek(x *index, key []byte) bool {
+	later := sort.Search(len(x.runs)-1, func(i int) bool {
+		c.rest = x.entries[x.runs[i+1]:]
+		c.number()
+		c.number()
+		size := c.number()
+		return bytes.Compare(c.rest[:size], key) >= 0
+	})
+	c.rest, c.inRun = x.entries[x.runs[later]:], 0
+	for c.next(x) {
+		if bytes.Compare(c.separator, key) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *indexCursor) next(x *index) bool {
+	if len(c.rest) == 0 {
+		return false
+	}
+	if c.Offset += c.Length + block.TrailerLen; c.inRun%blocksPerRun == 0 {
+		c.Offset = c.number()
+	}
+	shared, size := c.number(), c.number()
+	c.separator, c.rest = append(c.separator[:shared], c.rest[:size]...), c.rest[size:]
+	c.Length = c.number()
+	c.newest = x.newest - int64(uint64(1)<<c.rest[0]>>1)
+	c.rest, c.inRun = c.rest[1:], c.inRun+1
+	return true
+}
+
+func (c *indexCursor) number() uint64 {
+	n, size := binary.Uvarint(c.rest)
+	c.rest = c.rest[size:]
+	return n
+}

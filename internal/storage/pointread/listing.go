@@ -1,0 +1,191 @@
+package pointread
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// openedPerRefresh bounds the bytes of the tables that one refresh opens, of which it reads about a fiftieth.
+const openedPerRefresh = 16 << 30
+
+// listing is the tables at one moment. It is immutable.
+type listing struct {
+	through int64 // they hold every change up to this position
+	listed  bool
+	// A stretch begins wherever a table does.
+	stretches []stretch
+	files     map[string]*tableFile // by name
+	byID      map[tableID]*tableFile
+	// pins counts its users, of whom Tables is one while it is the latest. At 0 it is over.
+	pins atomic.Int64
+}
+
+type stretch struct {
+	start []byte
+	first *table // the one that begins there
+	// tables begins with the one that prevails, should several have the same stored key.
+	tables []*table
+}
+
+// table is a file, the part of one that an install has left, or a span that only Pebble can read.
+type table struct {
+	filter      filter
+	file        *tableFile // nil for the last kind
+	first, last []byte     // stored keys
+	partial     bool
+	open        bool // last is the first key after it
+	rank        int
+}
+
+func (t *table) endsBefore(key []byte) bool {
+	order := bytes.Compare(t.last, key)
+	return order < 0 || order == 0 && t.open
+}
+
+// stretchOf returns the position of the stretch that has a key, or -1 if it is before them all.
+func (l *listing) stretchOf(key []byte) int {
+	return sort.Search(len(l.stretches), func(i int) bool { return bytes.Compare(l.stretches[i].start, key) > 0 }) - 1
+}
+
+// fileWith returns the listed table that has a property, or nil. Pebble asks about blocks too.
+func (l *listing) fileWith(property []byte) *tableFile {
+	if len(property) != tablePropertySize {
+		return nil
+	}
+	return l.byID[tableID(property[blockPropertySize:])]
+}
+
+// pin returns the latest listing, whose files stay open until it is unpinned.
+func (s *Tables) pin() *listing {
+	for {
+		l := s.listing.Load()
+		if pins := l.pins.Load(); pins > 0 && l.pins.CompareAndSwap(pins, pins+1) {
+			return l
+		}
+	}
+}
+
+func (l *listing) unpin() { l.pins.Add(-1) }
+
+// Refresh lists the tables again, if they have changed.
+func (s *Tables) Refresh(db *pebble.DB) {
+	s.refreshMu.Lock()
+	defer s.refreshMu.Unlock()
+	s.refresh(db)
+}
+
+// CatchUp is Refresh if a flush has ended since the last, and none is under way. The
+// record of changed keys then need not reach far back.
+func (s *Tables) CatchUp(db *pebble.DB) {
+	if s.flushed.Load() > s.listing.Load().through && s.refreshMu.TryLock() {
+		defer s.refreshMu.Unlock()
+		s.refresh(db)
+	}
+}
+
+func (s *Tables) refresh(db *pebble.DB) {
+	defer s.closeUnused()
+	if s.due.Load() <= 0 || s.closed {
+		return
+	}
+	s.due.Add(-1)
+	through := s.flushed.Load()
+	levels, err := db.SSTables()
+	if err != nil {
+		return // the last listing is still good
+	}
+	slices.Reverse(levels[0]) // the newest first
+	next := &listing{through: through, listed: true, files: s.openFiles(levels), byID: map[tableID]*tableFile{}}
+	var tables []*table
+	for rank, info := range slices.Concat(levels...) {
+		file := next.files[fileName(info)]
+		t := &table{file: file, first: info.Smallest.UserKey, last: info.Largest.UserKey, partial: info.Virtual, open: info.Largest.IsExclusiveSentinel(), rank: rank}
+		if file == nil {
+			tables = append(tables, t)
+			continue
+		}
+		if file.hasKeys() {
+			t.filter, next.byID[file.id] = file.filter, file
+			tables = append(tables, t)
+		}
+		for _, span := range file.cleared {
+			tables = append(tables, &table{first: span.Start, last: span.End, open: true, rank: rank})
+		}
+	}
+	next.stretches = s.stretches(tables)
+	s.replace(next)
+}
+
+func fileName(info pebble.SSTableInfo) string { return info.BackingSSTNum.String() + ".sst" }
+
+// openFiles returns the files that there is room for, from the top level down. It opens one
+// anew if its filter must be narrower, or can be much wider.
+func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile {
+	old, files := s.listing.Load().files, map[string]*tableFile{}
+	widths := planWidths(levels, old, s.config.SummaryBytes, s.config.Options.MemTableSize)
+	room, toOpen := s.config.SummaryBytes, int64(openedPerRefresh)
+	for i, info := range slices.Concat(levels...) {
+		name := fileName(info)
+		file := old[name]
+		switch {
+		case files[name] != nil, room <= 0:
+			continue
+		case file != nil && (!file.hasKeys() || file.filter.width <= widths[i] && widths[i] <= file.filter.width+1):
+		case toOpen <= 0:
+			s.Reshaped()
+		default:
+			file, toOpen = cmp.Or(openTable(&s.config, name, widths[i]), file), toOpen-int64(info.Size)
+		}
+		if file != nil {
+			files[name], room = file, room-file.bytes()
+		}
+	}
+	s.summaryBytes.Store(s.config.SummaryBytes - room)
+	return files
+}
+
+func (s *Tables) stretches(tables []*table) (stretches []stretch) {
+	startOf := func(t *table) []byte { return t.first[:s.config.Options.Comparer.Split(t.first)] }
+	slices.SortFunc(tables, func(a, b *table) int { return bytes.Compare(startOf(a), startOf(b)) })
+	var overlapping []*table
+	for _, t := range tables {
+		start := startOf(t)
+		overlapping = append(slices.DeleteFunc(overlapping, func(t *table) bool { return t.endsBefore(start) }), t)
+		slices.SortFunc(overlapping, func(a, b *table) int { return a.rank - b.rank })
+		stretches = append(stretches, stretch{start, t, slices.Clone(overlapping)})
+	}
+	return stretches
+}
+
+// replace puts a listing in use.
+func (s *Tables) replace(next *listing) {
+	for _, file := range next.files {
+		file.listings++
+	}
+	next.pins.Store(1)
+	if old := s.listing.Swap(next); old != nil {
+		old.unpin()
+		s.retired = append(s.retired, old)
+	}
+	s.changed.forgetThrough(next.through)
+}
+
+// closeUnused closes the files that only listings which are over have.
+func (s *Tables) closeUnused() {
+	s.retired = slices.DeleteFunc(s.retired, func(l *listing) bool {
+		if l.pins.Load() > 0 {
+			return false
+		}
+		for _, file := range l.files {
+			if file.listings--; file.listings == 0 {
+				file.close()
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,278 @@
+package pointread
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// errNeedsPebble ends the direct part of a Merge.
+var errNeedsPebble = errors.New("pointread: only Pebble can tell what is there")
+
+// Merge walks forward through a span, as one of Pebble's iterators would. It reads the listed
+// tables itself, which costs a third as much for each level, and leaves the iterator only the
+// memtables and the tables that are newer than the listing.
+//
+// Together the two hold all that the iterator would. They may hold more: what was deleted
+// since the listing, as the deletion is on Pebble's side and the entry on this. So a Merge
+// is used only where no deletion since then could change what a scan finds.
+//
+// Whatever else is odd (a span that a table clears, an entry on which the two sides differ,
+// any error) makes it go on with the iterator alone, over all of the tables that were there
+// when that was opened.
+type Merge struct {
+	tables       *Tables
+	listing      *listing
+	filters      [2]pebble.BlockPropertyFilter // Pebble appends one
+	it           *pebble.Iterator
+	lower, upper []byte
+	// direct is set until the iterator takes over, which it would do at from.
+	direct bool
+	from   []byte
+
+	// cursors are in the order of their keys, and then of their ranks.
+	cursors []*mergeCursor
+	// stretch is the first whose table has no cursor yet, or -1 before the first seek.
+	stretch int
+	spare   []*mergeCursor
+	steps   int
+}
+
+type mergeCursor struct {
+	tableCursor
+	table *table // nil for Pebble's iterator
+}
+
+func (c *mergeCursor) rank() int {
+	if c.table == nil {
+		return -1
+	}
+	return c.table.rank
+}
+
+var merges = sync.Pool{New: func() any { return new(Merge) }}
+
+// NewMerge is to be followed by opening an iterator with its Filters, and then by Start or Close.
+func (s *Tables) NewMerge() *Merge {
+	m := merges.Get().(*Merge)
+	m.tables, m.listing, m.steps = s, s.pin(), 0
+	return m
+}
+
+// Filters is for IterOptions.PointKeyFilters.
+func (m *Merge) Filters() []pebble.BlockPropertyFilter {
+	m.filters[0] = (*unlisted)(m.listing)
+	return m.filters[:1]
+}
+
+// Start takes an iterator over a span of the user's keys, which lies between two stored keys.
+// The caller closes it, and then the Merge.
+func (m *Merge) Start(it *pebble.Iterator, span keys.Span, lower, upper []byte) {
+	m.it, m.lower, m.upper, m.direct, m.stretch = it, lower, upper, true, -1
+	if l := m.listing; !l.listed || m.tables.changed.deletedSince(l.through, span) || m.tables.listing.Load() != l {
+		m.yield()
+	}
+}
+
+// yield leaves the rest to the iterator.
+func (m *Merge) yield() {
+	m.it.SetOptions(&pebble.IterOptions{LowerBound: m.lower, UpperBound: m.upper})
+	m.direct = false
+}
+
+// Close lets go of the tables.
+func (m *Merge) Close() {
+	m.dropCursors()
+	m.listing.unpin()
+	m.tables, m.listing, m.it, m.filters = nil, nil, nil, [2]pebble.BlockPropertyFilter{}
+	merges.Put(m)
+}
+
+func (m *Merge) dropCursors() {
+	for len(m.cursors) > 0 {
+		m.drop(len(m.cursors) - 1)
+	}
+}
+
+// Key and ValueAndErr are valid until the next move, if the last returned true.
+func (m *Merge) Key() []byte {
+	if !m.direct {
+		return m.it.Key()
+	}
+	return m.cursors[0].key
+}
+
+// ValueAndErr returns the value that goes with Key.
+func (m *Merge) ValueAndErr() ([]byte, error) {
+	if !m.direct || m.cursors[0].table == nil {
+		return m.it.ValueAndErr()
+	}
+	return m.cursors[0].value, nil
+}
+
+// Error says why a move returned false, unless that was the end.
+func (m *Merge) Error() error { return m.it.Error() }
+
+// Steps counts the entries that were passed in the listed tables, dead or alive.
+func (m *Merge) Steps() int { return m.steps }
+
+// SeekGE moves to the first entry at or after a stored key, which must be within the bounds.
+func (m *Merge) SeekGE(key []byte) bool {
+	if !m.direct {
+		return m.it.SeekGE(key)
+	}
+	onward := m.stretch >= 0 && bytes.Compare(key, m.from) >= 0
+	m.from = append(m.from[:0], key...)
+	if !onward {
+		return m.settle(m.begin())
+	}
+	var err error
+	for err == nil && len(m.cursors) > 0 && bytes.Compare(m.cursors[0].key, key) < 0 {
+		err = m.seek(0)
+	}
+	return m.settle(err)
+}
+
+// Next moves on by one entry.
+func (m *Merge) Next() bool {
+	if !m.direct {
+		return m.it.Next()
+	}
+	m.from = append(append(m.from[:0], m.cursors[0].key...), 0)
+	return m.settle(m.next(0))
+}
+
+// begin opens a cursor on each table that reaches across m.from.
+func (m *Merge) begin() error {
+	m.dropCursors()
+	var tables []*table
+	if m.stretch = m.listing.stretchOf(m.from) + 1; m.stretch > 0 {
+		tables = m.listing.stretches[m.stretch-1].tables
+	}
+	for _, t := range tables {
+		if err := m.open(t); err != nil {
+			return err
+		}
+	}
+	return m.open(nil)
+}
+
+func (m *Merge) open(t *table) error {
+	switch {
+	case t == nil:
+	case t.endsBefore(m.from):
+		return nil
+	case t.file == nil:
+		return errNeedsPebble
+	}
+	if len(m.spare) == 0 {
+		m.spare = append(m.spare, new(mergeCursor))
+	}
+	c := m.spare[len(m.spare)-1]
+	m.spare = m.spare[:len(m.spare)-1]
+	c.table, c.deletion, c.inBlock = t, false, false
+	m.cursors = slices.Insert(m.cursors, 0, c)
+	return m.seek(0)
+}
+
+// seek and next move one cursor.
+func (m *Merge) seek(i int) error {
+	c := m.cursors[i]
+	if c.table == nil {
+		return m.tookStep(i, m.it.SeekGE(m.from))
+	}
+	ok, err := c.seek(m.tables, c.table, m.from)
+	m.place(i, ok)
+	return err
+}
+
+func (m *Merge) next(i int) error {
+	c := m.cursors[i]
+	if c.table == nil {
+		return m.tookStep(i, m.it.Next())
+	}
+	m.steps++
+	ok, err := c.next(m.tables, c.table, m.upper)
+	m.place(i, ok)
+	return err
+}
+
+func (m *Merge) tookStep(i int, ok bool) error {
+	if ok {
+		m.cursors[i].key = m.it.Key()
+	}
+	m.place(i, ok)
+	return m.it.Error()
+}
+
+// place puts a cursor that has moved on back in order, or drops it if it is at its end.
+func (m *Merge) place(i int, ok bool) {
+	c := m.cursors[i]
+	if !ok || bytes.Compare(c.key, m.upper) >= 0 {
+		m.drop(i)
+		return
+	}
+	for ; i+1 < len(m.cursors); i++ {
+		other := m.cursors[i+1]
+		if order := bytes.Compare(c.key, other.key); order < 0 || order == 0 && c.rank() < other.rank() {
+			break
+		}
+		m.cursors[i], m.cursors[i+1] = other, c
+	}
+}
+
+func (m *Merge) drop(i int) {
+	c := m.cursors[i]
+	c.table = nil
+	m.cursors, m.spare = slices.Delete(m.cursors, i, i+1), append(m.spare, c)
+}
+
+// settle leaves the first cursor on an entry that counts, and no other on the same stored key.
+func (m *Merge) settle(err error) bool {
+	for stretches := m.listing.stretches; err == nil; {
+		reached := m.upper
+		if len(m.cursors) > 0 {
+			reached = m.cursors[0].key
+		}
+		switch {
+		case m.stretch < len(stretches) && bytes.Compare(stretches[m.stretch].start, reached) <= 0:
+			m.stretch++
+			err = m.open(stretches[m.stretch-1].first)
+		case len(m.cursors) == 0:
+			return false
+		case len(m.cursors) > 1 && bytes.Equal(reached, m.cursors[1].key):
+			if err = errNeedsPebble; m.cursors[0].table != nil || m.sidesAgree() {
+				err = m.next(1)
+			}
+		case m.cursors[0].deletion:
+			err = m.next(0)
+		default:
+			return true
+		}
+	}
+	m.yield()
+	return m.it.SeekGE(m.from)
+}
+
+// sidesAgree compares the iterator's entry with the listed one for the same stored key. Either
+// may be the newer, since a table that is not listed may be on any level.
+func (m *Merge) sidesAgree() bool {
+	value, err := m.it.ValueAndErr()
+	return err == nil && !m.cursors[1].deletion && bytes.Equal(value, m.cursors[1].value)
+}
+
+// unlisted has Pebble skip the tables of a listing.
+type unlisted listing
+
+func (*unlisted) Name() string { return propertyName }
+
+func (l *unlisted) Intersects(property []byte) (bool, error) {
+	return (*listing)(l).fileWith(property) == nil, nil
+}
+
+func (*unlisted) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }
