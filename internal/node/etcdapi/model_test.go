@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,6 +28,7 @@ var realEtcd = flag.String("etcd", "", "run TestAgainstModel on the etcd at this
 // A model is what etcd does, written as plainly as possible: a copy of the whole
 // state for each revision. It takes each write's revision from the server.
 type model struct {
+	keys      []string
 	revisions []int64
 	states    []state
 }
@@ -173,20 +175,25 @@ func (s *step) op(op *pb.RequestOp) (*pb.ResponseOp, error) {
 		resp := s.delete(op.GetRequestDeleteRange())
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: resp}}, nil
 	}
-	if _, _, clash := writes([]*pb.RequestOp{op}); clash {
-		return nil, rpctypes.ErrGRPCDuplicateKey
+	for _, key := range s.m.keys {
+		if _, _, clash := writes([]*pb.RequestOp{op}, key); clash {
+			return nil, rpctypes.ErrGRPCDuplicateKey
+		}
 	}
 	resp, err := s.txn(op.GetRequestTxn())
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
 }
 
-// writes says whether operations on one key may put it, may delete it, and may
-// do anything else to it besides a put.
-func writes(ops []*pb.RequestOp) (puts, deletes, clash bool) {
+// writes says whether operations may put a key, may delete it, and may do anything
+// else to it besides a put.
+func writes(ops []*pb.RequestOp, key string) (puts, deletes, clash bool) {
 	for _, op := range ops {
-		p, d := op.GetRequestPut() != nil, op.GetRequestDeleteRange() != nil
+		p, d := string(op.GetRequestPut().GetKey()) == key, false
+		if r := op.GetRequestDeleteRange(); r != nil {
+			d = len(state{key: {}}.in(r.Key, r.RangeEnd)) > 0
+		}
 		for _, branch := range [][]*pb.RequestOp{op.GetRequestTxn().GetSuccess(), op.GetRequestTxn().GetFailure()} {
-			bp, bd, bc := writes(branch)
+			bp, bd, bc := writes(branch, key)
 			p, d, clash = p || bp, d || bd, clash || bc
 		}
 		puts, deletes, clash = puts || p, deletes || d, clash || p && (puts || deletes) || d && puts
@@ -197,13 +204,15 @@ func writes(ops []*pb.RequestOp) (puts, deletes, clash bool) {
 // A generator makes requests that are likely to matter in the model's state.
 type generator struct {
 	*rand.Rand
-	m      *model
-	prefix string
+	m *model
 }
 
 func (g generator) oneIn(n int) bool { return g.IntN(n) == 0 }
-func (g generator) key() []byte      { return fmt.Appendf(nil, "%s%c", g.prefix, 'a'+g.IntN(8)) }
-func (g generator) value() []byte    { return []byte([]string{"", "x", "y", "z"}[g.IntN(4)]) }
+func (g generator) key() []byte      { return []byte(g.m.keys[g.IntN(len(g.m.keys))]) }
+func (g generator) value() []byte    { return []byte(values[g.IntN(len(values))]) }
+
+// The last value is too large to come with a transaction's result.
+var values = []string{"", "x", "y", "z", "x", "y", strings.Repeat("z", 5000)}
 
 func (g generator) revision() int64 {
 	return g.m.revisions[max(0, len(g.m.revisions)-1-g.IntN(20))]
@@ -284,8 +293,9 @@ func (g generator) txn(key []byte, depth int) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: r}}
 }
 
-// readTxn makes a Txn that only reads, of several keys and spans.
-func (g generator) readTxn(depth int) *pb.RequestOp {
+// wideTxn makes a Txn of several keys and spans. A branch has one nested Txn at most, since
+// etcd overlooks a put in one that a later one deletes.
+func (g generator) wideTxn(depth int, writes bool) *pb.RequestOp {
 	end := func() []byte { return [][]byte{nil, g.key()}[g.IntN(2)] }
 	r := &pb.TxnRequest{}
 	for range g.IntN(3) {
@@ -294,10 +304,16 @@ func (g generator) readTxn(depth int) *pb.RequestOp {
 		r.Compare = append(r.Compare, c)
 	}
 	for _, branch := range []*[]*pb.RequestOp{&r.Success, &r.Failure} {
-		for range g.IntN(4) {
-			if depth < 2 && g.oneIn(6) {
-				*branch = append(*branch, g.readTxn(depth+1))
-			} else {
+		nested := depth == 2
+		for range g.IntN(5) {
+			switch n := g.IntN(12); {
+			case n < 2 && !nested:
+				*branch, nested = append(*branch, g.wideTxn(depth+1, writes)), true
+			case n < 6 && writes:
+				*branch = append(*branch, g.put(g.key()))
+			case n < 7 && writes:
+				*branch = append(*branch, g.delete(g.key(), end()))
+			default:
 				*branch = append(*branch, g.read(g.key(), end()))
 			}
 		}
@@ -306,7 +322,7 @@ func (g generator) readTxn(depth int) *pb.RequestOp {
 }
 
 func (g generator) request() *pb.RequestOp {
-	switch n := g.IntN(40); {
+	switch n := g.IntN(60); {
 	case n == 0:
 		return g.delete(g.key(), g.key())
 	case n < 3:
@@ -318,7 +334,9 @@ func (g generator) request() *pb.RequestOp {
 	case n < 22:
 		return g.put(g.key())
 	case n < 26:
-		return g.readTxn(0)
+		return g.wideTxn(0, false)
+	case n < 46:
+		return g.wideTxn(0, true)
 	}
 	return g.txn(g.key(), 0)
 }
@@ -380,11 +398,16 @@ func dropHeaders(op *pb.ResponseOp) {
 // TestAgainstModel sends random requests, each to a random node, and compares
 // every field of every answer with the model's.
 //
-// The keys share a range, whose writes have rising revisions as all of etcd's do.
+// All of etcd's writes have rising revisions, and so do those of one range. For half of the
+// seeds the keys are in several ranges, which a current read after each write brings level.
 func TestAgainstModel(t *testing.T) {
 	endpoints := []string{*realEtcd}
 	if *realEtcd == "" {
-		endpoints = startCluster(t).Endpoints()
+		cluster := startCluster(t)
+		for seed := 1; seed < 8; seed += 2 {
+			split(t, cluster, fmt.Sprintf("model%d/b", seed), fmt.Sprintf("model%d/e", seed), fmt.Sprintf("model%d/f", seed))
+		}
+		endpoints = cluster.Endpoints()
 	}
 	var nodes []pb.KVClient
 	for _, addr := range endpoints {
@@ -396,12 +419,19 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			g := generator{rand.New(rand.NewPCG(seed, 0)), &model{}, fmt.Sprintf("model%d/", seed)}
-			first, err := nodes[0].DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte(g.prefix), RangeEnd: []byte(g.prefix + "z")})
+			g := generator{rand.New(rand.NewPCG(seed, 0)), &model{}}
+			for c := 'a'; c <= 'h'; c++ {
+				g.m.keys = append(g.m.keys, fmt.Sprintf("model%d/%c", seed, c))
+			}
+			all := &pb.RangeRequest{Key: []byte(g.m.keys[0]), RangeEnd: []byte(g.m.keys[7] + "z")}
+			first, err := nodes[0].Range(t.Context(), all)
 			check(t, err)
 			g.m.revisions, g.m.states = []int64{first.Header.Revision}, []state{{}}
-			for range 600 {
-				g.m.compare(t, nodes[g.IntN(len(nodes))], g.request())
+			for range 900 {
+				versions := len(g.m.states)
+				if g.m.compare(t, nodes[g.IntN(len(nodes))], g.request()); len(g.m.states) > versions && seed%2 == 1 {
+					g.m.compare(t, nodes[g.IntN(len(nodes))], &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: all}})
+				}
 			}
 		})
 	}

@@ -135,10 +135,7 @@ func rangeOfOne(r *pb.RangeRequest, kv *mvccpb.KeyValue, header *pb.ResponseHead
 // items as they come. The last of them are always left for the response, since a caller
 // whose page is full looks no further for the revision, or for whether there is more.
 func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, flush func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
-	sel := selection{r: r, room: math.MaxInt32 - 1}
-	if r.Limit > 0 {
-		sel.room = int(min(r.Limit, int64(sel.room)))
-	}
+	sel := newSelection(r)
 	options := slices.Clip(when)
 	if r.KeysOnly && r.SortTarget != pb.RangeRequest_VALUE {
 		options = append(options, client.KeysOnly())
@@ -210,6 +207,14 @@ type selection struct {
 	kvs   []*mvccpb.KeyValue
 	bytes int
 	more  bool // some were dropped for the limit
+}
+
+func newSelection(r *pb.RangeRequest) selection {
+	s := selection{r: r, room: math.MaxInt32 - 1}
+	if r.Limit > 0 {
+		s.room = int(min(r.Limit, int64(s.room)))
+	}
+	return s
 }
 
 func (s *selection) add(items []client.Item) {

@@ -20,12 +20,11 @@ import (
 const maxTxnOps = 128
 
 var (
-	errSeveralKeys = status.Error(codes.Unimplemented, "seam: a transaction that writes may name only one key")
-	errBadCompare  = status.Error(codes.InvalidArgument, "seam: a compare has an unknown target or result")
-	errEmptyOp     = status.Error(codes.InvalidArgument, "seam: a transaction holds an empty operation")
+	errBadCompare = status.Error(codes.InvalidArgument, "seam: a compare has an unknown target or result")
+	errEmptyOp    = status.Error(codes.InvalidArgument, "seam: a transaction holds an empty operation")
 )
 
-// A txn is a Txn on one key.
+// A txn is the survey of a Txn, and runs it if it names one key.
 //
 // All its compares, however nested, see the key as it was before. So what it
 // does is a function of that one state: the range picks the write, from a chain
@@ -56,7 +55,7 @@ type pastRange struct {
 	err  error
 }
 
-// Txn runs a transaction on one key, or one that only reads.
+// Txn runs a transaction. One on a single key, or that only reads, takes a cheaper way.
 func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	t := txn{budget: s.budget}
 	if err := t.survey(r, maxTxnOps); err != nil {
@@ -67,9 +66,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err := held.resize(proto.Size(r)); err != nil {
 		return nil, err
 	}
-	if t.several && t.writes {
-		return nil, errSeveralKeys
-	} else if t.several {
+	if t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
 	for request := range t.past {
@@ -81,6 +78,9 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		if err := t.weigh(resp); err != nil {
 			return nil, err
 		}
+	}
+	if t.several {
+		return s.writeTxn(ctx, &t, r)
 	}
 	st, err := s.txnStep(&t, r)
 	switch {

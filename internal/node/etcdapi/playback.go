@@ -1,0 +1,181 @@
+package etcdapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+)
+
+// A playback makes the response to a Txn of several keys, once it has committed. Each
+// operation sees the state before the transaction, under the writes of the operations
+// ahead of it. For a key that state comes with the result. For a span it is read from
+// the history, just before the transaction's revision.
+type playback struct {
+	s      *kvServer
+	past   map[*pb.RangeRequest]pastRange
+	header *pb.ResponseHeader
+	// What has been written so far. No key is in both.
+	puts    []client.Item // by key
+	deletes []client.Span
+
+	bytes int
+	held  claim
+}
+
+func (p *playback) txn(ctx context.Context, r *pb.TxnRequest, taken *seampb.Branch) (*pb.TxnResponse, error) {
+	resp, branch := &pb.TxnResponse{Header: p.header, Succeeded: taken.Succeeded}, r.GetFailure()
+	if taken.Succeeded {
+		branch = r.GetSuccess()
+	}
+	for i, op := range branch {
+		answer, err := p.op(ctx, op, taken.Steps[i])
+		if err != nil {
+			return nil, err
+		}
+		resp.Responses = append(resp.Responses, answer)
+	}
+	return resp, nil
+}
+
+func (p *playback) op(ctx context.Context, op *pb.RequestOp, result *seampb.StepResult) (*pb.ResponseOp, error) {
+	switch op := op.Request.(type) {
+	case *pb.RequestOp_RequestRange:
+		resp, err := p.read(ctx, op.RequestRange, result)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: resp}}, err
+	case *pb.RequestOp_RequestPut:
+		resp, err := p.put(ctx, op.RequestPut, result)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: resp}}, err
+	case *pb.RequestOp_RequestDeleteRange:
+		r := op.RequestDeleteRange
+		gone, err := p.read(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd, CountOnly: !r.PrevKv}, result)
+		p.deletes = append(p.deletes, spanOf(r.Key, r.RangeEnd))
+		resp := &pb.DeleteRangeResponse{Header: p.header, Deleted: gone.GetCount(), PrevKvs: gone.GetKvs()}
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: resp}}, err
+	}
+	resp, err := p.txn(ctx, op.GetRequestTxn(), result.Nested)
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
+}
+
+func (p *playback) earlier() client.ReadOption { return client.AtConfirmed(p.header.Revision - 1) }
+
+// before returns what a key held before the transaction.
+func (p *playback) before(ctx context.Context, key []byte, result *seampb.StepResult) (client.Result, error) {
+	if result.ValueOmitted {
+		got, err := p.s.c.Get(ctx, key, p.earlier())
+		if err != nil {
+			return got, statusOf(ctx, err)
+		}
+		return got, nil
+	}
+	b := result.Before
+	item := client.Item{Key: key, Value: b.GetValue(), Modified: b.GetModified(), Created: b.GetCreated(), Version: b.GetVersion()}
+	return client.Result{Item: item, Found: b != nil}, nil
+}
+
+func (p *playback) put(ctx context.Context, r *pb.PutRequest, result *seampb.StepResult) (*pb.PutResponse, error) {
+	if !isPlain(r) {
+		result = result.Nested.Steps[0]
+	}
+	old, err := p.before(ctx, r.Key, result)
+	if err != nil {
+		return nil, err
+	}
+	now := p.header.Revision
+	item := client.Item{Key: r.Key, Value: r.Value, Created: cmp.Or(old.Created, now), Modified: now, Version: old.Version + 1}
+	if r.IgnoreValue {
+		item.Value = old.Value
+	}
+	i, _ := p.findPut(r.Key)
+	p.puts = slices.Insert(p.puts, i, item)
+	resp := &pb.PutResponse{Header: p.header}
+	if r.PrevKv {
+		resp.PrevKv = foundIn(old)
+	}
+	return resp, p.weigh(footprint(r.Key, old.Value))
+}
+
+func (p *playback) findPut(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(p.puts, key, func(item client.Item, key []byte) int { return bytes.Compare(item.Key, key) })
+}
+
+func (p *playback) wasDeleted(span client.Span) bool {
+	return slices.ContainsFunc(p.deletes, func(d client.Span) bool { return overlap(d, span) })
+}
+
+func (p *playback) read(ctx context.Context, r *pb.RangeRequest, result *seampb.StepResult) (resp *pb.RangeResponse, err error) {
+	if answer, ok := p.past[r]; ok {
+		return answer.resp, nil
+	}
+	span := spanOf(r.Key, r.RangeEnd)
+	first, _ := p.findPut(span.Start)
+	puts := p.puts[first:]
+	if end, _ := p.findPut(span.End); len(span.End) > 0 {
+		puts = p.puts[first:end]
+	}
+	switch one, deleted := isOneKey(r.Key, r.RangeEnd), p.wasDeleted(span); {
+	case one && len(puts) > 0:
+		resp = rangeOfOne(r, keyValueOf(puts[0]), p.header)
+	case one && deleted, !overlap(span, span):
+		resp = new(pb.RangeResponse)
+	case one:
+		var old client.Result
+		old, err = p.before(ctx, r.Key, result)
+		resp = rangeOfOne(r, foundIn(old), p.header)
+	case len(puts) > 0 || deleted:
+		resp, err = p.readWritten(ctx, r, span, puts)
+	default:
+		resp, err = p.s.read(ctx, r, []client.ReadOption{p.earlier()})
+	}
+	if err != nil {
+		return nil, err
+	}
+	resp.Header = p.header
+	size := 0
+	for _, kv := range resp.Kvs {
+		size += footprint(kv.Key, kv.Value)
+	}
+	return resp, p.weigh(size)
+}
+
+// readWritten answers a Range of a span that holds some of the writes so far, among them puts.
+func (p *playback) readWritten(ctx context.Context, r *pb.RangeRequest, span client.Span, puts []client.Item) (*pb.RangeResponse, error) {
+	resp, sel := new(pb.RangeResponse), newSelection(r)
+	add := func(items ...client.Item) {
+		if resp.Count += int64(len(items)); !r.CountOnly {
+			sel.add(items)
+		}
+	}
+	for item, err := range p.s.c.Iterate(ctx, span.Start, span.End, p.earlier()) {
+		if err != nil {
+			return nil, statusOf(ctx, err)
+		}
+		for len(puts) > 0 && bytes.Compare(puts[0].Key, item.Key) <= 0 {
+			add(puts[0])
+			puts = puts[1:]
+		}
+		if _, replaced := p.findPut(item.Key); !replaced && !p.wasDeleted(spanOf(item.Key, nil)) {
+			add(item)
+		}
+		if err := p.s.budget.checkResponse(p.bytes + sel.bytes); err != nil {
+			return nil, err
+		}
+	}
+	add(puts...)
+	resp.Kvs = sel.take()
+	resp.More = sel.more
+	return resp, nil
+}
+
+// weigh counts more of the response against the node's budget. A transaction that has
+// committed is not refused because others have used that up.
+func (p *playback) weigh(bytes int) error {
+	p.bytes += bytes
+	_ = p.held.resize(p.bytes)
+	return p.s.budget.checkResponse(p.bytes)
+}
