@@ -46,7 +46,10 @@ func newDemo() *cobra.Command {
 		Short: "Show a ledger surviving archival, merges and a crash, on this machine",
 		Long: `Start three nodes on this machine, load a payments ledger, and send it traffic
 while archival empties ranges and they merge. Kill a node meanwhile, and bring it
-back. Then check every acknowledged write, and print the latencies.`,
+back. Then check every acknowledged write, and print the latencies.
+
+After that, move money between ranges, kill another node, and show that the books
+balance at every timestamp that is read.`,
 		Args: usageArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := d.cfg.Validate(); err != nil {
@@ -73,7 +76,7 @@ back. Then check every acknowledged write, and print the latencies.`,
 	f.BoolVar(&keep, "keep-running", false, "afterwards, keep the cluster and its traffic going until Ctrl-C")
 	f.Int64Var(&d.cfg.Accounts, "accounts", d.cfg.Accounts, "how many accounts to load")
 	f.Float64Var(&d.cfg.Rate, "rate", d.cfg.Rate, "requests a second; the default suits this machine")
-	f.DurationVar(&d.cfg.Duration, "duration", d.cfg.Duration, "how long to send traffic")
+	f.DurationVar(&d.cfg.Duration, "duration", d.cfg.Duration, "how long to send the ledger's traffic; the transfers take half as long")
 	return cmd
 }
 
@@ -112,7 +115,10 @@ func (d *demo) show(ctx context.Context) error {
 	if report.Merges == 0 {
 		return errors.New("no ranges merged")
 	}
-	return d.inspect(ctx, victim)
+	if err := d.inspect(ctx, victim); err != nil {
+		return err
+	}
+	return d.moveMoney(ctx)
 }
 
 func (d *demo) narrate(p ledger.Progress) {
