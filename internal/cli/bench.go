@@ -45,7 +45,7 @@ To drive from several machines, give each the same flags, among them --seed,
 counts are their totals. Then combine their output with "seam bench merge".`
 
 func newBench() *cobra.Command {
-	return group("bench", "Measure a cluster, and check its answers", []*cobra.Command{newLedger(), newBenchMerge()})
+	return group("bench", "Measure a cluster, and check its answers", []*cobra.Command{newLedger(), newTransfers(), newBenchMerge()})
 }
 
 func newLedger() *cobra.Command {
