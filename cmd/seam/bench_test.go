@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/seamkv/seam/internal/ledger/transfers"
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
@@ -48,10 +49,21 @@ func TestBenchLedger(t *testing.T) {
 	s.fails(1, "cannot reach", "bench", "ledger", "--endpoints", "127.0.0.1:1")
 }
 
+func TestBenchTransfers(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 3})
+	for _, flags := range [][]string{{"--rate", "300", "--read-rate", "100"}, {"--rate", "0", "--concurrency", "16", "--house", "--request-ids", "unrelated"}} {
+		args := append([]string{"bench", "transfers", "--accounts", "50", "--ranges", "5", "--journal-ranges", "2", "--warm-up", "0", "--duration", "1s", "--audit-every", "50ms"}, flags...)
+		if r := decode[transfers.Report](s, "ops_per_s errors wrong_answers transfer", args...); r.Paid == 0 || r.Audits == 0 || r.WrongAnswers > 0 {
+			t.Errorf("%v: %+v", flags, r)
+		}
+	}
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	out := newShell(t).ok("demo", "--accounts", "1000", "--rate", "300", "--duration", "12s")
-	for _, want := range []string{"http://127.0.0.1:", "Killing node3", "Restarting node3", "0 wrong answers", "replicas agree"} {
+	for _, want := range []string{"http://127.0.0.1:", "Killing node3", "Restarting node3", "0 wrong answers", "replicas agree", "Killing node2", "The books balanced at all"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("the demo does not say %q:\n%s", want, out)
 		}

@@ -15,6 +15,7 @@ func TestDataCommands(t *testing.T) {
 	c, s := startCluster(t, local.Config{Nodes: 3})
 	for name, test := range map[string]func(shell){
 		"keys": testKeys, "the past": testThePast, "spans": testSpans, "counters": testCounters, "bad input": testBadInput,
+		"transfers": testTransfers,
 		"flags go anywhere": func(s shell) {
 			s.env = nil
 			at := c.Node(1).Addr
@@ -113,6 +114,21 @@ func testCounters(s shell) {
 		s.Errorf("got %+v", got)
 	}
 	s.prints("-8\n", "get", "n")
+}
+
+func testTransfers(s shell) {
+	s.ok("range", "split", "pay/b")
+	s.ok("add", "pay/alice", "100")
+	rent := []string{"transfer", "pay/alice", "pay/bob", "70", "--min", "0", "--request-id", "rent"}
+	s.prints("OK\n", rent...)
+	s.mentions("a replay", rent...)
+	s.mentions(`"replayed":true`, append(rent, "--json")...)
+	s.fails(2, "different transaction", "transfer", "pay/alice", "pay/bob", "7", "--request-id", "rent")
+	s.fails(3, "holds 30, and taking 31 would leave it below the minimum of 0", "transfer", "pay/alice", "pay/bob", "31", "--min", "0")
+	s.fails(2, `"pay/bob": invalid request: the total would overflow`, "transfer", "pay/alice", "pay/bob", "9223372036854775807")
+	s.fails(2, "same key", "transfer", "pay/bob", "pay/bob", "1")
+	s.fails(2, "negative", "transfer", "pay/alice", "pay/bob", "-1")
+	s.prints("pay/alice\t30\npay/bob\t70\n", "scan", "pay/", "pay0")
 }
 
 func testBadInput(s shell) {

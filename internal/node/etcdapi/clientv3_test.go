@@ -133,11 +133,9 @@ func TestErrors(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)
 		}
 	}
-	_, twoKeys := c.Txn(ctx).If(clientv3.Compare(clientv3.Version("a"), "=", 0)).Then(clientv3.OpPut("b", "")).Commit()
-	_, span := c.Txn(ctx).Then(clientv3.OpDelete("a", clientv3.WithPrefix())).Commit()
 	_, compact := c.Compact(ctx, 1)
 	_, lease := c.Grant(ctx, 10)
-	for i, err := range []error{twoKeys, span, compact, lease} {
+	for i, err := range []error{compact, lease} {
 		if status.Code(err) != codes.Unimplemented {
 			t.Errorf("call %d gave %v", i, err)
 		}

@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/client"
+)
+
+// books gives a test keys of its own, in three ranges: "a", "m" and "z" are apart.
+func books(t *testing.T) (*client.Client, func(string) []byte) {
+	c := connect()
+	t.Cleanup(func() { c.Close() })
+	key := func(name string) []byte { return []byte("~" + t.Name() + "/" + name) }
+	if err := errors.Join(c.Split(t.Context(), key("h")), c.Split(t.Context(), key("t"))); err != nil {
+		t.Fatal(err)
+	}
+	return c, key
+}
+
+func TestAFailedTransactionSaysWhyAndChangesNothing(t *testing.T) {
+	c, key := books(t)
+	ctx, a, m, z, text := t.Context(), key("a"), key("m"), key("z"), key("text")
+	first := must(c.Commit(ctx, client.NewTxn().Add(a, 10).Add(z, math.MaxInt64).Put(text, []byte("hello")), client.RequestID(string(m))))
+	begun := func() *client.Txn { return client.NewTxn().Put(m, nil) }
+	wide := client.NewTxn()
+	for i := range client.MaxLegs + 1 {
+		wide.Put(key(fmt.Sprint(i)), nil)
+	}
+	const noLeg = -1
+	for name, test := range map[string]struct {
+		txn  *client.Txn
+		id   string
+		want error
+		leg  int
+		says string
+	}{
+		"floor":          {begun().Transfer(a, key("b"), 11, client.Floor(0)), "", client.ErrBelowFloor, 1, "floor"},
+		"overflow":       {begun().Transfer(a, z, 1), "", client.ErrOverflow, 2, "overflow"},
+		"no counter":     {begun().Add(text, 1), "", client.ErrNotCounter, 1, "counter"},
+		"condition":      {begun().If(a, client.VersionIs(1)).PutIfAbsent(text, nil), "", client.ErrConditionFailed, 2, "text"},
+		"span":           {begun().IfSpan(key("n"), key("zz"), client.VersionIs(0)), "", client.ErrConditionFailed, 1, "condition"},
+		"else declines":  {begun().If(a, client.VersionIs(0)).Else().Put(m, nil).Add(a, -11, client.Floor(0)), "", client.ErrBelowFloor, 3, "floor"},
+		"too many legs":  {wide, "", client.ErrInvalid, noLeg, "128"},
+		"written twice":  {begun().Add(a, 1).Delete(m), "", client.ErrInvalid, noLeg, "twice"},
+		"to itself":      {begun().Transfer(a, a, 1), "", client.ErrInvalid, noLeg, "twice"},
+		"in a span":      {begun().DeleteSpan(a, z), "", client.ErrInvalid, noLeg, "twice"},
+		"reused ID":      {begun().Add(a, 1), string(m), client.ErrRequestIDReused, noLeg, "different"},
+		"negative":       {begun().Transfer(a, z, -1), "", client.ErrInvalid, noLeg, "negative"},
+		"open span":      {client.NewTxn().DeleteSpan(z, nil), "", client.ErrInvalid, noLeg, "ToEnd"},
+		"ID on a leg":    {begun().Add(a, 1, client.RequestID("x")), "", client.ErrInvalid, noLeg, "Commit"},
+		"late condition": {begun().Else().PutIfAbsent(a, nil), "", client.ErrInvalid, noLeg, "Else"},
+		"empty key":      {begun().Get(nil), "", client.ErrInvalid, noLeg, "empty"},
+	} {
+		_, err := c.Commit(ctx, test.txn, client.RequestID(test.id))
+		leg := noLeg
+		if e, ok := errors.AsType[*client.LegError](err); ok {
+			leg = e.Leg
+		}
+		if !errors.Is(err, test.want) || leg != test.leg || !strings.Contains(err.Error(), test.says) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	page := must(c.Scan(ctx, key(""), key("~")))
+	for _, item := range page.Items {
+		if item.Modified != first.Timestamp || len(page.Items) != 3 {
+			t.Errorf("%d keys are left, among them %+v", len(page.Items), item)
+		}
+	}
+}
+
+func TestADeclineIsReplayedAfterADeposit(t *testing.T) {
+	c, key := books(t)
+	pay := func() (client.TxnResult, error) {
+		return c.Commit(t.Context(), client.NewTxn().Transfer(key("a"), key("z"), 5, client.Floor(0)), client.RequestID(t.Name()))
+	}
+	first, err := pay()
+	must(c.Add(t.Context(), key("a"), 100))
+	again, errAgain := pay()
+	if !errors.Is(err, client.ErrBelowFloor) || fmt.Sprint(err) != fmt.Sprint(errAgain) || first.Replayed || !again.Replayed || again.Timestamp != first.Timestamp {
+		t.Errorf("first %+v (%v), and then %+v (%v)", first, err, again, errAgain)
+	}
+}
+
+func TestLegsSeeTheStateBeforeTheTransaction(t *testing.T) {
+	c, key := books(t)
+	ctx, large := t.Context(), strings.Repeat("v", 100_000)
+	must(c.Commit(ctx, client.NewTxn().Add(key("a"), 7).Put(key("m"), []byte(large)).Put(key("y"), []byte("old"))))
+	r := must(c.Commit(ctx, client.NewTxn().
+		Transfer(key("a"), key("b"), 2, client.WithTotal()).
+		Put(key("m"), []byte("new"), client.WithPrevious()).
+		DeleteSpan(key("n"), key("z")).
+		Get(key("y")).
+		Scan(key("b"), key("z"))))
+	legs := r.Legs
+	if legs[0].Total != 5 || legs[1].Total != 2 || string(legs[2].Value) != large || string(legs[4].Value) != "old" || len(legs[5].Items) != 2 {
+		t.Errorf("got %.300v", fmt.Sprintf("%+v", legs))
+	}
+	var after []string
+	for _, item := range must(c.Scan(ctx, key(""), key("~"), client.At(r.Timestamp))).Items {
+		after = append(after, string(item.Value))
+	}
+	if got := strings.Join(after, " "); got != "5 2 new" {
+		t.Errorf("the keys hold %.100q", got)
+	}
+}

@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+
+	"github.com/seamkv/seam/client"
+)
+
+// A payment is a debit, a credit and a journal entry, all or nothing. It is named, so
+// that any process may repeat it until it has an answer.
+func ExampleClient_Commit() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	carol, dave := []byte("balance/carol"), []byte("balance/dave")
+	if _, err := c.Add(ctx, carol, 100); err != nil {
+		log.Fatal(err)
+	}
+
+	pay := func(entry string, amount int64) {
+		txn := client.NewTxn().
+			Transfer(carol, dave, amount, client.Floor(0)).
+			Put([]byte(entry), fmt.Appendf(nil, "carol pays dave %d", amount))
+		r, err := c.Commit(ctx, txn, client.RequestID(entry))
+		if leg, ok := errors.AsType[*client.LegError](err); ok {
+			fmt.Printf("%s declined: %s holds %d\n", entry, leg.Key, leg.Total)
+		} else if err != nil {
+			fmt.Println(entry, "failed:", errors.Is(err, client.ErrRequestIDReused))
+		} else {
+			fmt.Println(entry, "paid; a replay:", r.Replayed)
+		}
+	}
+	pay("journal/1", 70)
+	pay("journal/1", 70)
+	pay("journal/1", 5)
+	pay("journal/2", 50)
+
+	r, err := c.Commit(ctx, client.NewTxn().Get(carol).Get(dave))
+	fmt.Println(string(r.Legs[0].Value), string(r.Legs[1].Value), err)
+	// Output:
+	// journal/1 paid; a replay: false
+	// journal/1 paid; a replay: true
+	// journal/1 failed: true
+	// journal/2 declined: balance/carol holds 30
+	// 30 70 <nil>
+}
+
+// A name and its index entry change together, unless the new name is taken. Then the
+// other branch says by whom.
+func ExampleTxn_Else() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+
+	claim := func(user, name string) {
+		index := []byte("name/" + name)
+		r, err := c.Commit(ctx, client.NewTxn().
+			PutIfAbsent(index, []byte(user)).
+			Put([]byte("user/"+user), []byte(name)).
+			Else().Get(index))
+		switch {
+		case errors.Is(err, client.ErrConditionFailed):
+			fmt.Printf("%s is taken by user %s\n", name, r.Legs[2].Value)
+		case err != nil:
+			log.Fatal(err)
+		default:
+			fmt.Printf("user %s is now %s\n", user, name)
+		}
+	}
+	claim("1", "erin")
+	claim("2", "erin")
+	// Output:
+	// user 1 is now erin
+	// erin is taken by user 1
+}
