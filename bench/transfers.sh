@@ -1,0 +1,103 @@
+#!/bin/bash
+# Measures transfers on three servers of four cores each, on this machine, with fsync on and
+# every commit on a majority. Prints a line for each rate; 0 is a closed loop.
+#
+#   transfers.sh seam|postgres|postgres-batched RATE[,RATE...] [FLAGS FOR THE DRIVER]
+#
+# The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
+# goes under DATA (../bin/bench), which must be on a real disk. SEAM and POSTGRES_DRIVER name
+# programs to use in place of building them. PostgreSQL is Debian's package "postgresql".
+set -euo pipefail
+cd "$(dirname "$0")"
+system=$1 rates=$2 first=${FIRST_CPU:-0} seconds=${SECONDS_EACH:-20} pids=() as=()
+shift 2
+mkdir -p "${DATA:=../bin/bench}"
+dir=$(mktemp -d "$(realpath "$DATA")/transfers-XXXX")
+cpus() { echo "$((first + 4 * $1 - 4))-$((first + 4 * $1 - 1))"; }
+
+stop() {
+	((${#pids[@]} == 0)) || kill -QUIT "${pids[@]}"
+	wait
+	pids=()
+	rm -rf "$dir"/[123]
+}
+trap 'stop; rm -rf "$dir"' EXIT
+
+start_seam() {
+	export SEAM_ENDPOINTS=127.0.0.1:9111,127.0.0.1:9112,127.0.0.1:9113 SEAM_INSECURE=1
+	for i in 1 2 3; do
+		taskset -c "$(cpus $i)" "$SEAM" start --insecure --data "$dir/$i" --listen "127.0.0.1:911$i" --http "127.0.0.1:912$i" \
+			--join "$SEAM_ENDPOINTS" --machine "m$i" --set range.merge-after=1h 2>"$dir/$i.log" &
+		pids+=($!)
+	done
+	until "$SEAM" init >/dev/null 2>&1; do sleep 0.2; done
+	sleep 1
+}
+
+# A commit waits for the primary's fsync and one standby's.
+start_postgres() {
+	PATH=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
+	((EUID)) || { as=(setpriv --reuid postgres --regid postgres --clear-groups env -C /) && chown postgres "$dir"; }
+	"${as[@]}" initdb -U postgres -A trust --locale=C --wal-segsize=64 -D "$dir/1" >/dev/null
+	cat >>"$dir/1/postgresql.conf" <<-END
+		listen_addresses = '127.0.0.1'
+		unix_socket_directories = ''
+		max_connections = 400
+		synchronous_standby_names = 'ANY 1 (s2, s3)'
+		shared_buffers = 2GB
+		wal_buffers = 64MB
+		min_wal_size = 512MB
+		max_wal_size = 3GB
+		checkpoint_timeout = 30min
+		commit_delay = 300
+		commit_siblings = 16
+		jit = off
+		random_page_cost = 1.1
+	END
+	sql() { psql -qAt -h 127.0.0.1 -p 9111 -U postgres -c "$1"; }
+	for i in 1 2 3; do
+		((i == 1)) || "${as[@]}" pg_basebackup -h 127.0.0.1 -p 9111 -U postgres -c fast -R -C -S "s$i" -D "$dir/$i"
+		taskset -c "$(cpus $i)" "${as[@]}" postgres -D "$dir/$i" -p "911$i" -c "cluster_name=s$i" 2>"$dir/$i.log" &
+		pids+=($!)
+		until pg_isready -q -h 127.0.0.1 -p "911$i"; do sleep 0.1; done
+	done
+	# Every commit waits for the senders, and a segment of the log that is recycled is faster than a new one.
+	sql 'SELECT pid FROM pg_stat_replication' | xargs -r renice -n -15 -p >/dev/null 2>&1 || true
+	for _ in {1..8}; do sql "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()" >/dev/null; done
+}
+
+# ticks sums the CPU time of the servers and of their children, in hundredths of a second.
+ticks() {
+	for pid in "${pids[@]}" $(pgrep -P "$(IFS=,; echo "${pids[*]}")"); do cat "/proc/$pid/stat" || true; done |
+		sed 's/.*) //' | awk '{ sum += $12 + $13 } END { print sum }'
+}
+
+case $system in
+seam)
+	[[ ${SEAM:-} ]] || go -C .. build -buildvcs=false -o "${SEAM:=$dir/seam}" ./cmd/seam
+	driver=("$SEAM" bench transfers --json --ranges 1000 --settle 8s)
+	;;
+postgres | postgres-batched)
+	[[ ${POSTGRES_DRIVER:-} ]] || go -C postgres build -buildvcs=false -o "${POSTGRES_DRIVER:=$dir/driver}" .
+	driver=("$POSTGRES_DRIVER" --addr 127.0.0.1:9111)
+	[[ $system == postgres ]] || driver+=(--batch 1000 --connections 2)
+	;;
+*) echo "unknown system $system" >&2 && exit 2 ;;
+esac
+
+for rate in ${rates//,/ }; do
+	"start_${system%-batched}"
+	spent=0
+	while read -r line; do
+		if [[ $line == running* ]] && ((spent == 0)); then
+			before=$(ticks) && sleep "$seconds" && spent=$(($(ticks) - before))
+		fi
+		last=$line
+	done < <(taskset -c "${DRIVER_CPUS:-12-19}" "${driver[@]}" --accounts 1000000 --duration "${seconds}s" --rate "$rate" "$@" 2>&1 >"$dir/report")
+	field() { grep -o "\"$1\":[0-9.e+]*" "$dir/report" | head -1 | cut -d: -f2; }
+	[[ $(field wrong_answers) == 0 && $(field audits) != 0 ]] || { echo "$system at $rate is VOID: ${last:-}" >&2 && exit 1; }
+	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
+		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field declined)" "$(field errors)" \
+		"$(awk "BEGIN { print $spent * 1e4 / $seconds / $(field ops_per_s) }")"
+	stop
+done
