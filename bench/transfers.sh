@@ -5,7 +5,7 @@
 #   transfers.sh seam|postgres|postgres-batched RATE[,RATE...] [FLAGS FOR THE DRIVER]
 #
 # The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
-# goes under DATA (../bin/bench), which must be on a real disk. SEAM and POSTGRES_DRIVER name
+# goes under DATA (../bin/bench), which must be on a real disk with 8 GB free. SEAM and POSTGRES_DRIVER name
 # programs to use in place of building them. PostgreSQL is Debian's package "postgresql".
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -46,7 +46,7 @@ start_postgres() {
 		synchronous_standby_names = 'ANY 1 (s2, s3)'
 		shared_buffers = 2GB
 		wal_buffers = 64MB
-		min_wal_size = 512MB
+		min_wal_size = 2GB
 		max_wal_size = 3GB
 		checkpoint_timeout = 30min
 		commit_delay = 300
@@ -54,16 +54,23 @@ start_postgres() {
 		jit = off
 		random_page_cost = 1.1
 	END
-	sql() { psql -qAt -h 127.0.0.1 -p 9111 -U postgres -c "$1"; }
+	sql() { psql -qAt -h 127.0.0.1 -p "911${2:-1}" -U postgres -c "$1"; }
 	for i in 1 2 3; do
 		((i == 1)) || "${as[@]}" pg_basebackup -h 127.0.0.1 -p 9111 -U postgres -c fast -R -C -S "s$i" -D "$dir/$i"
 		taskset -c "$(cpus $i)" "${as[@]}" postgres -D "$dir/$i" -p "911$i" -c "cluster_name=s$i" 2>"$dir/$i.log" &
 		pids+=($!)
 		until pg_isready -q -h 127.0.0.1 -p "911$i"; do sleep 0.1; done
 	done
-	# Every commit waits for the senders, and a segment of the log that is recycled is faster than a new one.
+	# Every commit waits for the senders.
 	sql 'SELECT pid FROM pg_stat_replication' | xargs -r renice -n -15 -p >/dev/null 2>&1 || true
-	for _ in {1..8}; do sql "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()" >/dev/null; done
+	# Making a segment of the log stalls commits for some 200 ms, so all three get old ones to recycle.
+	for _ in {1..28}; do sql "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()" >/dev/null; done
+	sql CHECKPOINT
+	lsn=$(sql 'SELECT pg_current_wal_flush_lsn()')
+	for i in 2 3; do
+		until [[ $(sql "SELECT pg_last_wal_replay_lsn() >= '$lsn'" $i) == t ]]; do sleep 0.1; done
+		sql CHECKPOINT $i
+	done
 }
 
 # ticks sums the CPU time of the servers and of their children, in hundredths of a second.
@@ -80,13 +87,13 @@ seam)
 postgres | postgres-batched)
 	[[ ${POSTGRES_DRIVER:-} ]] || go -C postgres build -buildvcs=false -o "${POSTGRES_DRIVER:=$dir/driver}" .
 	driver=("$POSTGRES_DRIVER" --addr 127.0.0.1:9111)
-	[[ $system == postgres ]] || driver+=(--batch 1000 --connections 2)
+	[[ $system == postgres ]] || driver+=(--batch 1000 --connections 1)
 	;;
 *) echo "unknown system $system" >&2 && exit 2 ;;
 esac
 
 for rate in ${rates//,/ }; do
-	"start_${system%-batched}"
+	((${#pids[@]})) || "start_${system%-batched}"
 	spent=0
 	while read -r line; do
 		if [[ $line == running* ]] && ((spent == 0)); then
@@ -99,5 +106,5 @@ for rate in ${rates//,/ }; do
 	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
 		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field declined)" "$(field errors)" \
 		"$(awk "BEGIN { print $spent * 1e4 / $seconds / $(field ops_per_s) }")"
-	stop
+	[[ $system != seam ]] || stop # PostgreSQL's driver drops the last run's data itself
 done
