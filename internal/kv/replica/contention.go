@@ -137,6 +137,12 @@ func (q *requests) hurry() {
 	}
 }
 
+// anyFenceable reports whether a fence would keep some write waiting. A fence counts as
+// blocking until such a write gets past it, so it must not be asked about any other.
+func (q *requests) anyFenceable() bool {
+	return slices.ContainsFunc(q.writes, func(c Call) bool { return !c.Request.Write.Txn.Finishes() })
+}
+
 // proposeFinishing lets past a fence the steps that it waits for.
 func (q *requests) proposeFinishing() {
 	var finishing []Call

@@ -53,7 +53,7 @@ func (o forRaft) RoleChanged() {
 func (o forRaft) ProposeWaiting() {
 	if q := &o.r.requests; len(q.writes) == 0 || q.lazyUntil != 0 && !o.r.clock.Due(q.lazyUntil) {
 		return
-	} else if q.fenced() {
+	} else if q.anyFenceable() && q.fenced() {
 		q.proposeFinishing()
 	} else {
 		q.proposeWaitingWrites()
