@@ -99,11 +99,7 @@ func (t *readTxn) runOp(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, 
 		resp, err := t.run(ctx, op.GetRequestTxn())
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
 	}
-	when := []client.ReadOption{client.AtConfirmed(t.revision)}
-	if r.Revision > 0 {
-		when = t.s.consistency(nil, r)
-	}
-	resp, err := t.s.read(ctx, r, when)
+	resp, err := t.read(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -114,4 +110,11 @@ func (t *readTxn) runOp(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, 
 		return nil, err
 	}
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: resp}}, t.held.resize(t.bytes)
+}
+
+func (t *readTxn) read(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if r.Revision > 0 {
+		return t.s.readPast(ctx, r)
+	}
+	return t.s.read(ctx, r, []client.ReadOption{client.AtConfirmed(t.revision)})
 }

@@ -70,7 +70,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return s.readTxn(ctx, r)
 	}
 	for request := range t.past {
-		resp, err := s.Range(ctx, request)
+		resp, err := s.readPast(ctx, request)
 		if err != nil && status.Code(err) != codes.OutOfRange {
 			return nil, err
 		}
@@ -90,6 +90,16 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return st.respond(ctx, client.Result{Timestamp: s.c.Now()}, nil)
 	}
 	return st.run(ctx, s.c)
+}
+
+// readPast answers a Range of a Txn that names a revision. If the node's own replica cannot, it
+// asks another: etcd's clients do not repeat a Txn, and their STM makes all its reads so.
+func (s *kvServer) readPast(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	resp, err := s.read(ctx, r, s.consistency(nil, r))
+	if r.Serializable && status.Code(err) == codes.Unavailable {
+		return s.read(ctx, r, []client.ReadOption{client.At(r.Revision)})
+	}
+	return resp, err
 }
 
 // txnStep makes the transaction's one request, which returns the key's state before it.
