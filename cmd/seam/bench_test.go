@@ -54,8 +54,10 @@ func TestBenchTransfers(t *testing.T) {
 	_, s := startCluster(t, local.Config{Nodes: 3})
 	for _, flags := range [][]string{{"--rate", "300", "--read-rate", "100"}, {"--rate", "0", "--concurrency", "16", "--house", "--request-ids", "unrelated"}} {
 		args := append([]string{"bench", "transfers", "--accounts", "50", "--ranges", "5", "--journal-ranges", "2", "--warm-up", "0", "--duration", "1s", "--audit-every", "50ms"}, flags...)
-		if r := decode[transfers.Report](s, "ops_per_s errors wrong_answers transfer", args...); r.Paid == 0 || r.Audits == 0 || r.WrongAnswers > 0 {
-			t.Errorf("%v: %+v", flags, r)
+		out, progress, code := s.run(append(args, "--json")...)
+		var r transfers.Report
+		if err := json.Unmarshal([]byte(out), &r); err != nil || code != 0 || r.Paid == 0 || r.Audits == 0 || r.WrongAnswers > 0 {
+			t.Errorf("%v ended with %d:\n%s%s", flags, code, progress, out)
 		}
 	}
 }
