@@ -50,6 +50,7 @@ func newBench() *cobra.Command {
 
 func newLedger() *cobra.Command {
 	cfg, api, clients := ledger.Default(), "native", 0
+	var eachSecond bool
 	cmd := clientCommand(&cobra.Command{
 		Use:     "ledger",
 		Short:   "Run a payments ledger's traffic, and check every answer",
@@ -69,7 +70,9 @@ func newLedger() *cobra.Command {
 			cfg.Seed = newSeed()
 		}
 		defer relaxCollector()()
-		cfg.Progress = showProgress(s.err)
+		if cfg.Progress = showProgress(s.err); eachSecond {
+			cfg.Progress = showSeconds(s.err)
+		}
 		report, err := ledger.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd", Clients: clients}.Run(ctx, cfg)
 		if isTerminal(s.err) {
 			fmt.Fprint(s.err, "\r\x1b[K")
@@ -83,6 +86,7 @@ func newLedger() *cobra.Command {
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
 	suggest(cmd, "api", "native", "etcd")
 	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
+	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads and follower reads")
 	return cmd
 }
 
@@ -167,6 +171,16 @@ func showProgress(w io.Writer) func(ledger.Progress) {
 			p.WriteP99, p.ReadP99, write, read = write, read, 0, 0
 			fmt.Fprintf(w, "%-9s %3.0f%%  %s\n", p.Phase, 100*p.Fraction, describeProgress(p))
 			last = p
+		}
+	}
+}
+
+// showSeconds prints a line of numbers for each second of traffic.
+func showSeconds(w io.Writer) func(ledger.Progress) {
+	return func(p ledger.Progress) {
+		if p.Phase == ledger.Running && p.Elapsed > time.Second/2 {
+			fmt.Fprintf(w, "%.1f %.0f %.2f %.2f %.2f\n", float64(time.Now().UnixMilli())/1000, p.PerSecond,
+				millis(p.WriteP99), millis(p.ReadP99), millis(p.FollowerReadP99))
 		}
 	}
 }

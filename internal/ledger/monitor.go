@@ -26,10 +26,10 @@ type Progress struct {
 	Fraction float64
 	// PerSecond is the keys or requests done since the last glimpse, and the
 	// latencies are of those requests.
-	PerSecond         float64
-	WriteP99, ReadP99 time.Duration
-	Errors, Wrong     int64
-	Ranges            int
+	PerSecond                          float64
+	WriteP99, ReadP99, FollowerReadP99 time.Duration
+	Errors, Wrong                      int64
+	Ranges                             int
 }
 
 // class is a kind of delay that is measured.
@@ -143,7 +143,7 @@ func (m *monitor) show() {
 	}
 	p := Progress{
 		Phase: m.phase, Elapsed: now - m.began,
-		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead),
+		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead), FollowerReadP99: recent.p99(followerRead),
 		Errors: m.total.errors() + r.archive.failed.Load(),
 	}
 	count := done - m.shown
