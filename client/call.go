@@ -58,6 +58,9 @@ type callState struct {
 	inquiry  *inquiry // once a witness has been asked
 	detour   bool     // the attempt went past a shunned leader, to ask if it still leads
 	scout    bool     // others wait in route's stall for this attempt's result
+
+	fallback fallback // if the attempt may be hedged
+	original place    // if the call is a hedge
 }
 
 var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
@@ -145,6 +148,10 @@ func (k *call) abandon() error {
 }
 
 func (k *call) finish(resp *seampb.Response, err error) {
+	if k.original.cn != nil {
+		k.finishHedge(resp)
+		return
+	}
 	k.mu.Lock()
 	abandoned := k.finished
 	k.finished = true

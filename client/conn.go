@@ -54,6 +54,8 @@ type conn struct {
 	watch   watch
 
 	questions questions
+	stopwatch stopwatch
+	hedges    hedges
 }
 
 func newConn(n *node) *conn {
@@ -95,6 +97,9 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	cn.pending[k.req.Tag] = k
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
+	if k.isFollowerGet() {
+		cn.track(k)
+	}
 	return nil
 }
 
@@ -207,6 +212,7 @@ func (cn *conn) read() error {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
 			cn.windows.answered(resp, cn.watch.roundTrip)
+			cn.timeAnswer(resp.Tag)
 		}
 		released := cn.windows.release()
 		askers, err = cn.questions.answered(askers[:0], batch.Words, cn.n.c)

@@ -32,6 +32,10 @@ type node struct {
 	// shunned is set while the node is draining, or a ping is overdue. It is too
 	// soon to give it up, but what others can answer had better go to them.
 	shunned atomic.Bool
+	// slow is set while the node says that it is much slower than its peers.
+	slow    atomic.Bool
+	latency latency
+	retimed atomic.Int64 // mono
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -15,7 +16,7 @@ var (
 // failure that brings no newer route moves the call on to another replica.
 func (k *call) pick() (*node, *seampb.Error) {
 	c := k.c
-	if k.target.addr != "" {
+	if k.fallback = (fallback{}); k.target.addr != "" {
 		return c.nodes.at(k.target.addr), nil
 	}
 	key := k.req.Key()
@@ -34,12 +35,29 @@ func (k *call) pick() (*node, *seampb.Error) {
 		turn /= 2
 	}
 
-	type choice struct {
-		store uint64
-		rank  int
+	choices := k.choices(make([]choice, 0, 8))
+	if len(choices) == 0 {
+		c.searchSoon(key)
+		return nil, errNoAddress
 	}
-	choices := make([]choice, 0, 8)
-	members := k.route.Range.Members
+	chosen := choices[turn%len(choices)]
+	if k.store = chosen.id; len(choices) > 1 && k.isFollowerGet() {
+		k.fallback = fallbackOf(chosen.node, choices[(turn+1)%len(choices)].node)
+	}
+	return chosen.node, nil
+}
+
+// A choice is a voter that an attempt could go to.
+type choice struct {
+	store
+	id   uint64
+	rank int
+}
+
+// choices appends those of the call's route, best first.
+func (k *call) choices(choices []choice) []choice {
+	stores, members := k.c.nodes.stores(), k.route.Range.Members
+	var best time.Duration
 	for i := range members {
 		m := members[(i+int(k.spin>>8))%len(members)]
 		s, ok := stores[m.Store]
@@ -47,19 +65,25 @@ func (k *call) pick() (*node, *seampb.Error) {
 		case !ok:
 			// The address may be unknown to all, and a follower can be done without.
 			if m.Store == k.route.Leader || k.spin%64 == 0 {
-				c.searchSoon(key)
+				k.c.searchSoon(k.req.Key())
 			}
 		case !m.Learner && s.node.usable():
-			choices = append(choices, choice{m.Store, k.rank(s, m.Store == k.route.Leader)})
+			choices = append(choices, choice{store: s, id: m.Store})
+			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) {
+				best = latency
+			}
 		}
 	}
-	if len(choices) == 0 {
-		c.searchSoon(key)
-		return nil, errNoAddress
+	for i, c := range choices {
+		choices[i].rank = k.rank(c, best)
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
-	k.store = choices[turn%len(choices)].store
-	return stores[k.store].node, nil
+	return choices
+}
+
+// isFollowerGet reports whether the call is a small read that any replica can answer.
+func (k *call) isFollowerGet() bool {
+	return !k.target.leader && k.req.Read != nil && k.req.Read.Shape == seampb.Read_GET
 }
 
 // learnFromSuccess draws the conclusions from an attempt that was served.
@@ -98,16 +122,23 @@ func (k *call) isMovable() bool {
 
 // rank orders a range's replicas for a call that the leader need not or could
 // not answer, lowest first.
-func (k *call) rank(s store, leads bool) int {
+func (k *call) rank(c choice, best time.Duration) int {
+	remote := k.c.config.Zone != "" && c.zone != k.c.config.Zone
 	switch {
-	case s.node.avoid(k.spin):
-		return 4
-	case s.node.local:
+	case c.node.avoid(k.spin):
+		return 6
+	case c.node.local:
 		return 0
-	case leads:
+	case slower(c.node.latency.get(), best):
+		c.node.retime(k.sent)
+		return 5
+	case c.node.slow.Load(): // it may seem quick only because it has nothing to do
+		c.node.retime(k.sent)
+		return 4
+	case c.id == k.route.Leader:
 		return 3
-	case s.zone != "" && s.zone == k.c.config.Zone:
-		return 1
+	case remote:
+		return 2
 	}
-	return 2
+	return 1
 }

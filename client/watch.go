@@ -73,6 +73,12 @@ func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	w := &cn.watch
 	w.slack = max(w.slack, min(2*(w.quiet-pingAfter-w.roundTrip), maxSlack))
 	w.owed, w.quiet = false, 0
+	if batch.Cluster != "" {
+		cn.timeAnswer(pingTag)
+	}
+	if cn.n.slow.Load() != batch.Slow {
+		cn.n.slow.Store(batch.Slow)
+	}
 	if cn.n.shunned.Load() != batch.Avoid {
 		cn.n.shunned.Store(batch.Avoid)
 	}

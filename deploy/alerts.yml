@@ -166,6 +166,14 @@ groups:
           summary: "{{ $labels.instance }} cannot load its certificate's files. It uses the last good ones, and could not restart."
           action: Its log says why. Copy the certificate and its key together.
 
+      - alert: SeamNodeSlow
+        expr: seam_avoided > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, which have taken over its leaders."
+          action: Run "seam status", which says whether its network, its disk or its processors are slow.
+
       - alert: SeamLinkCut
         expr: seam_peers_relayed > 0
         for: 5m

@@ -207,6 +207,58 @@ func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_admin_proto_rawDescGZIP(), []int{6, 0}
 }
 
+type Slowness_Cause int32
+
+const (
+	// Its peers wait long for its answers.
+	Slowness_NETWORK Slowness_Cause = 0
+	// Its log takes long to sync.
+	Slowness_DISK Slowness_Cause = 1
+	// Its work waits long for a processor.
+	Slowness_CPU Slowness_Cause = 2
+)
+
+// Enum value maps for Slowness_Cause.
+var (
+	Slowness_Cause_name = map[int32]string{
+		0: "NETWORK",
+		1: "DISK",
+		2: "CPU",
+	}
+	Slowness_Cause_value = map[string]int32{
+		"NETWORK": 0,
+		"DISK":    1,
+		"CPU":     2,
+	}
+)
+
+func (x Slowness_Cause) Enum() *Slowness_Cause {
+	p := new(Slowness_Cause)
+	*p = x
+	return p
+}
+
+func (x Slowness_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Slowness_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_admin_proto_enumTypes[3].Descriptor()
+}
+
+func (Slowness_Cause) Type() protoreflect.EnumType {
+	return &file_api_seampb_admin_proto_enumTypes[3]
+}
+
+func (x Slowness_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Slowness_Cause.Descriptor instead.
+func (Slowness_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7, 0}
+}
+
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Found a cluster even though most of the node's seeds are silent.
@@ -641,8 +693,10 @@ type NodeStatus struct {
 	// How many of its replicas are of ranges that cannot serve.
 	Stranded uint32 `protobuf:"varint,31,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// The first few stores that it has set aside and copies of diverged replicas, and the size of all.
-	Kept          []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
-	KeptBytes     int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	Kept      []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	KeptBytes int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// Set while it is avoided for being slower than its peers.
+	Slowness      *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +864,84 @@ func (x *NodeStatus) GetKeptBytes() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
+// Slowness is why a node is avoided.
+type Slowness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Slowness_Cause         `protobuf:"varint,1,opt,name=cause,proto3,enum=seam.v1.Slowness_Cause" json:"cause,omitempty"`
+	// That wait, and the same on its peers, in nanoseconds.
+	Wait      int64 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	UsualWait int64 `protobuf:"varint,3,opt,name=usual_wait,json=usualWait,proto3" json:"usual_wait,omitempty"`
+	// The part of its ranges, from 0 to 1, that it does not lead for this reason.
+	Shed          float64 `protobuf:"fixed64,4,opt,name=shed,proto3" json:"shed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Slowness) GetCause() Slowness_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Slowness_NETWORK
+}
+
+func (x *Slowness) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *Slowness) GetUsualWait() int64 {
+	if x != nil {
+		return x.UsualWait
+	}
+	return 0
+}
+
+func (x *Slowness) GetShed() float64 {
+	if x != nil {
+		return x.Shed
+	}
+	return 0
+}
+
 type InspectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also look for data and staged files that no replica owns.
@@ -825,7 +957,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +969,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[7]
+	mi := &file_api_seampb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +982,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectRequest) GetAudit() bool {
@@ -893,7 +1025,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1037,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[8]
+	mi := &file_api_seampb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1050,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectResponse) GetStore() uint64 {
@@ -1002,7 +1134,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1146,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[9]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1159,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -1105,7 +1237,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1249,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1262,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1157,7 +1289,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1301,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1314,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1202,7 +1334,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1346,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1359,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -1258,7 +1390,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1402,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1415,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -1329,7 +1461,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1473,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1486,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
@@ -1378,7 +1510,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1522,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1535,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverRequest) GetStore() uint64 {
@@ -1467,7 +1599,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1611,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1624,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rebuild) GetRange() *Descriptor {
@@ -1517,7 +1649,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1661,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1674,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
@@ -1596,7 +1728,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
-	"\bDISPUTED\x10\b\"\xb4\x04\n" +
+	"\bDISPUTED\x10\b\"\xe3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -1620,13 +1752,24 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bstranded\x18\x1f \x01(\rR\bstranded\x12\x12\n" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18= \x01(\x03R\tkeptBytes\"1\n" +
+	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12-\n" +
+	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +
 	"\x06SILENT\x10\x01\x12\b\n" +
 	"\x04DEAD\x10\x02\x12\b\n" +
-	"\x04GONE\x10\x03\"Y\n" +
+	"\x04GONE\x10\x03\"\xa9\x01\n" +
+	"\bSlowness\x12-\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x17.seam.v1.Slowness.CauseR\x05cause\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\x12\x1d\n" +
+	"\n" +
+	"usual_wait\x18\x03 \x01(\x03R\tusualWait\x12\x12\n" +
+	"\x04shed\x18\x04 \x01(\x01R\x04shed\"'\n" +
+	"\x05Cause\x12\v\n" +
+	"\aNETWORK\x10\x00\x12\b\n" +
+	"\x04DISK\x10\x01\x12\a\n" +
+	"\x03CPU\x10\x02\"Y\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
@@ -1698,64 +1841,68 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 	return file_api_seampb_admin_proto_rawDescData
 }
 
-var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
 	(NodeStatus_State)(0),   // 2: seam.v1.NodeStatus.State
-	(*InitRequest)(nil),     // 3: seam.v1.InitRequest
-	(*InitResponse)(nil),    // 4: seam.v1.InitResponse
-	(*StatusRequest)(nil),   // 5: seam.v1.StatusRequest
-	(*StatusResponse)(nil),  // 6: seam.v1.StatusResponse
-	(*Finding)(nil),         // 7: seam.v1.Finding
-	(*Trouble)(nil),         // 8: seam.v1.Trouble
-	(*NodeStatus)(nil),      // 9: seam.v1.NodeStatus
-	(*InspectRequest)(nil),  // 10: seam.v1.InspectRequest
-	(*InspectResponse)(nil), // 11: seam.v1.InspectResponse
-	(*Activity)(nil),        // 12: seam.v1.Activity
-	(*Histogram)(nil),       // 13: seam.v1.Histogram
-	(*DrainRequest)(nil),    // 14: seam.v1.DrainRequest
-	(*DrainResponse)(nil),   // 15: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),   // 16: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),  // 17: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),  // 18: seam.v1.RecoverRequest
-	(*Rebuild)(nil),         // 19: seam.v1.Rebuild
-	(*RecoverResponse)(nil), // 20: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),     // 21: seam.v1.ReplicaInfo
-	(*Descriptor)(nil),      // 22: seam.v1.Descriptor
+	(Slowness_Cause)(0),     // 3: seam.v1.Slowness.Cause
+	(*InitRequest)(nil),     // 4: seam.v1.InitRequest
+	(*InitResponse)(nil),    // 5: seam.v1.InitResponse
+	(*StatusRequest)(nil),   // 6: seam.v1.StatusRequest
+	(*StatusResponse)(nil),  // 7: seam.v1.StatusResponse
+	(*Finding)(nil),         // 8: seam.v1.Finding
+	(*Trouble)(nil),         // 9: seam.v1.Trouble
+	(*NodeStatus)(nil),      // 10: seam.v1.NodeStatus
+	(*Slowness)(nil),        // 11: seam.v1.Slowness
+	(*InspectRequest)(nil),  // 12: seam.v1.InspectRequest
+	(*InspectResponse)(nil), // 13: seam.v1.InspectResponse
+	(*Activity)(nil),        // 14: seam.v1.Activity
+	(*Histogram)(nil),       // 15: seam.v1.Histogram
+	(*DrainRequest)(nil),    // 16: seam.v1.DrainRequest
+	(*DrainResponse)(nil),   // 17: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),   // 18: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),  // 19: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),  // 20: seam.v1.RecoverRequest
+	(*Rebuild)(nil),         // 21: seam.v1.Rebuild
+	(*RecoverResponse)(nil), // 22: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),     // 23: seam.v1.ReplicaInfo
+	(*Descriptor)(nil),      // 24: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
-	9,  // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
-	7,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
-	9,  // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
+	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
+	8,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
+	10, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
 	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
 	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	21, // 6: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	12, // 7: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	13, // 8: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	13, // 9: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	19, // 10: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	22, // 11: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	22, // 12: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	3,  // 13: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	5,  // 14: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	10, // 15: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	14, // 16: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	16, // 17: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	18, // 18: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	4,  // 19: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	6,  // 20: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	11, // 21: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	15, // 22: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	17, // 23: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	20, // 24: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
+	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
+	23, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	14, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	15, // 10: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	15, // 11: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	21, // 12: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	24, // 13: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	24, // 14: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	4,  // 15: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 16: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 17: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	16, // 18: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	18, // 19: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	20, // 20: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	5,  // 21: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 22: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 23: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	17, // 24: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	19, // 25: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	22, // 26: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -1769,8 +1916,8 @@ func file_api_seampb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   18,
+			NumEnums:      4,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -466,6 +466,8 @@ type ResponseBatch struct {
 	// The node may be about to stop, or is catching up: reads that others can
 	// answer should go to them.
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// The node is much slower than its peers. Such reads should go to them, unless they are further away.
+	Slow bool `protobuf:"varint,80,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The ID of the node's cluster, or empty if it is in none yet. It is set only
 	// in the answer to a ping, which a client should check before it sends more.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -522,6 +524,13 @@ func (x *ResponseBatch) GetNow() int64 {
 func (x *ResponseBatch) GetAvoid() bool {
 	if x != nil {
 		return x.Avoid
+	}
+	return false
+}
+
+func (x *ResponseBatch) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -2309,11 +2318,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
-	"\tquestions\x18\x1e \x03(\v2\x11.seam.v1.QuestionR\tquestions\"\xa7\x01\n" +
+	"\tquestions\x18\x1e \x03(\v2\x11.seam.v1.QuestionR\tquestions\"\xbb\x01\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
-	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x18\n" +
+	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
+	"\x04slow\x18P \x01(\bR\x04slow\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12#\n" +
 	"\x05words\x18\x1e \x03(\v2\r.seam.v1.WordR\x05words\"2\n" +
 	"\bQuestion\x12\x10\n" +

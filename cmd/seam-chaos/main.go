@@ -89,7 +89,7 @@ func runCommand() *cobra.Command {
 	p := newLocalPlayer(cmd)
 	nodes := cmd.Flags().Int("nodes", 5, "the size of the cluster")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
-	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), `the faults to deal; "damage" is one more`)
+	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), `the faults to deal; "damage" and "slow-disk" are two more`)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Storm(*nodes, *duration, *faults)
 		if err != nil {

@@ -86,7 +86,7 @@ func newLedger() *cobra.Command {
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
 	suggest(cmd, "api", "native", "etcd")
 	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
-	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads and follower reads")
+	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads, follower reads and the driver's own lag")
 	return cmd
 }
 
@@ -179,8 +179,8 @@ func showProgress(w io.Writer) func(ledger.Progress) {
 func showSeconds(w io.Writer) func(ledger.Progress) {
 	return func(p ledger.Progress) {
 		if p.Phase == ledger.Running && p.Elapsed > time.Second/2 {
-			fmt.Fprintf(w, "%.1f %.0f %.2f %.2f %.2f\n", float64(time.Now().UnixMilli())/1000, p.PerSecond,
-				millis(p.WriteP99), millis(p.ReadP99), millis(p.FollowerReadP99))
+			fmt.Fprintf(w, "%.1f %.0f %.2f %.2f %.2f %.2f\n", float64(time.Now().UnixMilli())/1000, p.PerSecond,
+				millis(p.WriteP99), millis(p.ReadP99), millis(p.FollowerReadP99), millis(p.LagP99))
 		}
 	}
 }

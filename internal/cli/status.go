@@ -70,12 +70,14 @@ type nodeJSON struct {
 	// Kept names the first few stores that it has set aside, and copies of diverged replicas.
 	Kept      []string `json:"kept,omitempty"`
 	KeptBytes int64    `json:"kept_bytes,omitempty"`
+	// Avoided says why its leaders are moved to other nodes, if it is slow.
+	Avoided string `json:"avoided,omitempty"`
 }
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting,
-		Kept: n.Kept, KeptBytes: n.KeptBytes}
+		Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason()}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -144,6 +146,9 @@ func (c statusJSON) write(w io.Writer) error {
 		fmt.Fprintf(t, "Store %s was wiped or never arrived. It holds no replica, but a recovery would wait for it.\n", store)
 	}
 	for _, n := range c.Nodes {
+		if n.Avoided != "" {
+			fmt.Fprintf(t, "%s is avoided: %s.\n", n.Addr, n.Avoided)
+		}
 		if len(n.Kept) > 0 {
 			fmt.Fprintf(t, "%s keeps %s of data that was set aside, or copied from diverged replicas, in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
 		}

@@ -28,8 +28,10 @@ type Progress struct {
 	// latencies are of those requests.
 	PerSecond                          float64
 	WriteP99, ReadP99, FollowerReadP99 time.Duration
-	Errors, Wrong                      int64
-	Ranges                             int
+	// LagP99 is the part of those that the driver itself took to send a request.
+	LagP99        time.Duration
+	Errors, Wrong int64
+	Ranges        int
 }
 
 // class is a kind of delay that is measured.
@@ -143,7 +145,7 @@ func (m *monitor) show() {
 	}
 	p := Progress{
 		Phase: m.phase, Elapsed: now - m.began,
-		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead), FollowerReadP99: recent.p99(followerRead),
+		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead), FollowerReadP99: recent.p99(followerRead), LagP99: recent.p99(sendLag),
 		Errors: m.total.errors() + r.archive.failed.Load(),
 	}
 	count := done - m.shown

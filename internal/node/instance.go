@@ -172,7 +172,7 @@ func (in *instance) facts() *membership.Facts {
 	usage := &membership.Usage{
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
-		DelayMicros: uint32(in.store.Delay().Microseconds()), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
+		Slowness: in.store.Slowness(), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
 		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),
 	}
 	usage.Kept, usage.KeptBytes = in.n.kept().paths, in.n.kept().bytes

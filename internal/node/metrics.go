@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -117,6 +118,10 @@ func (s scrape) store(st store.Stats) {
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
 	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and garbage collection yielded to requests."),
 		prometheus.CounterValue, st.Rested.Seconds())
+	s.gauge("avoided", "The part of its ranges, from 0 to 1, that this node does not lead because it is slower than its peers.", st.Pace.Shed)
+	for cause, wait := range st.Pace.Waits {
+		s.gauge("wait_seconds", "The waits by which this node is compared with its peers.", wait.Seconds(), "cause", strings.ToLower(peers.Cause(cause).String()))
+	}
 	s.gauge("pressure_seconds", "How long work lately waited for a worker, at worst.", st.Pressure.Seconds())
 	s.gauge("snapshot_staged_bytes", "Snapshot data received and not yet installed.", float64(st.StagedBytes))
 	s.gauge("log_bytes", "The size of the Raft logs.", float64(st.LogBytes))
@@ -167,8 +172,14 @@ func (s scrape) cluster(status *seampb.StatusResponse) {
 	s.gauge("cluster_ranges_full", "Ranges that refuse to add data"+help, float64(status.GetFull()))
 	s.gauge("cluster_ranges_badly_spread", "Ranges on fewer zones or machines than there are"+help, float64(status.GetBadlySpread()))
 	counts := map[seampb.NodeStatus_State]float64{}
+	avoided := map[peers.Cause]float64{}
 	for _, node := range status.GetNodes() {
-		counts[node.State]++
+		if counts[node.State]++; node.Slowness != nil {
+			avoided[node.Slowness.Cause]++
+		}
+	}
+	for cause, name := range seampb.Slowness_Cause_name {
+		s.gauge("cluster_nodes_avoided", "Nodes that are avoided for each cause"+help, avoided[peers.Cause(cause)], "cause", strings.ToLower(name))
 	}
 	for state, name := range seampb.NodeStatus_State_name {
 		s.gauge("cluster_nodes", "Nodes in each state"+help, counts[seampb.NodeStatus_State(state)], "state", strings.ToLower(name))

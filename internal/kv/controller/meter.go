@@ -16,9 +16,10 @@ import (
 
 const (
 	// While a range is hot, one request in sampleEvery has its key kept.
-	sampleEvery = 61
+	sampleEvery = 31
 	sampleSize  = 256
-	// hotFor is how long a range must be hot before it splits by load.
+	// hotFor is how long a range must be hot before it splits by load. One that is several
+	// times too hot waits as many times less, if the split will divide the requests to come.
 	hotFor = 5 * time.Second
 	never  = time.Duration(math.MinInt64 / 2)
 )
@@ -30,11 +31,14 @@ type Meter struct {
 	rate     atomic.Uint64
 	hot      atomic.Bool
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// samples are oldest first.
 	samples [][]byte
 
 	// The rest belongs to the worker.
-	counted                  uint64
+	counted uint64
+	// heat is how many times too hot the range is.
+	heat                     float64
 	countedAt, hotSince      time.Duration
 	splitAt, largeAt, busyAt time.Duration
 	large                    bool
@@ -56,11 +60,7 @@ func (m *Meter) Count(key []byte) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.samples) < sampleSize {
-		m.samples = append(m.samples, bytes.Clone(key))
-	} else {
-		m.samples[n/sampleEvery%sampleSize] = bytes.Clone(key)
-	}
+	m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], bytes.Clone(key))
 }
 
 // Load is in requests a second. It may be called from anywhere.
@@ -79,17 +79,23 @@ func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
 	if rate > env.Settings.RangeColdLoad {
 		m.busyAt = now
 	}
-	if hot := rate > env.Cluster().SplitLoad(env.Settings); m.hot.Swap(hot) != hot {
+	m.heat = float64(rate) / float64(env.Cluster().SplitLoad(env.Settings))
+	if hot := m.heat > 1; m.hot.Swap(hot) != hot {
 		m.restartSamples(now)
 	}
 }
 
-func (m *Meter) restartSamples(now time.Duration) [][]byte {
+func (m *Meter) restartSamples(now time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	samples := m.samples
 	m.samples, m.hotSince = nil, now
-	return samples
+}
+
+// samplesIn returns a copy.
+func (m *Meter) samplesIn(span keys.Span) [][]byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.samples), func(key []byte) bool { return !span.Contains(key) })
 }
 
 // Weigh notes the range's size.
@@ -104,14 +110,26 @@ func (m *Meter) usage(now time.Duration, liveBytes int64) placement.Usage {
 	return placement.Usage{LiveBytes: liveBytes, SinceSplit: now - m.splitAt, SinceLarge: now - m.largeAt, SinceBusy: now - m.busyAt}
 }
 
-// busyMedian returns a key that divides the traffic of a range that has long
-// been hot, or nil. A split cannot help if one key takes nearly all of it.
+// busyMedian returns a key that divides the traffic of a range that has been hot for long enough, or nil.
 func (m *Meter) busyMedian(span keys.Span) []byte {
-	if !m.hot.Load() || m.countedAt < m.hotSince+hotFor {
+	hot := m.countedAt - m.hotSince
+	if !m.hot.Load() || hot.Seconds()*m.heat < hotFor.Seconds() {
 		return nil
 	}
-	samples := slices.DeleteFunc(m.restartSamples(m.countedAt), func(key []byte) bool { return !span.Contains(key) })
-	slices.SortFunc(samples, bytes.Compare)
+	samples := m.samplesIn(span)
+	key := median(samples)
+	// Keys that only rise, as a journal's do, would all go to the right half, and have it split again.
+	newest := samples[len(samples)*3/4:]
+	if hot < hotFor && !slices.ContainsFunc(newest, func(k []byte) bool { return bytes.Compare(k, key) < 0 }) {
+		return nil
+	}
+	m.restartSamples(m.countedAt)
+	return key
+}
+
+// median returns nil if one key takes nearly all the samples, as a split cannot help then.
+func median(samples [][]byte) []byte {
+	samples = slices.SortedFunc(slices.Values(samples), bytes.Compare)
 	n := len(samples)
 	for offset := range n / 4 {
 		for _, i := range []int{n/2 + offset, n/2 - offset} {
@@ -124,9 +142,16 @@ func (m *Meter) busyMedian(span keys.Span) []byte {
 }
 
 // NoteSplit records that the range has just split. right is the other half's meter, or nil.
+// Each half of a hot range is taken to have half its load, so that neither has to find that out first.
 func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
-	if m.splitAt = now; right != nil {
-		right.splitAt, right.busyAt = now, m.busyAt
+	if m.splitAt = now; right == nil {
+		return
+	}
+	if right.splitAt, right.busyAt = now, m.busyAt; m.hot.Load() {
+		m.rate.Store(m.rate.Load() / 2)
+		right.rate.Store(m.rate.Load())
+		right.hot.Store(true)
+		right.hotSince = now
 	}
 }
 

@@ -48,9 +48,11 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		facts.Heading, facts.Splitting = desc.Heading, rested && ctl.state().Steady() && ctl.dueToSplit()
 	}
 	for _, m := range desc.Members {
+		pace := ctl.env.Peers.Pace(m.Store)
 		member := placement.Member{
 			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
 			Reachable: true, CaughtUp: true, Diverged: m.Replica == ctl.state().Diverged,
+			Wait: pace.Waits.Sum(), Shed: pace.Shed,
 		}
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)

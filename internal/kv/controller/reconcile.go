@@ -61,6 +61,11 @@ func (ctl *Controller) Unquiesce() {
 	}
 }
 
+// Hurry has the range reconciled very soon, though not at the same instant as all the others.
+func (ctl *Controller) Hurry() {
+	ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(2 * retrySoon))))
+}
+
 // reconcile first finishes what is under way. It reports whether the range needs nothing.
 func (ctl *Controller) reconcile() (idle bool) {
 	ctl.group.Review()
@@ -120,7 +125,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case ctl.checkConsistency():
 	case state.Steady():
 		ctl.seekMerge()
-		return step.Action == placement.Stay && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+		return step.Action == placement.Stay && ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}
 	return false
 }

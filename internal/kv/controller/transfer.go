@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+)
 
 const (
 	// transferTimeout bounds the pause of writes if a new leader fails to take over.
@@ -36,7 +40,7 @@ func (ctl *Controller) TransferTo(store uint64) bool {
 	ctl.replica.FlushWrites()
 	// The follower must first acknowledge the whole log, which takes a round trip. A leader
 	// that is far from all its peers could otherwise never leave a busy range.
-	timeout := transferTimeout + 2*ctl.env.Peers.Remoteness()
+	timeout := transferTimeout + 2*ctl.env.Peers.Pace(ctl.env.Store).Waits[peers.Network]
 	ctl.transfer.to, ctl.transfer.deadline = replica, ctl.clock.Now()+timeout
 	ctl.group.TransferLeadership(replica)
 	ctl.ReconcileIn(timeout)

@@ -146,8 +146,8 @@ func TestOnlyTheStoreBehindSlowLinksIsRemote(t *testing.T) {
 		w.run(Interval)
 	}
 	for i, s := range w.stores {
-		if remote := s.Remoteness() > 0; remote != (i == 0) {
-			t.Errorf("store %d is remote by %v", i+1, s.Remoteness())
+		if remote := s.Pace(s.self).Waits[Network]; remote > Interval != (i == 0) {
+			t.Errorf("store %d is remote by %v", i+1, remote)
 		}
 	}
 }

@@ -84,20 +84,3 @@ func (t *Table) Refused(store uint64) *Change {
 	t.fallSilent(p)
 	return &Change{Store: store}
 }
-
-// Remoteness is how much later than usual even the nearest peer's echoes come. It is 0
-// unless two have been heard lately: one alone may itself be the slow one.
-func (t *Table) Remoteness() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	heard, nearest := 0, maxSlack
-	for _, p := range t.peers {
-		if p.roundTrip != 0 && t.lastTick-p.echo < timeout+maxSlack {
-			heard, nearest = heard+1, min(nearest, p.roundTrip)
-		}
-	}
-	if heard < 2 {
-		return 0
-	}
-	return max(nearest-usualEcho, 0)
-}

@@ -1,5 +1,5 @@
 // Package peers tracks the stores that one store talks to: which boot of each
-// is current, whether it answers, and what time it thinks it is.
+// is current, whether it answers, how quickly, and what time it thinks it is.
 //
 // One heartbeat between two stores stands in for those of all the ranges that
 // they share, which is what lets a range quiesce.
@@ -53,14 +53,17 @@ type Table struct {
 	self, incarnation, boot uint64
 	clock                   clock
 	// lagUntil is a reading of the monotonic clock.
-	lagUntil atomic.Int64
-	anySick  atomic.Bool
+	lagUntil      atomic.Int64
+	anySick       atomic.Bool
+	syncs, rounds gauge
 
 	mu       sync.Mutex
 	peers    map[uint64]*peer
 	own      Health
 	lastTick time.Duration
+	ticks    int
 	delay    peak
+	verdict  verdict
 	// A store that was itself paused blames nobody until this time.
 	graceUntil time.Duration
 }
@@ -73,14 +76,13 @@ type peer struct {
 	// uselessTicks is how long it has been watched, and silent or sick.
 	uselessTicks int
 	path
+	timing
 	// heard is the latest reading of its clock, and echo the latest of ours that
 	// it has returned.
 	heard int64
 	echo  time.Duration
 	// delay is the worse of what it reports, and of how late its echoes are.
 	delay peak
-	// roundTrip is how old the latest echo was when it came.
-	roundTrip time.Duration
 	// Only an echo from after refusedAt shows it to be alive.
 	refusedAt time.Duration
 	// doubtedEcho is what echo was when another store last gave up on it.
@@ -192,6 +194,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	p.describePath(b)
 	if !b.Bulk {
 		p.sentAt = now
+		t.stampTiming(b, &p.timing, now)
 	}
 	return b
 }
@@ -219,12 +222,10 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	restarted := newBoot && p.boot != 0
 	if newBoot {
 		p.incarnation, p.boot, p.adoptedAt, p.heard, p.steady = b.FromIncarnation, b.FromBoot, now, 0, steadiness{}
-		p.heardDirectly = 0
+		p.heardDirectly, p.owed, p.report = 0, 0, nil
 	}
 	p.notePath(b)
-	if echo > p.echo {
-		p.roundTrip = now - echo
-	}
+	p.noteTiming(b, now)
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
 	}
@@ -274,6 +275,9 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 	t.delay.fade()
 	anySick := false
 	all := t.sorted()
+	if t.ticks++; t.ticks%windowTicks == 0 {
+		t.endWindow(all, now)
+	}
 	for _, p := range all {
 		p.delay.fade()
 		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {

@@ -116,7 +116,7 @@ func (p *plan) consider(to copyset) (m prospect, ok bool) {
 		moves++
 		m.mostJoined = max(m.mostJoined, s.excess())
 		m.joinedExcess, m.tolerance = m.joinedExcess+s.excess(), max(m.tolerance, replicaTolerance(s))
-		if !p.c.slow(s) {
+		if !s.slow() {
 			m.joinedLoad, leading = m.joinedLoad+s.Load, leading+1
 		}
 	}
@@ -156,7 +156,7 @@ func (p *plan) setOut(to copyset, reason string) Step {
 	if p.urgency() > 2 {
 		slices.SortStableFunc(to[:], func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
 	}
-	slices.SortStableFunc(to[:], func(a, b *store) int { return oneIf(p.c.slow(a)) - oneIf(p.c.slow(b)) })
+	slices.SortStableFunc(to[:], func(a, b *store) int { return oneIf(a.slow()) - oneIf(b.slow()) })
 	p.goal, p.heading = []uint64{to[0].ID, to[1].ID, to[2].ID}, true
 	step := p.align()
 	step.Reason = reason

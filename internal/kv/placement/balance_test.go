@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 )
 
 // expect runs the model to rest, and bounds the seconds until replicas and
@@ -140,13 +139,13 @@ func TestHotSpanLeavesItsStores(t *testing.T) {
 func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
 	m := threeStores(t, 3, 600)
 	m.addStores(6, 3)
-	for i := range m.stores {
-		m.stores[i].Delay = 50 * time.Millisecond
-	}
-	m.expect("9 stores, all slow", 0.1, 90, 1900)
-	m.stores[4].Delay *= 5
-	m.expectGoal("one slower", func() bool { return m.stores[4].Leaders == 0 }, 40, 0)
-	m.stores[4].Delay /= 5
+	m.expect("9 stores", 0.1, 90, 1900)
+	led := m.stores[4].Leaders
+	m.stores[4].Shed = 0.25
+	m.expectGoal("one has too much to do", func() bool { return m.stores[4].Leaders > led/2 && m.stores[4].Leaders < led*7/8 }, 2, 0)
+	m.stores[4].Shed = 1
+	m.expectGoal("one is slow", func() bool { return m.stores[4].Leaders == 0 }, 2, 0)
+	m.stores[4].Shed = 0
 	m.expect("well again", 0.1, 60, 0)
 }
 
@@ -158,7 +157,7 @@ func TestSurvivorsTradeFewLeadersThatAreDueElsewhere(t *testing.T) {
 	for _, r := range m.ranges[:1800] {
 		r.Leader = m.stores[1].ID
 	}
-	m.stores[2].Delay = time.Second
+	m.stores[2].Shed = 1
 	for range 5 {
 		m.tick()
 	}
@@ -196,9 +195,6 @@ func TestSteadyLoadMovesLittle(t *testing.T) {
 	for rank := range 2000 {
 		m.ranges[m.rnd.IntN(len(m.ranges))].Load += 4000 / float64(rank+1)
 	}
-	for i := range m.stores {
-		m.stores[i].Delay = 10 * time.Millisecond
-	}
 	for second := range 480 {
 		restarting := &m.stores[second/40]
 		restarting.Draining, restarting.Status = second%40 < 38, Live
@@ -206,7 +202,7 @@ func TestSteadyLoadMovesLittle(t *testing.T) {
 			restarting.Status = Silent
 		}
 		if s := &m.stores[20+13*m.rnd.IntN(3)]; m.rnd.IntN(10) == 0 {
-			s.Delay = 70*time.Millisecond - s.Delay
+			s.Shed = 1 - s.Shed
 		}
 		if m.tick(); second == 240 {
 			m.moves = 0

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 )
 
 // store is a Store and what follows from the facts about all of them.
@@ -35,6 +34,10 @@ func (s *store) open() bool { return s.usable() && !s.Draining }
 // usable stores may be given a replica that would otherwise cost its range some spread.
 func (s *store) usable() bool { return s.Status == Live && !s.Leaving && !s.Full }
 
+// slow stores make poor leaders. As followers they cost little, since a majority
+// does not wait for them.
+func (s *store) slow() bool { return s.Shed > 0 }
+
 func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 
 // Cluster is an immutable view of all stores. Making one costs O(n log n), so
@@ -53,8 +56,6 @@ type Cluster struct {
 	restorable, owed spread
 	// The means are over the stores that may lead; rangeLoad is over their leaders.
 	meanLeaders, meanLoad, rangeLoad float64
-	// slowAbove is the Delay from which a store is slow.
-	slowAbove time.Duration
 	// pace scales the chance of every move that evens out replicas.
 	pace float64
 	// surplus is the greatest excess of any open store.
@@ -128,8 +129,8 @@ func (c *Cluster) wantsChange(s store) bool {
 	if s.Status >= Dead || s.Leaving && s.Replicas == 0 {
 		return false
 	}
-	return !s.open() || c.slow(&s) || s.room < 0 ||
-		math.Abs(s.excess()) > replicaTolerance(&s) || math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
+	return !s.open() || s.room < 0 ||
+		math.Abs(s.excess()) > replicaTolerance(&s) || !s.slow() && math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
 }
 
 // starved stores lack more than any other has to spare, as a new one among many
@@ -139,10 +140,9 @@ func (c *Cluster) starved(s *store) bool {
 }
 
 func (c *Cluster) takeMeans() {
-	c.slowAbove = slowAbove(c.open)
 	var stores, leaders, load float64
 	for _, s := range c.open {
-		stores, leaders, load = stores+float64(oneIf(!c.slow(s))), leaders+float64(s.Leaders), load+s.Load
+		stores, leaders, load = stores+1-s.Shed, leaders+float64(s.Leaders), load+s.Load
 	}
 	c.meanLeaders, c.meanLoad, c.rangeLoad = leaders/max(stores, 1), load/max(stores, 1), load/max(leaders, 1)
 }

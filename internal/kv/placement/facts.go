@@ -44,8 +44,8 @@ type Store struct {
 	Replicas, Leaders int
 	// Load is the requests a second served by the ranges that it leads.
 	Load float64
-	// Delay is how long it has lately taken to get a write onto its disk, and over its links if they are all slow.
-	Delay time.Duration
+	// Shed is as a Member has it, but older.
+	Shed float64
 	// Bytes is the data of its replicas. DiskBytes is 0 if the disk's size is not known.
 	Bytes, DiskBytes, FreeBytes int64
 	// ClockFloor is its clock, if committed timestamps hold that ahead of the wall clocks.
@@ -65,6 +65,10 @@ type Member struct {
 	Exhausted bool
 	// Lagging is about its whole store, which is catching up or overwhelmed.
 	Lagging bool
+	// Wait is what its store adds to a write that it leads. Shed is the part of its ranges,
+	// from 0 to 1, that the store should not lead, because it is slower than its peers.
+	Wait time.Duration
+	Shed float64
 	// StalledFor is how long a learner has made no progress.
 	StalledFor time.Duration
 	// Diverged replicas hold wrong data.

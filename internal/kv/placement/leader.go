@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"math"
-	"slices"
-	"time"
-)
+import "slices"
 
 // The gains mean what they do in balance.go.
 const (
@@ -14,39 +10,13 @@ const (
 	newbornGain = 0.38
 	loadGain    = 0.07
 	shedGain    = 0.07
+	// surgeGain is added to those two as a load grows to twice the mean. That overshoots a
+	// little, but a new load would otherwise stay on its first stores for half a minute.
+	surgeGain = 0.3
 	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
 	// It does not stop them, as the voter that has too few may never be fit.
 	detourPace = 0.1
-	// slowChance is how likely a slow store is to give up each leader, the busy ones sooner.
-	slowChance = 0.2
-
-	// A store is slow if its Delay is slowFactor times the median, and slowFloor.
-	slowFactor = 4
-	slowFloor  = 20 * time.Millisecond
-	// A slow store whose Delay reaches tooSlowToLead does not wait for its ranges to settle.
-	// Their moves and merges may never end under it.
-	tooSlowToLead = 100 * time.Millisecond
 )
-
-// slowAbove compares the stores with each other, so that a cluster which is slow
-// as a whole, or overloaded, has none to shun.
-func slowAbove(stores []*store) time.Duration {
-	var delays []time.Duration
-	for _, s := range stores {
-		if s.Replicas > 0 {
-			delays = append(delays, s.Delay)
-		}
-	}
-	if len(delays) == 0 {
-		return math.MaxInt64
-	}
-	slices.Sort(delays)
-	return max(slowFloor, slowFactor*delays[len(delays)/2])
-}
-
-// slow stores make poor leaders. As followers they cost little, since a majority
-// does not wait for them.
-func (c *Cluster) slow(s *store) bool { return s.Delay > c.slowAbove }
 
 // cold ranges make no difference to their stores' load.
 func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
@@ -54,6 +24,12 @@ func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
 // leaderTolerance and loadTolerance are the gaps not worth a transfer.
 func (c *Cluster) leaderTolerance() float64 { return max(1.5, 0.1*c.meanLeaders) }
 func (c *Cluster) loadTolerance() float64   { return max(500, 0.25*c.meanLoad) }
+
+// surge is the part of surgeGain that a store with that load earns.
+func (c *Cluster) surge(load float64) float64 {
+	busy := c.meanLoad + c.loadTolerance()
+	return surgeGain * min(max(load-busy, 0)/(0.6*busy), 1)
+}
 
 // leadersApart reports whether a transfer between two stores is worth making. A store far
 // from the mean may share few ranges with one as far on the other side, and would take
@@ -79,8 +55,6 @@ func (p *plan) unfitToLead() string {
 		return "the store is draining"
 	case p.leader.Full && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
 		return "the store is full"
-	case p.leader.Delay >= tooSlowToLead && slices.ContainsFunc(p.voters, p.muchFaster):
-		return "the store is too slow"
 	}
 	return ""
 }
@@ -88,23 +62,33 @@ func (p *plan) unfitToLead() string {
 // fit reports whether s, a voter, is worth handing over to when there is no need.
 func (p *plan) fit(s *store) bool {
 	m, _ := p.member(s)
-	return s.open() && p.ready(s) && !m.Lagging && s.Delay <= p.c.slowAbove*3/4
+	return s.open() && p.ready(s) && !m.Lagging && m.Shed == 0
 }
 
-// muchFaster reports whether the leader's store is slow, and s, a voter, would do much better.
-func (p *plan) muchFaster(s *store) bool {
-	return p.c.slow(p.leader) && p.fit(s) && s.Delay < p.leader.Delay/2
+// leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait
+// for the range to settle: a move or a merge may never end under a slow leader.
+func (p *plan) leaveSlowStore() Step {
+	own, _ := p.member(p.leader)
+	if fraction(mix(p.r.ID, p.leader.ID)) >= own.Shed {
+		return Step{}
+	}
+	return p.transferAmong("the store is slow", func(s *store) bool {
+		m, _ := p.member(s)
+		return p.fit(s) && m.Wait < own.Wait || p.ready(s) && s.open() && m.Shed > 0 && m.Wait < own.Wait/2
+	})
 }
 
 // transferLeadership transfers leadership to any voter that is ready for it.
-func (p *plan) transferLeadership(reason string) Step {
+func (p *plan) transferLeadership(reason string) Step { return p.transferAmong(reason, p.ready) }
+
+func (p *plan) transferAmong(reason string, eligible func(*store) bool) Step {
 	var draw lottery
 	for _, s := range p.voters {
-		if !p.ready(s) {
+		if !eligible(s) {
 			continue
 		}
 		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
-		if p.c.slow(s) {
+		if m, _ := p.member(s); m.Shed > 0 {
 			weight /= 1e9
 		}
 		if p.misaligned(s) || s.Status != Live || s.Full {
@@ -123,10 +107,7 @@ func (p *plan) balanceLeaders() Step {
 		if !p.fit(to) {
 			continue
 		}
-		if p.muchFaster(to) && p.chance(slowChance*p.urgency()) {
-			return Step{Action: Transfer, Store: to.ID, Reason: "the store is slow"}
-		}
-		if gap, ok := p.relieves(to.Load); ok && p.chance(loadGain*gap/from.Load) {
+		if gap, ok := p.relieves(to.Load); ok && p.chance((loadGain+p.c.surge(from.Load))*gap/from.Load) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance load"}
 		}
 		gap := float64(from.Leaders - to.Leaders)
@@ -173,7 +154,7 @@ func (p *plan) shedLoad() Step {
 		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue
 		}
-		if p.chance(shedGain * gap / p.leader.Load) {
+		if p.chance((shedGain + p.c.surge(m.leftLoad)) * gap / p.leader.Load) {
 			return p.setOut(m.to, "to balance load")
 		}
 		break

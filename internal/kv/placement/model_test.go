@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 )
 
 // model is a cluster in which every range's leader asks Next for itself, once a
@@ -163,7 +164,8 @@ func (m *model) tick() {
 func (m *model) observe(r *modelRange) {
 	for i := range r.Members {
 		member := &r.Members[i]
-		member.Reachable = m.store(member.Store).Status == Live
+		member.Reachable, member.Shed = m.store(member.Store).Status == Live, m.store(member.Store).Shed
+		member.Wait = time.Duration(1+50*member.Shed) * time.Millisecond
 		if member.Reachable && !member.Learner && m.store(r.Leader).Status != Live {
 			r.Leader = member.Store
 		}

@@ -34,6 +34,10 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 		}
 	}
 	p.chooseGoal()
+	if step := p.leaveSlowStore(); step.Action != Stay {
+		step.Repair = true
+		return step
+	}
 	step := p.next()
 	if p.heading && step.Action != Stay && !p.arrivesBy(step) {
 		step.Heading = p.goal

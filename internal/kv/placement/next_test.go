@@ -63,21 +63,22 @@ func converge(c *Cluster, r *Range, rnd *rand.Rand) (steps []string, err error) 
 	return steps, fmt.Errorf("there is no end to it")
 }
 
-func TestVerySlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
-	const ms = time.Millisecond
+func TestSlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
 	for _, c := range []struct {
 		name, members string
-		delays        [3]time.Duration
+		millis        [3]time.Duration
+		shed          [3]float64
 		want          string
 	}{
-		{"very slow", "1 2 3<", [3]time.Duration{150 * ms, ms, ms}, "T2!"},
-		{"a little slow", "1 2 3", [3]time.Duration{50 * ms, ms, ms}, ""},
-		{"as slow as the others", "1 2 3", [3]time.Duration{150 * ms, 60 * ms, 60 * ms}, ""},
-		{"nobody is ready", "1 2< 3?", [3]time.Duration{150 * ms, ms, ms}, ""},
+		{"slow", "1 2 3<", [3]time.Duration{50, 1, 1}, [3]float64{1}, "T2!"},
+		{"not found slow", "1 2 3", [3]time.Duration{50, 1, 1}, [3]float64{}, ""},
+		{"the others are slow in other ways", "1 2 3", [3]time.Duration{50, 40, 60}, [3]float64{1, 1}, ""},
+		{"another is avoided, but much quicker", "1 2 3<", [3]time.Duration{50, 10, 1}, [3]float64{1, 1}, "T2!"},
+		{"nobody is ready", "1 2< 3?", [3]time.Duration{50, 1, 1}, [3]float64{1}, ""},
 	} {
 		stores, r := parseStores("a1 a2 a3"), parseRange(c.members)
 		for i := range stores {
-			stores[i].Replicas, stores[i].Delay = 1, c.delays[i]
+			r.Members[i].Wait, r.Members[i].Shed = c.millis[i]*time.Millisecond, c.shed[i]
 		}
 		steps, err := converge(NewCluster(stores), &r, rand.New(rand.NewPCG(1, 1)))
 		if got := strings.Join(steps, " "); err != nil || got != c.want {

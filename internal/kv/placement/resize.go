@@ -46,14 +46,14 @@ func (u Usage) Eager(s *settings.Settings) bool {
 	return u.LiveBytes < s.RangeMinBytes && u.SinceLarge >= s.RangeMergeAfter && u.Unwilling(s) == ""
 }
 
-// SplitLoad is the load above which a range splits. In a large cluster that can be
+// SplitLoad is the load above which a range splits. With stores to spread over, that can be
 // less than range.split-load, as stores cannot be balanced with ranges that are
 // each most of a store's load.
 func (c *Cluster) SplitLoad(s *settings.Settings) int64 {
-	if len(c.open) <= 2*Replication {
+	if len(c.open) <= Replication {
 		return s.RangeSplitLoad
 	}
-	return min(s.RangeSplitLoad, max(int64(c.meanLoad/2), s.RangeSplitLoad/10, 4*s.RangeColdLoad))
+	return min(s.RangeSplitLoad, max(int64(c.meanLoad/3), s.RangeSplitLoad/20, 4*s.RangeColdLoad))
 }
 
 // Size is how much a range holds.

@@ -97,7 +97,7 @@ func TestSmallerRangeMovesIfItCan(t *testing.T) {
 
 func TestLargeClustersSplitRangesThatDwarfAStore(t *testing.T) {
 	s := settings.Default()
-	for _, c := range [][3]int64{{3, 1500, 20_000}, {300, 1500, 2000}, {48, 19_000, 9500}, {12, 90_000, 20_000}} {
+	for _, c := range [][3]int64{{3, 1500, 20_000}, {300, 1500, 1000}, {48, 18_000, 6000}, {12, 90_000, 20_000}} {
 		stores := make([]Store, c[0])
 		for i := range stores {
 			stores[i] = Store{ID: uint64(i + 1), Load: float64(c[1])}

@@ -18,6 +18,9 @@ func (g *Group) commit(index uint64) {
 
 // countAcks has a leader commit what a quorum has stored. An entry of an earlier term is
 // committed only with one of its own, since a later leader could still replace it.
+//
+// It waits for its own disk too. It could not apply the entry sooner, and current reads wait for
+// whatever is committed (R2).
 func (g *Group) countAcks() {
 	l := g.leader
 	words := append(make([]quorum.Word, 0, 4), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
@@ -25,7 +28,7 @@ func (g *Group) countAcks() {
 		words = append(words, quorum.Word{Replica: f.replica, Incarnation: f.incarnation, Index: f.match})
 	}
 	for _, w := range words {
-		if w.Index > g.meta.Commit && w.Index >= l.firstIndex && g.enough(words, w.Index) {
+		if w.Index > g.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.stable && g.enough(words, w.Index) {
 			g.commit(w.Index)
 		}
 	}

@@ -116,6 +116,9 @@ func (g *Group) stagger() time.Duration {
 	if self.Draining || self.Leaving || g.state.GetDiverged() == g.id || g.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
 	}
+	if g.env.Peers.Pace(g.env.Store).Shed == 1 {
+		return wait + time.Duration(len(voters))*campaignStagger
+	}
 	if i := slices.Index(voters, g.env.Store); i >= 0 {
 		wait += time.Duration((uint64(i)+g.rangeID)%uint64(len(voters))) * campaignStagger
 	}

@@ -104,8 +104,13 @@ func (w *twins) step(m *wire.Message) {
 func (w *twins) agree(after any) {
 	w.Helper()
 	status, meta := w.library.BasicStatus(), w.g.meta
-	got := fmt.Sprint(meta.Term, meta.Vote, meta.Commit, w.g.Leads())
-	if want := fmt.Sprint(status.GetTerm(), status.GetVote(), status.GetCommit(), status.RaftState == raft.StateLeader); got != want {
+	got, commit := fmt.Sprint(meta.Term, meta.Vote, meta.Commit, w.g.Leads()), status.GetCommit()
+	if l := w.g.leader; l != nil && commit > w.g.stable { // the library does not wait for a leader's own disk
+		if commit = w.g.stable; commit < l.firstIndex {
+			commit = rangestate.Origin.Index
+		}
+	}
+	if want := fmt.Sprint(status.GetTerm(), status.GetVote(), commit, status.RaftState == raft.StateLeader); got != want {
 		w.Fatalf("after %v the term, vote, commit and leadership are %s; the library has %s", after, got, want)
 	}
 }

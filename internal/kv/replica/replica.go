@@ -144,6 +144,13 @@ func (r *Replica) Unquiesce() {
 	}
 }
 
+// Hurry is Unquiesce for what cannot wait a second.
+func (r *Replica) Hurry() {
+	if r.raft.Leads() {
+		r.leading.Hurry()
+	}
+}
+
 // PeerChanged tells the replica of a change in a store's health. Call it on the worker.
 func (r *Replica) PeerChanged(c peers.Change) {
 	if r.raft.PeerChanged(c) {

@@ -35,10 +35,12 @@ type control struct {
 	now, tickAt time.Duration
 	ticks       int
 	calm        bool
+	shed        float64
 	maintaining atomic.Bool
 	tidying     atomic.Bool
 	hung        atomic.Bool
 	stalled     atomic.Bool
+	slow        atomic.Bool
 	pressure    pressure
 	resting     []resting
 	rested      atomic.Int64 // the sum of all rests
@@ -87,7 +89,9 @@ func (c *control) run() (next time.Duration) {
 func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
-	s.delay.tick(s.Pressure() + s.env.Peers.Remoteness())
+	if since := time.Duration(s.logBusySince.Load()); since != 0 && c.now-since > peers.Interval {
+		s.env.Peers.NoteSync(c.now - since) // it may not end within the window
+	}
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
 	heartbeats, changes := s.env.Peers.Tick(c.health())
 	for _, b := range heartbeats {
@@ -97,6 +101,10 @@ func (c *control) tick() {
 		s.announce(change)
 	}
 	c.watchUnusable()
+	wasShed := c.shed
+	if c.shed = s.env.Peers.Pace(s.env.Store).Shed; c.shed != wasShed {
+		c.announceShed(wasShed)
+	}
 	wasCalm := c.calm
 	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
 		s.visitAll((*replica.Replica).Unquiesce)
@@ -119,6 +127,19 @@ func (c *control) tick() {
 		// replaced, so this must not wait for the log.
 		c.unlessRunning(&c.tidying, s.env.Engine.Tidy)
 	}
+}
+
+// announceShed has the leaders of a store that has grown slower look for successors.
+func (c *control) announceShed(was float64) {
+	s := c.store
+	switch c.slow.Store(c.shed == 1); {
+	case c.shed == 0:
+		s.env.Logger.Info("this node is no longer avoided")
+		return
+	case was == 0:
+		s.env.Logger.Info("this node is avoided", "why", s.Slowness().Reason())
+	}
+	s.visitAll((*replica.Replica).Hurry)
 }
 
 // watchUnusable keeps trying the stores that this one misses though gossip hears them. If it

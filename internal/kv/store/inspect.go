@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -27,6 +28,12 @@ func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
 
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
+
+// Slow reports whether the store is avoided altogether.
+func (s *Store) Slow() bool { return s.control.slow.Load() }
+
+// Slowness says why the store is avoided, or is nil.
+func (s *Store) Slowness() *seampb.Slowness { return s.env.Peers.Slowness() }
 
 // Missed returns the stores that this one needs and cannot use.
 func (s *Store) Missed() []uint64 { return s.env.Peers.Missed() }
@@ -103,6 +110,7 @@ type Stats struct {
 	// Pressure is how long foreground work waits, and Rested how long background
 	// work has yielded to it.
 	Pressure, Rested time.Duration
+	Pace             peers.Pace
 }
 
 // Stats takes time in proportion to the number of replicas.
@@ -116,7 +124,7 @@ func (s *Store) Stats() Stats {
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(), Fetches: c.Fetches.Load(),
 		Transactions: c.Transactions.Load(), Conflicts: c.Conflicts.Load(), Recoveries: c.Recoveries.Load(),
-		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()),
+		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()), Pace: s.env.Peers.Pace(s.env.Store),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}
 	for _, r := range s.index.unordered() {

@@ -57,7 +57,6 @@ type Store struct {
 
 	// logBusySince is when the log's current sync began, or 0.
 	logBusySince atomic.Int64
-	delay        delay
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]
@@ -168,6 +167,7 @@ func syncDir(fs vfs.FS, path string) error {
 
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
+	s.env.Peers.AvoidWhenSlower(s.env.Settings.NodeSlowFactor)
 	s.index.init()
 	for i := range max(cfg.Workers, 1) {
 		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -17,7 +18,7 @@ func (s *Store) writeLog(b *raftlog.Batch, done func()) {
 }
 
 func (s *Store) flushLog() {
-	s.logBusySince.Store(int64(s.runtime.Mono()))
+	s.logBusySince.CompareAndSwap(0, int64(s.runtime.Mono()))
 	err := s.env.Log.Flush()
 	s.logBusySince.Store(0)
 	if err != nil {
@@ -30,7 +31,7 @@ func (s *Store) logSynced(sequence uint64) {
 	if since := s.logBusySince.Load(); since != 0 {
 		now := int64(s.runtime.Mono())
 		s.logBusySince.CompareAndSwap(since, now)
-		s.delay.lastSync.Store(now - since)
+		s.env.Peers.NoteSync(time.Duration(now - since))
 	}
 }
 

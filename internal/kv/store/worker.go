@@ -172,7 +172,9 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.flush()
 
 	if since != 0 {
-		w.store.control.pressure.note(w.store.runtime.Mono() - since)
+		waited := w.store.runtime.Mono() - since
+		w.store.control.pressure.note(waited)
+		w.store.env.Peers.NoteRound(waited)
 	}
 	steps, w.exclusive = w.exclusive, nil
 	w.wakesAt = w.nextRound()

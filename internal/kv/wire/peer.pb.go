@@ -111,7 +111,7 @@ func (x Message_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Message_Kind.Descriptor instead.
 func (Message_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Transfer_Kind int32
@@ -173,7 +173,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -220,7 +220,12 @@ type Batch struct {
 	DirectLag int64  `protobuf:"varint,71,opt,name=direct_lag,json=directLag,proto3" json:"direct_lag,omitempty"`
 	HeardVia  uint64 `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
 	// The sender's disk has no room for more data.
-	Exhausted         bool               `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	Exhausted bool `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// The sender is timing the round trip that this batch begins.
+	Timed bool `protobuf:"varint,80,opt,name=timed,proto3" json:"timed,omitempty"`
+	// When a timed batch was sent, plus the time that its receiver took to send this one.
+	TimedEcho         int64              `protobuf:"varint,81,opt,name=timed_echo,json=timedEcho,proto3" json:"timed_echo,omitempty"`
+	Pace              *Pace              `protobuf:"bytes,82,opt,name=pace,proto3" json:"pace,omitempty"`
 	Messages          []*Message         `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	ReadIndexRequest  *ReadIndexRequest  `protobuf:"bytes,13,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
 	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
@@ -414,6 +419,27 @@ func (x *Batch) GetExhausted() bool {
 	return false
 }
 
+func (x *Batch) GetTimed() bool {
+	if x != nil {
+		return x.Timed
+	}
+	return false
+}
+
+func (x *Batch) GetTimedEcho() int64 {
+	if x != nil {
+		return x.TimedEcho
+	}
+	return 0
+}
+
+func (x *Batch) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
 func (x *Batch) GetMessages() []*Message {
 	if x != nil {
 		return x.Messages
@@ -447,6 +473,85 @@ func (x *Batch) GetIdGrant() *IDGrant {
 		return x.IdGrant
 	}
 	return nil
+}
+
+// Pace is a store's report on its speed, as package peers describes it. Times are in nanoseconds.
+type Pace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the receiver took to answer the sender.
+	RoundTrip int64 `protobuf:"varint,1,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The sender's own waits.
+	Network       int64   `protobuf:"varint,2,opt,name=network,proto3" json:"network,omitempty"`
+	Disk          int64   `protobuf:"varint,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	Cpu           int64   `protobuf:"varint,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Shed          float32 `protobuf:"fixed32,5,opt,name=shed,proto3" json:"shed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pace) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Pace) GetNetwork() int64 {
+	if x != nil {
+		return x.Network
+	}
+	return 0
+}
+
+func (x *Pace) GetDisk() int64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Pace) GetCpu() int64 {
+	if x != nil {
+		return x.Cpu
+	}
+	return 0
+}
+
+func (x *Pace) GetShed() float32 {
+	if x != nil {
+		return x.Shed
+	}
+	return 0
 }
 
 // Message is for one range.
@@ -487,7 +592,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +604,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +617,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Message) GetKind() Message_Kind {
@@ -668,7 +773,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +785,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +798,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Introduction) GetStart() []byte {
@@ -755,7 +860,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +872,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +885,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Control) GetOrigin() uint64 {
@@ -923,7 +1028,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1040,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1053,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Digest) GetGeneration() uint64 {
@@ -999,7 +1104,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1116,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1129,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1098,7 +1203,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1215,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1228,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1166,7 +1271,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1283,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1296,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndexRequest) GetRound() uint64 {
@@ -1219,7 +1324,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1336,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1349,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadIndexResponse) GetRound() uint64 {
@@ -1281,7 +1386,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1398,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1411,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1385,7 +1490,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1502,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1515,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1481,7 +1586,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1598,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1611,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1534,7 +1639,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x87\a\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe4\a\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1560,12 +1665,23 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
 	"\theard_via\x18H \x01(\x04R\bheardVia\x12\x1c\n" +
-	"\texhausted\x18I \x01(\bR\texhausted\x121\n" +
+	"\texhausted\x18I \x01(\bR\texhausted\x12\x14\n" +
+	"\x05timed\x18P \x01(\bR\x05timed\x12\x1d\n" +
+	"\n" +
+	"timed_echo\x18Q \x01(\x03R\ttimedEcho\x12&\n" +
+	"\x04pace\x18R \x01(\v2\x12.seam.wire.v1.PaceR\x04pace\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12L\n" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xb7\x06\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"y\n" +
+	"\x04Pace\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x01 \x01(\x03R\troundTrip\x12\x18\n" +
+	"\anetwork\x18\x02 \x01(\x03R\anetwork\x12\x12\n" +
+	"\x04disk\x18\x03 \x01(\x03R\x04disk\x12\x10\n" +
+	"\x03cpu\x18\x04 \x01(\x03R\x03cpu\x12\x12\n" +
+	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xb7\x06\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
@@ -1711,61 +1827,63 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
 	(*Batch)(nil),             // 2: seam.wire.v1.Batch
-	(*Message)(nil),           // 3: seam.wire.v1.Message
-	(*Introduction)(nil),      // 4: seam.wire.v1.Introduction
-	(*Control)(nil),           // 5: seam.wire.v1.Control
-	(*Digest)(nil),            // 6: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 7: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 8: seam.wire.v1.Survey
-	(*ReadIndexRequest)(nil),  // 9: seam.wire.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 10: seam.wire.v1.ReadIndexResponse
-	(*Transfer)(nil),          // 11: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 12: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 13: seam.wire.v1.IDGrant
-	(*seampb.Route)(nil),      // 14: seam.v1.Route
-	(*Attempt)(nil),           // 15: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 16: seam.v1.Descriptor
-	(*RangeState)(nil),        // 17: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 18: seam.wire.v1.Progress
+	(*Pace)(nil),              // 3: seam.wire.v1.Pace
+	(*Message)(nil),           // 4: seam.wire.v1.Message
+	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
+	(*Control)(nil),           // 6: seam.wire.v1.Control
+	(*Digest)(nil),            // 7: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 9: seam.wire.v1.Survey
+	(*ReadIndexRequest)(nil),  // 10: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 11: seam.wire.v1.ReadIndexResponse
+	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
+	(*seampb.Route)(nil),      // 15: seam.v1.Route
+	(*Attempt)(nil),           // 16: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 17: seam.v1.Descriptor
+	(*RangeState)(nil),        // 18: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 19: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
-	3,  // 0: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	9,  // 1: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
-	10, // 2: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
-	11, // 3: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	13, // 4: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
-	0,  // 5: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
-	4,  // 6: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
-	5,  // 7: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	14, // 8: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	8,  // 9: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	8,  // 10: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	7,  // 11: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	7,  // 12: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	15, // 13: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	15, // 14: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	15, // 15: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	15, // 16: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	15, // 17: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	6,  // 18: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	6,  // 19: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	6,  // 20: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	14, // 21: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	16, // 22: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 23: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	12, // 24: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	17, // 25: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	18, // 26: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
+	4,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
+	10, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	11, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
+	12, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	14, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
+	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
+	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
+	15, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	9,  // 10: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	9,  // 11: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	8,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	8,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	16, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	16, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	16, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	16, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	7,  // 21: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	15, // 22: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	17, // 23: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 24: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	13, // 25: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	18, // 26: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	19, // 27: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -1780,7 +1898,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

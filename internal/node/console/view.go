@@ -41,6 +41,7 @@ type nodeView struct {
 	Leaders  uint32           `json:"leaders"`
 	Staged   int64            `json:"staged"`
 	Activity *seampb.Activity `json:"activity,omitempty"`
+	Avoided  string           `json:"avoided,omitempty"`
 }
 
 // A rangeView ends where the next one starts.
@@ -78,9 +79,11 @@ func viewCluster(s *admin.Survey, at time.Time) clusterView {
 		state := admin.State(n.NodeStatus)
 		if n.Report == nil && n.State == seampb.NodeStatus_LIVE {
 			state = "silent"
+		} else if state == "live" && n.Slowness != nil {
+			state = "slow"
 		}
 		v.Nodes = append(v.Nodes, nodeView{n.Store, s.Addr(n.Store), n.Zone, state, n.Replicas, n.Leaders,
-			n.Report.GetStagedBytes(), n.Report.GetActivity()})
+			n.Report.GetStagedBytes(), n.Report.GetActivity(), n.Slowness.Reason()})
 	}
 	for _, r := range s.Ranges {
 		rv := rangeView{ID: r.Id, Start: keys.Escape(r.Start), Leader: s.Addr(r.Leader),

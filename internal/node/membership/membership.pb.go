@@ -292,9 +292,8 @@ type Usage struct {
 	Waiting    uint32   `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,5,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// No UDP packet has reached the store lately, so they are sent by TCP as well.
-	NeedsTcp bool `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
-	// How long the store has lately kept a write waiting.
-	DelayMicros uint32 `protobuf:"varint,7,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	NeedsTcp bool             `protobuf:"varint,6,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
+	Slowness *seampb.Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// Stores that this one cannot use. The failure detector takes seconds longer, or never knows.
 	Missed []uint64 `protobuf:"varint,8,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	// The bytes of its replicas that are not garbage, and the size and free space of its disk.
@@ -389,11 +388,11 @@ func (x *Usage) GetNeedsTcp() bool {
 	return false
 }
 
-func (x *Usage) GetDelayMicros() uint32 {
+func (x *Usage) GetSlowness() *seampb.Slowness {
 	if x != nil {
-		return x.DelayMicros
+		return x.Slowness
 	}
-	return 0
+	return nil
 }
 
 func (x *Usage) GetMissed() []uint64 {
@@ -1285,7 +1284,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\xf3\x03\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\x85\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1293,8 +1292,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\x04R\n" +
 	"waitingFor\x12\x1b\n" +
-	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\x12!\n" +
-	"\fdelay_micros\x18\a \x01(\rR\vdelayMicros\x12\x16\n" +
+	"\tneeds_tcp\x18\x06 \x01(\bR\bneedsTcp\x12-\n" +
+	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\x12\x16\n" +
 	"\x06missed\x18\b \x03(\x04R\x06missed\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18( \x01(\x03R\tdataBytes\x12\x1d\n" +
@@ -1309,7 +1308,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
-	"\x05syncs\x18> \x01(\x04R\x05syncs\"\xa5\x01\n" +
+	"\x05syncs\x18> \x01(\x04R\x05syncsJ\x04\b\a\x10\b\"\xa5\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
@@ -1389,48 +1388,50 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_node_membership_membership_proto_goTypes = []any{
-	(Mark_Kind)(0),         // 0: seam.membership.v1.Mark.Kind
-	(*Identity)(nil),       // 1: seam.membership.v1.Identity
-	(*Facts)(nil),          // 2: seam.membership.v1.Facts
-	(*Usage)(nil),          // 3: seam.membership.v1.Usage
-	(*Mark)(nil),           // 4: seam.membership.v1.Mark
-	(*Tenure)(nil),         // 5: seam.membership.v1.Tenure
-	(*Ended)(nil),          // 6: seam.membership.v1.Ended
-	(*Credentials)(nil),    // 7: seam.membership.v1.Credentials
-	(*Terms)(nil),          // 8: seam.membership.v1.Terms
-	(*Record)(nil),         // 9: seam.membership.v1.Record
-	(*Records)(nil),        // 10: seam.membership.v1.Records
-	(*Greeting)(nil),       // 11: seam.membership.v1.Greeting
-	(*Welcome)(nil),        // 12: seam.membership.v1.Welcome
-	(*Cursor)(nil),         // 13: seam.membership.v1.Cursor
-	(*News)(nil),           // 14: seam.membership.v1.News
-	(*seampb.Trouble)(nil), // 15: seam.v1.Trouble
-	(*seampb.Route)(nil),   // 16: seam.v1.Route
+	(Mark_Kind)(0),          // 0: seam.membership.v1.Mark.Kind
+	(*Identity)(nil),        // 1: seam.membership.v1.Identity
+	(*Facts)(nil),           // 2: seam.membership.v1.Facts
+	(*Usage)(nil),           // 3: seam.membership.v1.Usage
+	(*Mark)(nil),            // 4: seam.membership.v1.Mark
+	(*Tenure)(nil),          // 5: seam.membership.v1.Tenure
+	(*Ended)(nil),           // 6: seam.membership.v1.Ended
+	(*Credentials)(nil),     // 7: seam.membership.v1.Credentials
+	(*Terms)(nil),           // 8: seam.membership.v1.Terms
+	(*Record)(nil),          // 9: seam.membership.v1.Record
+	(*Records)(nil),         // 10: seam.membership.v1.Records
+	(*Greeting)(nil),        // 11: seam.membership.v1.Greeting
+	(*Welcome)(nil),         // 12: seam.membership.v1.Welcome
+	(*Cursor)(nil),          // 13: seam.membership.v1.Cursor
+	(*News)(nil),            // 14: seam.membership.v1.News
+	(*seampb.Slowness)(nil), // 15: seam.v1.Slowness
+	(*seampb.Trouble)(nil),  // 16: seam.v1.Trouble
+	(*seampb.Route)(nil),    // 17: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	15, // 1: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
-	0,  // 2: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	6,  // 3: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
-	5,  // 4: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	8,  // 5: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
-	2,  // 6: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 7: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 8: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	9,  // 9: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 10: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	9,  // 11: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 12: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	9,  // 13: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	9,  // 14: seam.membership.v1.Welcome.endings:type_name -> seam.membership.v1.Record
-	13, // 15: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	16, // 16: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	9,  // 17: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
+	16, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	0,  // 3: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
+	6,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
+	5,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	8,  // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	2,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	4,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	5,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	9,  // 10: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 11: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	9,  // 12: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 13: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	9,  // 14: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	9,  // 15: seam.membership.v1.Welcome.endings:type_name -> seam.membership.v1.Record
+	13, // 16: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	17, // 17: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	9,  // 18: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }

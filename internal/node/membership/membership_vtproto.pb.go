@@ -83,7 +83,6 @@ func (m *Usage) CloneVT() *Usage {
 	r.Load = m.Load
 	r.Waiting = m.Waiting
 	r.NeedsTcp = m.NeedsTcp
-	r.DelayMicros = m.DelayMicros
 	r.DataBytes = m.DataBytes
 	r.DiskBytes = m.DiskBytes
 	r.FreeBytes = m.FreeBytes
@@ -95,6 +94,13 @@ func (m *Usage) CloneVT() *Usage {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WaitingFor = tmpContainer
+	}
+	if rhs := m.Slowness; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Slowness }); ok {
+			r.Slowness = vtpb.CloneVT()
+		} else {
+			r.Slowness = proto.Clone(rhs).(*seampb.Slowness)
+		}
 	}
 	if rhs := m.Missed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -511,9 +517,6 @@ func (this *Usage) EqualVT(that *Usage) bool {
 	if this.NeedsTcp != that.NeedsTcp {
 		return false
 	}
-	if this.DelayMicros != that.DelayMicros {
-		return false
-	}
 	if len(this.Missed) != len(that.Missed) {
 		return false
 	}
@@ -572,6 +575,13 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.Syncs != that.Syncs {
+		return false
+	}
+	if equal, ok := interface{}(this.Slowness).(interface{ EqualVT(*seampb.Slowness) bool }); ok {
+		if !equal.EqualVT(that.Slowness) {
+			return false
+		}
+	} else if !proto.Equal(this.Slowness, that.Slowness) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1206,6 +1216,30 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slowness != nil {
+		if vtmsg, ok := interface{}(m.Slowness).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Slowness)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Syncs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Syncs))
 		i--
@@ -1317,11 +1351,6 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x42
-	}
-	if m.DelayMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMicros))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.NeedsTcp {
 		i--
@@ -2233,9 +2262,6 @@ func (m *Usage) SizeVT() (n int) {
 	if m.NeedsTcp {
 		n += 2
 	}
-	if m.DelayMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayMicros))
-	}
 	if len(m.Missed) > 0 {
 		l = 0
 		for _, e := range m.Missed {
@@ -2281,6 +2307,16 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.Syncs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Syncs))
+	}
+	if m.Slowness != nil {
+		if size, ok := interface{}(m.Slowness).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Slowness)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3250,25 +3286,6 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsTcp = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMicros", wireType)
-			}
-			m.DelayMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DelayMicros |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType == 0 {
 				var v uint64
@@ -3544,6 +3561,50 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Slowness == nil {
+				m.Slowness = &seampb.Slowness{}
+			}
+			if unmarshal, ok := interface{}(m.Slowness).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Slowness); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6024,25 +6085,6 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsTcp = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMicros", wireType)
-			}
-			m.DelayMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DelayMicros |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType == 0 {
 				var v uint64
@@ -6322,6 +6364,50 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Slowness == nil {
+				m.Slowness = &seampb.Slowness{}
+			}
+			if unmarshal, ok := interface{}(m.Slowness).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Slowness); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

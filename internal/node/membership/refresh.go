@@ -107,23 +107,23 @@ func (m *Membership) publish(now time.Time) {
 	}
 }
 
-// startles reports whether a peer has been missed or found, a trouble has begun or ended,
+// startles reports whether a peer has been missed or found, a trouble or a slowness has begun or ended,
 // or the replicas have doubled or halved, as they do only while a cluster grows.
 func startles(now, was *Usage) bool {
-	return len(now.Troubles) != len(was.Troubles) || now.Stalled != was.Stalled ||
+	return len(now.Troubles) != len(was.Troubles) || now.Stalled != was.Stalled || now.Slowness.GetShed() != was.Slowness.GetShed() ||
 		!slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
 }
 
-// differs ignores a change of load within a twentieth, of delay within a quarter and a
-// few milliseconds, of data within a fiftieth, and of room within a hundredth of the disk.
+// differs ignores a change of load within a twentieth, of a slow store's wait within a half,
+// of data within a fiftieth, and of room within a hundredth of the disk.
 func differs(now, was *Usage) bool {
 	now = now.CloneVT()
 	now.Syncs = was.Syncs
 	if high := max(now.Load, was.Load); high-min(now.Load, was.Load) <= high/20 {
 		now.Load = was.Load
 	}
-	if high := max(now.DelayMicros, was.DelayMicros); high-min(now.DelayMicros, was.DelayMicros) <= high/4+2000 {
-		now.DelayMicros = was.DelayMicros
+	if a, b := now.Slowness, was.Slowness; a != nil && a.Shed == b.GetShed() && max(a.Wait, b.Wait) <= 2*min(a.Wait, b.Wait) {
+		now.Slowness = b
 	}
 	if high := max(now.DataBytes, was.DataBytes); high-min(now.DataBytes, was.DataBytes) <= high/50 {
 		now.DataBytes = was.DataBytes

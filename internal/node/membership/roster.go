@@ -280,7 +280,7 @@ func (r *roster) view(now time.Time) *View {
 			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
 			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
-			Delay: time.Duration(u.GetDelayMicros()) * time.Microsecond, ClockFloor: u.GetClockFloor(),
+			Shed: u.GetSlowness().GetShed(), ClockFloor: u.GetClockFloor(),
 			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
 		}
 	}

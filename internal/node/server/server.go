@@ -29,6 +29,7 @@ type Store interface {
 	Witness(*seampb.Question, *seampb.Word)
 	Leaders() int
 	Lagging() bool
+	Slow() bool
 	Hung() bool
 	Stalled() bool
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
@@ -155,9 +156,9 @@ func (s *Server) Now() (now int64) {
 	return now
 }
 
-func (s *Server) lagging() (lagging bool) {
-	s.withStore(func(st Store) { lagging = st.Lagging() })
-	return lagging
+func (s *Server) behind() (lagging, slow bool) {
+	s.withStore(func(st Store) { lagging, slow = st.Lagging(), st.Slow() })
+	return lagging, slow
 }
 
 func (s *Server) hung() (hung bool) {

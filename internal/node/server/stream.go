@@ -267,7 +267,8 @@ func (st *stream) send(conn batches) error {
 			for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
 				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
 			}
-			batch.Now, batch.Avoid = st.s.Now(), st.s.Draining() || st.s.lagging()
+			lagging, slow := st.s.behind()
+			batch.Now, batch.Avoid, batch.Slow = st.s.Now(), st.s.Draining() || lagging, slow
 			if batch.Cluster = ""; pinged {
 				batch.Cluster = st.s.clusterID()
 			}

@@ -35,6 +35,7 @@ type fakeStore struct {
 }
 
 func (f *fakeStore) Now() int64      { return 42 }
+func (f *fakeStore) Slow() bool      { return false }
 func (f *fakeStore) Lagging() bool   { return false }
 func (f *fakeStore) Hung() bool      { return f.hung.Load() }
 func (f *fakeStore) Stalled() bool   { return false }

@@ -60,6 +60,10 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 	playStorm(t, 3, 500, 4, 0, "lasting-cut", "lasting-delay", "lasting-firewall", "kill", "pause")
 }
 
+func TestStormOfSlowNodes(t *testing.T) {
+	playStorm(t, 4, 500, 3, 0, "late", "stutter", "kill")
+}
+
 func TestStormOfMistakes(t *testing.T) {
 	playStorm(t, 3, 500, 3, 0, "clone", "swap-folders", "foreign-folder", "reuse-address", "new-cluster-at-old-address", "init-again")
 }

@@ -7,4 +7,8 @@ import (
 	"os/exec"
 )
 
-func cramp(cmd *exec.Cmd) { cmd.Err = errors.New("confining a process to one core needs Linux") }
+var errNoAffinity = errors.New("confining a process to one core needs Linux")
+
+func cramp(cmd *exec.Cmd) { cmd.Err = errNoAffinity }
+
+func confine(int) (free func(), err error) { return nil, errNoAffinity }

@@ -65,6 +65,9 @@ var faults = append([]fault{
 	{"loss", true, func(s strike) error {
 		return s.impair(link{delay: 10 * time.Millisecond, loss: 0.03}, everywhere, "lose 3%% of all packets")
 	}},
+	{"late", true, limp((*run).sendLate).strike},
+	{"stutter", false, limp((*run).stutter).strike},
+	{"starve", false, limp((*run).starve).strike},
 	{"lasting-cut", true, strike.lastingCut},
 	{"lasting-delay", true, strike.lastingDelay},
 	{"lasting-firewall", true, strike.lastingFirewall},

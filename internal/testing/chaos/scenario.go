@@ -50,6 +50,11 @@ var Scenarios = []Scenario{
 	{"one-way", Manual, oneSize(oneWayScript()), "a node that is cut off in one direction loses its leaders"},
 	{"zone", Manual, oneSize(zoneScript()), "a zone is cut off and healed, and no range with a majority is called unavailable"},
 
+	// Nodes that are slow but alive.
+	{"limp", System, oneSize(limpScript((*run).sendLate, (*run).stutter)), "a node that sends late, and one that stutters, lose their leaders and get them back"},
+	{"limp-starved", Manual, oneSize(limpScript((*run).starve)), "the same for a node that shares one core with busy loops"},
+	{"limp-disk", Manual, oneSize(limpScript((*run).slowSyncs)), "the same for a node whose syncs take 40 ms (needs strace)"},
+
 	// Nodes that return.
 	{"snapshot", Quick, snapshotScript, "a node that was away past log truncation returns by snapshot"},
 	{"returns", Manual, oneSize(returnsScript()), "nodes come back with an empty disk or an old one, and no request fails"},

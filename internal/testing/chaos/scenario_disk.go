@@ -257,8 +257,13 @@ func fsyncScript() Script {
 
 func (r *run) failSyncs(n *local.Node) (mend func(), err error) {
 	r.note("fail every fsync of %v", n)
+	return r.tamperWithSyncs(n, "error=EIO")
+}
+
+// tamperWithSyncs has strace inject a fault into each of a node's syncs.
+func (r *run) tamperWithSyncs(n *local.Node, fault string) (mend func(), err error) {
 	const calls = "fsync,fdatasync"
-	strace := exec.CommandContext(r.ctx, "strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.PID()), "-e", "trace="+calls, "-e", "inject="+calls+":error=EIO")
+	strace := exec.CommandContext(r.ctx, "strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.PID()), "-e", "trace="+calls, "-e", "inject="+calls+":"+fault)
 	messages, err := strace.StderrPipe()
 	if err == nil {
 		err = strace.Start()

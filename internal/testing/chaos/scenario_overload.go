@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"runtime"
 	"slices"
 	"sync"
@@ -42,14 +41,8 @@ func (r *run) watchMemory() func() int64 {
 func starved(script Script, loops int) Script {
 	play := script.play
 	script.play = func(r *run) error {
-		for range loops {
-			// It ends with its parent, however that ends.
-			cmd := exec.CommandContext(r.playing, "sh", "-c", "while kill -0 $PPID; do :; done")
-			cramp(cmd)
-			if err := cmd.Start(); err != nil {
-				return err
-			}
-			r.background.Go(func() { _ = cmd.Wait() })
+		if err := r.spin(r.playing, loops); err != nil {
+			return err
 		}
 		return play(r)
 	}

@@ -58,9 +58,13 @@ func deckOf(names ...string) (deck []fault, err error) {
 			deck = append(deck, fault{name, false, strike.damage})
 			continue
 		}
+		if name == slowDiskName {
+			deck = append(deck, fault{name, false, limp((*run).slowSyncs).strike})
+			continue
+		}
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no fault %q, only %v", name, append(FaultNames(), damageName))
+			return nil, fmt.Errorf("there is no fault %q, only %v", name, append(FaultNames(), damageName, slowDiskName))
 		}
 		if faults[i].network && !canPartition() {
 			return nil, fmt.Errorf("fault %q needs Linux, with socket diagnostics and /proc", name)

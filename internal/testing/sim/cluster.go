@@ -22,7 +22,7 @@ type Config struct {
 	Settings settings.Settings
 	// Keys are all that requests may write, in order.
 	Keys []string
-	// Still keeps load and counts out of the gossip, so that nothing moves for balance.
+	// Still keeps load and counts out of the gossip, and has no store avoided, so that nothing moves by itself.
 	Still bool
 	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
 	Mistakes bool

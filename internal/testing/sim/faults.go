@@ -32,6 +32,8 @@ var faults = []fault{
 	{"lossy network", 2, (*storm).lossyNetwork},
 	{"deaf to some ranges", 6, (*storm).deaf},
 	{"slow disk", 3, (*storm).slowDisk},
+	{"starved processors", 2, (*storm).starve},
+	{"stutter", 2, (*storm).stutter},
 	{"stalled tasks", 4, (*storm).stallTasks},
 	{"stalled worker", 4, (*storm).stallWorker},
 	{"disk error", 2, (*storm).diskError},

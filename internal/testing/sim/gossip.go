@@ -71,7 +71,7 @@ func (n *Node) publish() {
 	n.identity.facts = &placement.Store{
 		ID: s.ID(), Incarnation: s.Incarnation(), Zone: n.zone, Machine: n.Name, Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
 		Full: n.Store().Space() != storeenv.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
-		Delay: s.Delay(), Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
+		Shed: stats.Pace.Shed, Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
 	}
 }
 

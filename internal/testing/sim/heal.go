@@ -54,7 +54,7 @@ func (n *Node) heal() {
 	for _, l := range n.links {
 		l.cuts, l.bars, l.slow = 0, 0, Delay{}
 	}
-	n.firewalls = 0
+	n.firewalls, n.starved, n.stutter = 0, Delay{}, nil
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start
 	n.Disarm()
 	n.Hush(0)

@@ -41,6 +41,10 @@ var lastingFaults = []struct {
 		o.away, o.limps = o.a, true
 		c.Slow(o.a, c.between(50*time.Millisecond, 2*time.Second))
 	}},
+	{"limping node", func(c *Cluster, o *lastingFault) {
+		o.away, o.limps = o.a, true
+		pick(c, c.SlowDisk, c.Starve, c.Stutter)(o.a, c.between(20*time.Millisecond, time.Second))
+	}},
 	{"firewall", func(c *Cluster, o *lastingFault) { o.away = o.a; c.Firewall(o.a) }},
 	{"hung disk", func(_ *Cluster, o *lastingFault) {
 		o.away = o.a

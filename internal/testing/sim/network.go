@@ -242,7 +242,7 @@ func (c *Cluster) carry(p Packet) {
 	}
 	sender := p.From.process
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
-		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks)
+		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn()
 		if l.slow != (Delay{}) {
 			at += c.draw(l.slow)
 		}

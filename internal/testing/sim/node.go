@@ -44,8 +44,11 @@ type Node struct {
 
 	// slowDisk and slowLinks are added to each task, and each batch either way.
 	slowDisk, slowLinks Delay
-	holds               []*Hold
-	evicted             []*keys.Span
+	// starved is its wait for a processor, and stutter tells one Stutter from the next.
+	starved Delay
+	stutter *int
+	holds   []*Hold
+	evicted []*keys.Span
 	// hushed is the range, if any, of which gossip tells it nothing.
 	hushed uint64
 	// onCrash is told when a trap or a disk error has ended the process.

@@ -80,6 +80,9 @@ func (n *Node) Start() {
 		Rebuild: n.rebuild, Uncached: n.uncached(),
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
+	if c.config.Still {
+		config.Settings.NodeSlowFactor = 0
+	}
 	if p.store, err = p.open(config); n.setAside(err) {
 		p.failure.Store(nil)
 		config.Seed = c.rnd.Uint64()
@@ -208,7 +211,7 @@ func (p *process) runLoopBy(loop int, at time.Duration) {
 		return
 	}
 	p.due[loop] = at
-	wait := max(0, at-p.c.now) + p.c.draw(p.c.Pace.Wake)
+	wait := max(0, at-p.c.now) + p.c.draw(p.c.Pace.Wake) + p.node.turn()
 	stands := func() bool { due, ok := p.due[loop]; return ok && due == at }
 	p.c.After(wait, func() {
 		if !stands() {
@@ -227,7 +230,7 @@ func (p *process) Go(task store.Task, fn func()) {
 	id := p.c.seq
 	p.tasks[id] = fn
 	if !p.ended {
-		wait := p.c.draw(p.c.Pace.Task) + p.c.draw(p.node.slowDisk)
+		wait := p.c.draw(p.c.Pace.Task) + p.c.draw(p.node.slowDisk) + p.node.turn()
 		if task == store.TaskFetch {
 			wait += p.c.draw(p.c.Pace.Fetch)
 		}

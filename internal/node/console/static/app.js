@@ -71,9 +71,12 @@ function renderHealth(view) {
     view.underReplicated && `${plural(view.underReplicated, "range")} under-replicated`,
     `${bytes(view.ranges.reduce((sum, r) => sum + r.bytes, 0))} of live data`,
   ].filter(Boolean).join(" · ");
-  $("#findings").hidden = !view.findings.length;
-  $("#findings").replaceChildren(...view.findings.slice(0, 6).map((f) =>
-    Object.assign(document.createElement("li"), {textContent: `${plural(f.count, "range")} ${f.effect}: ${f.reason}`})));
+  const findings = [
+    ...view.findings.map((f) => `${plural(f.count, "range")} ${f.effect}: ${f.reason}`),
+    ...present.filter((n) => n.avoided).map((n) => `${n.addr} is avoided: ${n.avoided}`),
+  ];
+  $("#findings").hidden = !findings.length;
+  $("#findings").replaceChildren(...findings.slice(0, 6).map((text) => element("li", "", text)));
   $("#via").textContent = `Cluster ${view.cluster}, seen from ${view.via}`;
 }
 
@@ -104,7 +107,7 @@ function renderNodes(view) {
   $("#zones").replaceChildren(...zones.flatMap(([zone, members]) => [
     element("span", "faint", zone || "no zone"),
     element("div", "", ...members.map((n) => Object.assign(element("i", tone(n.state)), {
-      title: `${n.addr}: ${n.state}`,
+      title: `${n.addr}: ${n.avoided ?? n.state}`,
       onclick: () => {
         $("#find-node").value = n.addr;
         renderNodes(view);

@@ -1,0 +1,152 @@
+package peers
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// After each window a store compares its waits with those of the peers that it works with.
+// So the judgment needs no gossip, takes as long among thousands of stores as among three,
+// and finds nobody slow when all are. See journal/slow-machines.md.
+const (
+	// A window is slow if one of the waits is node.slow-factor times the peers', and a margin more.
+	// Links that carry only heartbeats give few samples, and so prove less.
+	busyMargin, quietMargin = 1500 * time.Microsecond, 12 * time.Millisecond
+	// A store is avoided once toAvoid of its last avoidWithin windows were slow. With nothing to lead
+	// it looks better than it is, so it stays avoided while toStay of the last stayWithin are.
+	toAvoid, avoidWithin = 4, 5
+	toStay, stayWithin   = 2, 20
+	// firstShed is the part of its leaders that it gives up at first. Each slow window doubles
+	// that, so one that merely has too much to do stops when it has less.
+	firstShed = 1.0 / 8
+	// It is avoided until it has been well for the probation. That doubles whenever it is
+	// slow again within relapseWithin, as it will be if leading is what makes it so.
+	firstProbation, longestProbation = 10 * time.Second, 160 * time.Second
+	relapseWithin                    = time.Minute
+)
+
+// Pace is what a store says of its own speed.
+type Pace struct {
+	// Waits are those of the last window, or while it is avoided, of the last slow one. Its
+	// peers are thus not found slow for carrying the load that made it so.
+	Waits Waits
+	// Shed is the part of its ranges, from 0 to 1, that it should not lead. Above 0 it is
+	// avoided, and takes no more leaders.
+	Shed float64
+}
+
+// verdict is a store's judgment of itself.
+type verdict struct {
+	Pace
+	factor time.Duration
+	// While it is avoided, cause is why, and usual is the peers' wait for that.
+	cause Cause
+	usual time.Duration
+	// history has a bit for each window that was slow, the last one lowest.
+	history          uint64
+	probation, until time.Duration
+}
+
+// judge takes a window's waits, and the peers'.
+func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duration) {
+	var cause Cause
+	var excess time.Duration
+	for c := range own {
+		if over := own[c] - v.factor*usual[c] - margin; v.factor*usual[c] != 0 && over > excess {
+			cause, excess = Cause(c), over
+		}
+	}
+	if v.history <<= 1; excess > 0 {
+		v.history++
+	}
+	switch {
+	case excess > 0 && v.Shed > 0 && v.slowAmong(stayWithin) >= toStay:
+		v.Shed = min(2*v.Shed, 1)
+	case excess > 0 && v.slowAmong(avoidWithin) >= toAvoid:
+		if v.Shed = firstShed; v.probation == 0 || now > v.until+relapseWithin {
+			v.probation = firstProbation
+		} else {
+			v.probation = min(2*v.probation, longestProbation)
+		}
+	case v.Shed > 0 && now < v.until:
+		return
+	default:
+		v.Pace = Pace{Waits: own}
+		return
+	}
+	v.Waits, v.cause, v.usual, v.until = own, cause, usual[cause], now+v.probation
+}
+
+func (v *verdict) slowAmong(windows int) int { return bits.OnesCount64(v.history % (1 << windows)) }
+
+// endWindow judges this store.
+func (t *Table) endWindow(all []*peer, now time.Duration) {
+	var heard, busy []*peer
+	for _, p := range all {
+		if p.endWindow(); p.health != Silent && p.report.GetRoundTrip() > 0 {
+			if heard = append(heard, p); p.busy {
+				busy = append(busy, p)
+			}
+		}
+	}
+	judges, margin := busy, busyMargin
+	if len(busy) < 2 {
+		judges, margin = heard, quietMargin
+	}
+	own := Waits{Disk: t.syncs.take(), CPU: t.rounds.take()}
+	for _, p := range judges {
+		if trip := time.Duration(p.report.RoundTrip); own[Network] == 0 || trip < own[Network] {
+			own[Network] = trip
+		}
+	}
+	t.verdict.judge(now, own, usualWaits(judges), margin)
+}
+
+// usualWaits returns the medians of those that at least two peers have measured. Between two
+// it takes the longer, so that at most one of a range's three stores is slow for any one cause.
+func usualWaits(peers []*peer) (usual Waits) {
+	waits := make([]time.Duration, 0, len(peers))
+	for cause := range usual {
+		waits = waits[:0]
+		for _, p := range peers {
+			if wait := p.pace().Waits[cause]; wait > 0 {
+				waits = append(waits, wait)
+			}
+		}
+		if slices.Sort(waits); len(waits) >= 2 {
+			usual[cause] = waits[len(waits)/2]
+		}
+	}
+	return usual
+}
+
+// AvoidWhenSlower sets how many times slower than its peers this store may be. Until then, or with 0, it is never avoided.
+func (t *Table) AvoidWhenSlower(factor int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.verdict.factor = time.Duration(factor)
+}
+
+// Pace returns what a store, which may be this one, last said of its speed.
+func (t *Table) Pace(store uint64) Pace {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if store == t.self {
+		return t.verdict.Pace
+	}
+	return t.peer(store).pace()
+}
+
+// Slowness says why this store is avoided, or is nil.
+func (t *Table) Slowness() *seampb.Slowness {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	v := &t.verdict
+	if v.Shed == 0 {
+		return nil
+	}
+	return &seampb.Slowness{Cause: v.cause, Wait: int64(v.Waits[v.cause]), UsualWait: int64(v.usual), Shed: v.Shed}
+}
