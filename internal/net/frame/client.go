@@ -1,5 +1,10 @@
 package frame
 
+import (
+	"bufio"
+	"encoding/binary"
+)
+
 // A client opens with ClientMagic and one byte of ClientVersion. After that each
 // side sends frames whose bodies begin with a Kind.
 const (
@@ -26,6 +31,12 @@ func (k Kind) Append(buf []byte, m Message) []byte {
 	buf[start+HeaderSize] = byte(k)
 	seal(buf[start:], m)
 	return buf
+}
+
+// Buffered reports whether the next frame is of this kind, and can be read without waiting.
+func (k Kind) Buffered(r *bufio.Reader) bool {
+	have, _ := r.Peek(r.Buffered())
+	return len(have) > HeaderSize && Kind(have[HeaderSize]) == k && uint64(binary.BigEndian.Uint32(have)) <= uint64(len(have)-HeaderSize)
 }
 
 // Cut divides a body into its kind, which is 0 if it is empty, and the rest.

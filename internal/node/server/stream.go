@@ -102,16 +102,12 @@ func (st *stream) discard() {
 
 func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
-	for sequence := uint64(1); ; sequence++ {
-		batch, err := conn.Recv()
+	for in := (gatherer{conn: conn}); ; {
+		batch, pinged, err := in.next()
 		if err != nil {
 			return err
 		}
-		// A first attempt that came twice would apply twice (R3).
-		if batch.Sequence != sequence && batch.Sequence != 0 {
-			return status.Errorf(codes.Unavailable, "batch %d came in the place of batch %d", batch.Sequence, sequence)
-		}
-		if len(batch.Requests)+len(batch.Questions) == 0 {
+		if pinged {
 			st.mu.Lock()
 			st.pinged = true
 			st.mu.Unlock()
