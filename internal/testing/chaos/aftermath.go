@@ -43,6 +43,9 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 	after, healed := &checker.Aftermath{Counters: map[string]int64{}, Unasked: len(r.meters) - len(r.etcd)}, r.now()
 	err := r.awaitService(ctx)
 	after.Recovery = r.now() - healed
+	if err == nil {
+		after.Holds, err = r.awaitZero(ctx, recoveryLimit, holds)
+	}
 	if err == nil && r.workload != nil {
 		err = r.workload.settleAdds(ctx)
 	}
@@ -65,17 +68,7 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 		}
 		return errors.Join(err, checker.Tile(ranges))
 	})
-	err = await(ctx, limit, func(ctx context.Context) error {
-		staged, err := r.staged(ctx)
-		if err != nil {
-			return err
-		}
-		if after.StagedBytes = staged; staged != 0 {
-			return fmt.Errorf("%d bytes are staged", staged)
-		}
-		return nil
-	})
-	if err != nil && after.StagedBytes == 0 && after.NotRecovered == "" {
+	if after.StagedBytes, err = r.awaitZero(ctx, limit, stagedBytes); err != nil && after.NotRecovered == "" {
 		after.NotRecovered = err.Error()
 	}
 	inParallel(len(r.meters), atOnce, func(i int) error { r.meters[i].sample(ctx); return nil })
@@ -85,6 +78,22 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 		}
 	}
 	return after
+}
+
+// awaitZero waits for a gauge to be 0 on every node. It returns what is left, or an error if that is not known.
+func (r *run) awaitZero(ctx context.Context, limit time.Duration, name string) (left int64, _ error) {
+	err := await(ctx, limit, func(ctx context.Context) error {
+		now, err := r.gauge(ctx, name)
+		if err != nil {
+			return err
+		}
+		left = now
+		return expect(left == 0, "%s is %d", name, left)
+	})
+	if left != 0 {
+		return left, nil
+	}
+	return 0, err
 }
 
 // awaitService waits until every node takes a write to every lane, and a

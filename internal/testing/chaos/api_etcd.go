@@ -65,6 +65,8 @@ func (e *etcdAPI) send(ctx context.Context, op *checker.Op) error {
 		err = e.read(ctx, op)
 	case checker.Swap, checker.Create:
 		err = e.putIf(ctx, op)
+	case checker.Txn:
+		err = e.transact(ctx, op)
 	default:
 		err = e.write(ctx, op)
 	}

@@ -26,7 +26,11 @@ func (g *goAPI) send(ctx context.Context, op *checker.Op) error {
 	if op.IsRead() {
 		return g.read(ctx, op)
 	}
-	err := g.write(ctx, op)
+	write := g.write
+	if op.Kind == checker.Txn {
+		write = g.transact
+	}
+	err := write(ctx, op)
 	switch {
 	case errors.Is(err, client.ErrConditionFailed):
 		op.Outcome = checker.Refused

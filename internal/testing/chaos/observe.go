@@ -25,6 +25,7 @@ const (
 	subsumptions      = "seam_replicas_subsumed_total"
 	followerReads     = "seam_follower_reads_total"
 	stagedBytes       = "seam_snapshot_staged_bytes"
+	holds             = "seam_txn_holds"
 	unavailableRanges = "seam_cluster_ranges_unavailable"
 	haltedReplicas    = "seam_replicas_halted"
 	// harmedPackets is counted by the proxies, not by the nodes.
@@ -75,8 +76,8 @@ func (m *meter) grown(ctx context.Context, name string) int64 {
 	return m.growth[name]
 }
 
-// staged sums the staged bytes of all nodes, each of which must answer.
-func (r *run) staged(ctx context.Context) (int64, error) {
+// gauge sums a metric over all nodes, each of which must answer.
+func (r *run) gauge(ctx context.Context, name string) (int64, error) {
 	var total atomic.Int64
 	err := inParallel(len(r.meters), atOnce, func(i int) error {
 		m := r.meters[i]
@@ -84,11 +85,11 @@ func (r *run) staged(ctx context.Context) (int64, error) {
 		if err != nil {
 			return err
 		}
-		bytes, ok := samples[stagedBytes]
+		value, ok := samples[name]
 		if !ok {
-			return fmt.Errorf("%s does not export %s", m.url, stagedBytes)
+			return fmt.Errorf("%s does not export %s", m.url, name)
 		}
-		total.Add(int64(bytes))
+		total.Add(int64(value))
 		return nil
 	})
 	return total.Load(), err

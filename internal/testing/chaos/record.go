@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,6 +42,7 @@ func (r *recorder) now() time.Duration { return time.Since(r.began) }
 func (r *recorder) do(ctx context.Context, via api, timeout time.Duration, op checker.Op) *checker.Op {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	op.If, op.Then, op.Else = slices.Clone(op.If), slices.Clone(op.Then), slices.Clone(op.Else) // which take the answer
 	op.Via, op.Outcome, op.Call = via.name(), checker.OK, r.now()
 	err := via.send(ctx, &op)
 	op.Return = r.now()

@@ -84,6 +84,9 @@ var Scenarios = []Scenario{
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},
 
+	// Transactions. Every storm has them too.
+	{"dead-callers", Quick, deadCallersScript, "a caller dies after each step of a transfer; how long it holds others up"},
+
 	// Overload.
 	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},

@@ -113,6 +113,9 @@ func workloadDemands(seconds int) checker.Demands {
 		for _, class := range []string{"delete", "delete-span", "scan", "scan-at", "scan-recent"} {
 			successes[api+class] = seconds / 10
 		}
+		for _, class := range []string{"txn", "txn-transfer", "txn-read"} {
+			successes[api+class] = seconds / 4
+		}
 	}
 	return checker.Demands{Successes: successes}
 }
@@ -164,12 +167,16 @@ func (r *run) dealNamed(names []string, duration time.Duration) error {
 // startReshaping splits, merges and moves leaders by hand, on top of what the
 // cluster does by itself. Any of it may be refused.
 func (r *run) startReshaping() {
-	for i, c := range r.goClients {
+	for i, c := range append(slices.Clone(r.goClients), r.goClients[0]) {
 		w := &worker{workload: r.workload, Rand: r.random(uint64(10 + i))}
+		anyKey := w.anyKey
+		if i == len(r.goClients) {
+			anyKey = w.transactionKey
+		}
 		r.repeat(200*time.Millisecond, func() {
 			ctx, cancel := context.WithTimeout(r.playing, requestTimeout)
 			defer cancel()
-			switch key, n := []byte(w.anyKey()), w.IntN(10); {
+			switch key, n := []byte(anyKey()), w.IntN(10); {
 			case n < 5:
 				c.Split(ctx, key)
 			case n < 8:

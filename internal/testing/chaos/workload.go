@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type workload struct {
 	counters [counterSlots]counter
 	// unsettled holds the adds with request IDs that are due another attempt.
 	unsettled []checker.Op
+	// unanswered is the same for the callers of transactions.
+	unanswered []checker.Op
 }
 
 type counter struct{ generation, adds, unknowns int }
@@ -76,6 +79,7 @@ func (r *run) startWorkload() {
 		w.startWorker(id, via)
 	}
 	w.startOrderProbe(vias)
+	w.startTransactions()
 }
 
 func (w *workload) startWorker(id int, via api) {
@@ -208,9 +212,9 @@ func (w *worker) add() {
 	}
 }
 
-// settleAdds gets an answer for every add that has a request ID.
+// settleAdds gets an answer for every add and transaction that has a request ID.
 func (w *workload) settleAdds(ctx context.Context) error {
-	for _, op := range w.unsettled {
+	for _, op := range slices.Concat(w.unsettled, w.unanswered) {
 		if _, err := w.insist(ctx, w.goClients[0], op); err != nil {
 			return err
 		}

@@ -244,9 +244,9 @@ func (f fate) legs() (ops []*Op) {
 	add := func(l Leg, outcome Outcome, ts int64) *Op {
 		op := &Op{
 			txn: f.by, Call: f.call, Return: f.ret, Outcome: outcome, TS: ts, committed: f.ts,
-			Kind: l.Kind, Key: l.Key, End: l.End, Value: l.Value, Delta: l.Delta, Floor: l.Floor, Rows: l.Rows, noTotal: l.Total == nil,
+			Kind: l.Kind, Key: l.Key, End: l.End, Value: l.Value, Delta: l.Delta, Floor: l.Floor, Rows: l.Rows,
 		}
-		if l.Total != nil {
+		if op.noTotal = l.Total == nil || !f.by.answered(); !op.noTotal {
 			op.Total = *l.Total
 		}
 		ops = append(ops, op)
