@@ -78,6 +78,7 @@ var Scenarios = []Scenario{
 	{"threads-clearing", Manual, oneSize(threadsScript(clearingAim)), "a storm that delays, for longer, the clearing of a replica's data"},
 	{"threads-lifecycle", Manual, oneSize(threadsScript(lifecycleAim)), "a storm that delays splits, merges, snapshots and removals"},
 	{"threads-replication", Manual, oneSize(threadsScript(replicationAim)), "a storm that delays Raft, its log and the workers' rounds"},
+	{"threads-transactions", Manual, oneSize(threadsScript(transactionsAim)), "a storm that delays holds, and the reads that must keep clear of them"},
 
 	// Unusual callers in a storm.
 	{"wide", Quick, wideScript, "scans and counts of every range stay exact during a storm, on enough nodes to be relayed"},
@@ -85,6 +86,8 @@ var Scenarios = []Scenario{
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},
 
 	// Transactions. Every storm has them too.
+	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},
+	{"bank-load", System, oneSize(bankLoadScript()), "seam bench transfers balances its books through a storm"},
 	{"dead-callers", Quick, deadCallersScript, "a caller dies after each step of a transfer; how long it holds others up"},
 
 	// Overload.

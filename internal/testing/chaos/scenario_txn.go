@@ -2,12 +2,63 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/ledger/transfers"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
+
+var bankFaults = []string{"kill", "kill-majority", "kill-all", "flap", "reboot-all", "pause", "wipe", "restore", "partition", "mute", "tangle", "delay"}
+
+// bankScript gives the whole rate to transactions, from so many callers that most meet a hold.
+// History is collected, and logs are truncated, while those holds are still there.
+func bankScript() Script {
+	const duration = time.Minute
+	settings := override(StormSettings, []string{"range.max-bytes=8KiB", "range.min-bytes=8KiB", "log.max-entries=8", "history.keep=2s"})
+	demands := stormDemands(duration)
+	demands.Successes = map[string]int{"go txn-transfer": 1000, "go txn": 100, "go txn-read": 100, "etcd txn-transfer": 20, "etcd txn": 100, "etcd txn-read": 100}
+	return Script{nodes: 4, settings: settings, demands: demands, play: func(r *run) error {
+		r.workload = &workload{run: r, known: map[string]string{}}
+		r.workload.startTransactions(4, r.cfg.Rate)
+		r.startReshaping()
+		return r.dealNamed(bankFaults, duration)
+	}}
+}
+
+// bankLoadScript deals the same faults under the benchmark, which is heavier and checks its own answers.
+func bankLoadScript() Script {
+	settings := override(StormSettings, []string{"range.max-bytes=256KiB", "history.keep=1m"})
+	return Script{nodes: 4, settings: settings, play: func(r *run) error {
+		cfg := transfers.Default()
+		cfg.Seed, cfg.Accounts, cfg.Rate, cfg.ReadRate = r.cfg.Seed, 2000, float64(r.cfg.Rate), float64(r.cfg.Rate)/10
+		cfg.Duration, cfg.AuditEvery = 90*time.Second, 100*time.Millisecond
+		dealt := make(chan error, 1)
+		deal := sync.OnceFunc(func() {
+			go func() { dealt <- r.dealNamed(bankFaults, time.Minute) }()
+		})
+		var unmet error
+		cfg.Progress = func(p transfers.Progress) {
+			switch p.Phase {
+			case transfers.Warming:
+				deal()
+			case transfers.Verifying:
+				unmet = errors.Join(<-dealt, await(r.ctx, settleLimit, func(ctx context.Context) error { return r.etcd[0].count(ctx, "") }))
+			}
+		}
+		bank := &transfers.Seam{Clients: []*client.Client{r.goClients[0].Client}, Prefix: "bank/", Ranges: 40, JournalRanges: 4, IDs: transfers.UnrelatedIDs}
+		report, err := transfers.Run(r.ctx, cfg, bank)
+		if err := errors.Join(err, unmet); err != nil {
+			return err
+		}
+		r.measure("%d transfers were paid and %d declined, %d requests failed, and the books were read %d times", report.Paid, report.Declined, report.Errors, report.Audits)
+		return errors.Join(expect(report.WrongAnswers == 0, "%d wrong answers: %v", report.WrongAnswers, report.Wrong),
+			expect(report.Paid >= int64(10*cfg.Rate) && report.Audits >= 20, "too little succeeded"))
+	}}
+}
 
 // deadCallersScript has a caller die after each step of a transfer, on a calm cluster, and
 // measures how long that holds up the next callers of its keys.

@@ -28,8 +28,9 @@ const (
 	deathPace = 200 * time.Millisecond
 )
 
-// startTransactions adds a quarter to the workload's rate.
-func (w *workload) startTransactions() {
+// startTransactions starts callers that together send so many requests a second, and those that
+// die. There are callersEach for every client.
+func (w *workload) startTransactions(callersEach, rate int) {
 	var vias []api
 	for i := range max(goTransactors, len(w.etcd)) {
 		vias = append(vias, w.goClients[i%len(w.goClients)])
@@ -37,7 +38,8 @@ func (w *workload) startTransactions() {
 	for _, via := range w.etcd {
 		vias = append(vias, via)
 	}
-	pace := 4 * time.Duration(len(vias)) * time.Second / time.Duration(w.cfg.Rate)
+	vias = slices.Repeat(vias, callersEach)
+	pace := time.Duration(len(vias)) * time.Second / time.Duration(max(rate, 1))
 	for i, via := range vias {
 		w.repeat(pace, w.transactor(i, via).transact)
 	}

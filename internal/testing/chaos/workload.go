@@ -79,7 +79,7 @@ func (r *run) startWorkload() {
 		w.startWorker(id, via)
 	}
 	w.startOrderProbe(vias)
-	w.startTransactions()
+	w.startTransactions(1, r.cfg.Rate/4)
 }
 
 func (w *workload) startWorker(id int, via api) {
