@@ -627,3 +627,13 @@ The `threads-*` scenarios were [changed twice](delayed-threads.md#wrong-guesses)
 
 A second reader read it, and ran nothing. It is right, and **as strict**: `make test` runs these tests unchanged, and the package's other tests can be built with the detector again.
 The archival scenarios themselves are not run under it. Each simulation has one goroutine, so little is lost.
+
+## The storms on a cold disk
+
+Both were changed after failing, before they were first committed. Neither failure was a wrong answer.
+
+- `cold` demanded 100 fetches of a counter that the runner did not yet collect. It collects it now, and the demand stands.
+- `threads-fetch` held threads for up to 300 ms anywhere in `replica/fetch.go` and in a lookup. Nineteen delays in twenty fell outside the fetch's own task, mostly on workers and connections' readers,
+  and the run failed for too little work. It now has the rate and the length of the engine's aim, 50 a second and 50 ms, so its delays are shorter than at first. Long fetches are the simulator's job.
+
+When reads of one key moved from `eval/read.go` to `replica/fetch.go`, the gate's aim was moved with them.

@@ -26,8 +26,11 @@ leave() { # MiB of page cache
 	read -r file free <<<"$(spare)"
 	local excess=$((file + (free > reserved ? free - reserved : 0) - $1))
 	((excess > 1024)) && excess=1024
-	held=$((held + excess > 1 ? held + excess : 1))
-	if ((excess > 0)); then nice fallocate -l "${held}M" "$ballast/file"; else truncate -s "${held}M" "$ballast/file"; fi
+	if ((excess > 32)); then
+		nice fallocate -o "${held}M" -l "${excess}M" "$ballast/file" && held=$((held + excess))
+	elif ((excess < -32 && held + excess > 0)); then
+		truncate -s "$((held + excess))M" "$ballast/file" && held=$((held + excess))
+	fi
 }
 
 report() { # The counters are totals.
@@ -37,7 +40,8 @@ report() { # The counters are totals.
 	echo "$(date +%s) $1 $file $(($(metric process_resident_memory_bytes) >> 20)) $(du -sm "$data" 2>/dev/null | cut -f1)" \
 		"$(awk '{ print ($14 + $15) / 100 }' "/proc/$pid/stat") $(awk '/^read_bytes/ { printf "%d", $2 / 2^20 }' "/proc/$pid/io")" \
 		"$(awk -v disk="$(basename "$(findmnt -no SOURCE -T "$data")")" '$3 == disk { print $4, $7 }' /proc/diskstats)" \
-		"$(metric seam_fetches_total) $(metric seam_snapshots_applied_total)"
+		"$(metric seam_fetches_total) $(metric seam_snapshots_applied_total)" \
+		"$(awk '$1 == "cpu" { print ($2 + $3 + $4 + $7 + $8) / 100, $9 / 100 }' /proc/stat)"
 }
 
 # Half of the memory is taken beforehand, so that the change is quick. The data must fit in the rest.
@@ -51,7 +55,7 @@ while scrape || true; (($(metric seam_follower_reads_total) < before + 500)); do
 done
 (($# == 0)) || "$@" >&2 &
 
-echo "time phase cache-MiB memory-MiB disk-MiB CPU-s read-MiB disk-reads disk-read-ms fetches snapshots"
+echo "time phase cache-MiB memory-MiB disk-MiB CPU-s read-MiB disk-reads disk-read-ms fetches snapshots busy-s stolen-s"
 for ((SECONDS = 0, next = 0; SECONDS < warm + cold; )); do
 	phase=warm
 	((SECONDS < warm)) || { phase=cold && leave "$cache"; }

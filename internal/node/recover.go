@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
@@ -216,7 +217,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
 		var err error
-		forgetCachedPages(n.path(storeFolder))
+		// After a failed fsync Linux keeps the pages that it could not write, and calls them
+		// clean, so a reopened store would take them for durable.
+		pagecache.Forget(n.path(storeFolder))
 		if verdict := n.condemn(cause); verdict != nil {
 			err = n.setAside(verdict)
 		}

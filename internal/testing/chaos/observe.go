@@ -21,6 +21,7 @@ import (
 const (
 	splits            = "seam_splits_total"
 	merges            = "seam_merges_total"
+	fetches           = "seam_fetches_total"
 	snapshots         = "seam_snapshots_applied_total"
 	subsumptions      = "seam_replicas_subsumed_total"
 	followerReads     = "seam_follower_reads_total"
@@ -58,7 +59,7 @@ func (m *meter) sample(ctx context.Context) error {
 		m.last, m.growth = now, map[string]int64{}
 	}
 	const born = "process_start_time_seconds"
-	for _, name := range []string{splits, merges, snapshots, subsumptions, followerReads} {
+	for _, name := range []string{splits, merges, snapshots, subsumptions, followerReads, fetches} {
 		if now[name] >= m.last[name] && now[born] == m.last[born] {
 			m.growth[name] -= int64(m.last[name])
 		}

@@ -77,6 +77,7 @@ var Scenarios = []Scenario{
 	{"threads-engine", Manual, oneSize(threadsScript(engineAim)), "a storm that delays the engine's cache, buffers and tables"},
 	{"threads-clearing", Manual, oneSize(threadsScript(clearingAim)), "a storm that delays, for longer, the clearing of a replica's data"},
 	{"threads-lifecycle", Manual, oneSize(threadsScript(lifecycleAim)), "a storm that delays splits, merges, snapshots and removals"},
+	{"threads-fetch", Manual, oneSize(cold(threadsScript(fetchAim))), "a storm that delays reads from the disk, with files dropped from the page cache"},
 	{"threads-replication", Manual, oneSize(threadsScript(replicationAim)), "a storm that delays Raft, its log and the workers' rounds"},
 	{"threads-transactions", Manual, oneSize(threadsScript(transactionsAim)), "a storm that delays holds, and the reads that must keep clear of them"},
 
@@ -105,6 +106,7 @@ var Scenarios = []Scenario{
 	{"disk-needed", Manual, oneSize(neededDiskScript()), "with one node dead, another's disk fills; reads, deletes and repair go on (needs root)"},
 	{"disk-full-start", Manual, oneSize(fullStartScript()), "a node that starts on a full disk answers, stays idle, and joins once there is room (needs root)"},
 	{"fsync", Manual, oneSize(fsyncScript()), "nothing is acknowledged on the strength of a failed fsync (needs strace)"},
+	{"cold", Manual, oneSize(coldScript()), "a storm on nodes with tiny caches, whose files are dropped from the page cache all the time"},
 	{"corrupt", System, oneSize(corruptScript()), "a damaged log, table, snapshot and replica are each found and replaced"},
 
 	// Clocks.

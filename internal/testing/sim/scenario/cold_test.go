@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
@@ -46,5 +47,33 @@ func TestReadsFromTheDiskDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 			}
 			do(t, s, "heal")
 		})
+	}
+}
+
+func TestFetchesAreManyButBounded(t *testing.T) {
+	t.Parallel()
+	const slots, waiting, extra = 64, 8 << 10, 10
+	config := Config()
+	config.Cold = true
+	s := start(t, config)
+	do(t, s, "transfer a A", "put b 1", "mark old", "evict cold A b c", "stall disk A fetch")
+	var calls []*sim.Call
+	for range slots + waiting + extra {
+		read := &seampb.Read{Key: []byte("b"), Mode: seampb.Read_AT, Timestamp: s.marks["old"]}
+		calls = append(calls, s.Nodes[0].Ask(&seampb.Request{Read: read}))
+	}
+	do(t, s, "run 10ms", "on A put a 1")
+	if n := s.holds["disk"].taken(); n != slots {
+		t.Errorf("%d fetches run at once", n)
+	}
+	do(t, s, "release disk")
+	refused := 0
+	for _, call := range calls {
+		if call.Wait().Error.GetCode() == seampb.Error_OVERLOADED {
+			refused++
+		}
+	}
+	if refused != extra {
+		t.Errorf("%d reads were refused", refused)
 	}
 }

@@ -5,3 +5,6 @@ package pagecache
 func readCached(uintptr, []byte, int64) (n int, known bool) { return 0, false }
 
 func readUncached(uintptr, []byte, int64) int { return 0 }
+
+// Forget does nothing here.
+func Forget(string) {}
