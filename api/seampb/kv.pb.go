@@ -1055,7 +1055,8 @@ type Read struct {
 	// the sum of their counts. It may stop at the end of any of them.
 	Relay bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Has a BOUNDS return the replica's account of itself too. If the read is
-	// CURRENT, a majority has thereby confirmed the descriptor.
+	// CURRENT, a majority has thereby confirmed the descriptor. It waits for no
+	// transaction, so its timestamp may be earlier than one that was acknowledged.
 	Describe bool `protobuf:"varint,30,opt,name=describe,proto3" json:"describe,omitempty"`
 	// Has a current BOUNDS wait only for the transactions that it finds on arrival. Its
 	// timestamp is then no earlier than any acknowledged write, but is not linearizable.

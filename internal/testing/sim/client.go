@@ -30,8 +30,13 @@ type Call struct {
 	// Response is nil until the call is done. It may be an error.
 	Response *seampb.Response
 
-	c    *Cluster
-	then func(*seampb.Response)
+	// Result is a transaction's.
+	Result *seampb.TxnResult
+
+	// wanted, if it is set, says whether the caller is still there to retry.
+	wanted func() bool
+	c      *Cluster
+	then   func(*seampb.Response)
 	// only is the one node to ask, if the call is not routed.
 	only            *Node
 	attempts        int
@@ -90,7 +95,7 @@ func unanswered() *seampb.Response {
 func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) *Call {
 	call := &Call{Request: request, c: c, then: then, began: c.now}
 	c.clients.active++
-	if w := request.Write; w != nil {
+	if w := request.Write; w != nil && w.Txn == nil {
 		c.clients.nonces++
 		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
 		if c.config.WrongClock && c.chance(0.02) {
@@ -127,6 +132,17 @@ func (call *Call) route() *Node {
 		to = c.byID[pick(c, route.Range.Members...).Store]
 	}
 	return to.node
+}
+
+// LearnRoutes brings the callers' routes up to date.
+func (c *Cluster) LearnRoutes() {
+	for _, n := range c.running() {
+		for _, info := range n.Store().Replicas() {
+			if holdsData(info) {
+				c.clients.routes.Learn(info.Route)
+			}
+		}
+	}
 }
 
 // forgetDeadRoute drops the routes if that of a key names no running node, which could
@@ -180,7 +196,7 @@ func (call *Call) consider(response *seampb.Response) {
 	}
 	c.clients.routes.Learn(e.Route)
 	switch verdict := call.retry.Failed(call.Request, e); {
-	case verdict != retry.Again, c.now >= call.deadline && !call.retry.InDoubt():
+	case verdict != retry.Again, call.wanted != nil && !call.wanted(), c.now >= call.deadline && !call.retry.InDoubt():
 		call.finish(response)
 	case e.Code == seampb.Error_REDIRECT && call.attempts < 3:
 		call.attempt()
@@ -266,6 +282,8 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 		return errors.New("the request was valid")
 	case e != nil:
 		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
+	case response.Txn != nil:
+		return call.c.observeStep(call.Request.Write, response.Txn, node)
 	case call.read != nil:
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)

@@ -31,6 +31,8 @@ type Config struct {
 	Damage bool
 	// Cold lets reads need the disk, as Pace.Uncached and Node.Evict say.
 	Cold bool
+	// Transactions adds those to the storms, with callers that die and pause.
+	Transactions bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
 	// CheckEvery is how often every replica is looked over.
@@ -106,6 +108,7 @@ type Cluster struct {
 	spy     func(Packet)
 	history *oracle.History
 	clients clients
+	txns    transactions
 	clock   wrongClock
 	watch   watch
 	operator
@@ -121,6 +124,7 @@ func newCluster(config Config) *Cluster {
 		byID:    make(map[uint64]*identity),
 		history: oracle.New(config.Keys),
 		clients: newClients(),
+		txns:    transactions{attempts: map[uint64]*oracle.Attempt{}, named: map[string]*oracle.Txn{}},
 		watch:   newWatch(),
 		sizes:   newSizes(),
 	}

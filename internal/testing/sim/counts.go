@@ -29,9 +29,11 @@ type Counts struct {
 
 // The counters that show whether a batch of seeds reached the hard part.
 const (
-	subsumed = "replicas subsumed"
-	aborts   = "merge aborts"
-	stuck    = "stuck followers"
+	subsumed   = "replicas subsumed"
+	aborts     = "merge aborts"
+	stuck      = "stuck followers"
+	transacted = "transactions answered"
+	recovered  = "recoveries of transactions"
 )
 
 func addTo(sum *map[string]int, more map[string]int) {
@@ -52,6 +54,7 @@ func (c *Counts) addStore(s store.Stats) {
 		"splits": int(s.Splits), "merges": int(s.Merges), aborts: int(s.MergeAborts), stuck: int(s.StuckFollowers),
 		"snapshots applied": int(s.SnapshotsApplied), "snapshots refused": int(s.SnapshotsRefused),
 		subsumed: int(s.ReplicasSubsumed), "replicas collected": int(s.ReplicasCollected),
+		recovered: int(s.Recoveries), "conflicts with holds": int(s.Conflicts),
 		"elections": int(s.Elections), "follower reads": int(s.FollowerReads), "fetches": int(s.Fetches),
 	})
 }

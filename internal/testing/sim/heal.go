@@ -31,6 +31,9 @@ func (c *Cluster) Heal() {
 	for len(c.rules) > 0 {
 		c.rules[0].Release()
 	}
+	for len(c.txns.rules) > 0 {
+		c.txns.rules[0].Release()
+	}
 	for _, n := range c.Nodes {
 		n.heal()
 	}
@@ -172,6 +175,9 @@ func (n *Node) tidy() error {
 	}
 	if unrecorded := n.Store().Stats().Unrecorded; unrecorded > 0 {
 		return fmt.Errorf("%d replicas have not recorded its restart", unrecorded)
+	}
+	if s := n.Store().Stats(); s.Holds+s.Decisions > 0 {
+		return fmt.Errorf("%d holds and %d decisions are left", s.Holds, s.Decisions)
 	}
 	files, _ := n.Staged()
 	if staged := n.Store().Stats().StagedBytes; staged > 0 || files > 0 {

@@ -73,11 +73,14 @@ func (n *Node) Start() {
 		p.disk.Faithful()
 	}
 	var err error
+	recoverer := c.NewCoordinator(n.Name)
+	recoverer.node = p
 	config := store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Rebuild: n.rebuild, Uncached: n.uncached(),
+		Recoverer: recoverer,
+		Rebuild:   n.rebuild, Uncached: n.uncached(),
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if c.config.Still {

@@ -27,7 +27,7 @@ type Result struct {
 // Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
 func Run(seed uint64, log Log) Result {
 	config := randomConfig(seed)
-	if config.Mistakes = seed >= FirstMistakeSeed && !runsCold(seed); config.Mistakes {
+	if config.Mistakes = seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed); config.Mistakes {
 		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)
 	}
@@ -37,7 +37,7 @@ func Run(seed uint64, log Log) Result {
 	if seed%4 == 3 && !config.Mistakes && !config.Damage {
 		config = withWrongClock(config)
 	}
-	if runsCold(seed) {
+	if config.Transactions = transacts(seed); runsCold(seed) || config.Transactions && seed%5 == 4 {
 		config = withColdReads(config)
 	}
 	config.Log = log

@@ -56,6 +56,9 @@ func (w *workload) start() {
 	w.repeat(pick[time.Duration](w.c, 10, 30)*w.reads, w.scanSpan)
 	w.repeat(w.writes, w.write)
 	w.repeat(w.changes, w.change)
+	if w.c.config.Transactions {
+		w.startTransfers()
+	}
 	if w.c.config.WrongClock {
 		w.repeat(time.Second, w.pushTime)
 	}

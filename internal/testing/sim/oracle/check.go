@@ -32,6 +32,11 @@ func (h *History) Check() error {
 			return fmt.Errorf("%s counted %d keys at %d, where there were %d to %d", c.from, c.total, c.at, least, most)
 		}
 	}
+	for _, t := range h.txns {
+		if err := t.checkDecision(replays); err != nil {
+			return err
+		}
+	}
 	return h.checkOrder()
 }
 
@@ -50,12 +55,17 @@ type replay struct {
 
 type change struct {
 	at   int64
-	live bool
+	cell cell
 }
 
-func (r *replay) liveAt(at int64) bool {
+func (r *replay) liveAt(at int64) bool { return r.cellAt(at).version > 0 }
+
+func (r *replay) cellAt(at int64) cell {
 	i, _ := slices.BinarySearchFunc(r.changes, at+1, func(c change, at int64) int { return cmp.Compare(c.at, at) })
-	return i > 0 && r.changes[i-1].live
+	if i == 0 {
+		return cell{}
+	}
+	return r.changes[i-1].cell
 }
 
 // timeline sorts the points, and adds one for each version that an answer shows
@@ -100,7 +110,7 @@ func (r *replay) run(points []point) error {
 		}
 		r.worlds = leanest(r.worlds[:0], next)
 		if p.write != nil {
-			r.changes = append(r.changes, change{p.at, r.worlds[0].version > 0})
+			r.changes = append(r.changes, change{p.at, r.worlds[0].cell})
 		}
 	}
 	return nil
@@ -130,6 +140,8 @@ func (r *replay) step(w world, p point, yield func(world)) {
 		}
 	case p.write != nil && p.write.deletesSpan():
 		yield(world{applied: w.applied})
+	case p.write != nil && p.write.txn != nil:
+		r.stepBlindly(w, p, yield)
 	case p.item == nil && w.version > 0:
 		// A delete leaves no timestamp to be seen.
 		for _, gone := range r.reachable(w, p.at) {
@@ -144,6 +156,21 @@ func (r *replay) step(w world, p point, yield func(world)) {
 		after, said := w.apply(p.write.write.Mutation, p.at)
 		if said == (report{p.reply.Skipped, p.reply.Total, p.reply.BelowFloor}) {
 			yield(world{after, w.applied})
+		}
+	}
+}
+
+// stepBlindly is step for a transaction's write, which any write in doubt may have come before.
+func (r *replay) stepBlindly(w world, p point, yield func(world)) {
+	m := p.write.write.Mutation
+	apply := func(before world) {
+		if after, said := before.apply(m, p.at); !said.belowFloor && (m.Kind != seampb.Mutation_TOUCH || before.version > 0) {
+			yield(world{after, before.applied})
+		}
+	}
+	for _, before := range r.reachable(w, p.at) {
+		if apply(before); p.write.commutes && before.version == 0 {
+			r.applyEach(before, p.at, p.at, apply) // two adds may share the first version
 		}
 	}
 }

@@ -21,7 +21,10 @@ type History struct {
 	writes [][]*Write
 	// floors holds, for each key, the newest change that a caller has been shown.
 	floors []int64
-	counts []count
+	// addFloors is the same for reserved adds, which need not follow each other in the order of timestamps.
+	addFloors []int64
+	txns      []*Txn
+	counts    []count
 	// now counts calls and answers, and so puts them in the order of real time.
 	now       int64
 	sightings []sighting
@@ -47,13 +50,13 @@ type count struct {
 // New returns an empty history of the given keys, which are sorted.
 func New(keys []string) *History {
 	n := len(keys)
-	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n)}
+	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), addFloors: make([]int64, n)}
 }
 
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), now: h.now}
+	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), now: h.now}
 	for _, p := range h.points {
 		f.points = append(f.points, slices.Clip(p))
 	}
@@ -94,7 +97,11 @@ type call struct {
 
 func (h *History) begin(span keys.Span) call {
 	first, limit := h.within(span)
-	return call{h, span, first, slices.Clone(h.floors[first:limit]), h.tick()}
+	floors := slices.Clone(h.floors[first:limit])
+	for i := range floors {
+		floors[i] = max(floors[i], h.addFloors[first+i])
+	}
+	return call{h, span, first, floors, h.tick()}
 }
 
 func (h *History) tick() int64 {
@@ -141,6 +148,7 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	switch {
 	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
+	case r.read.Describe && len(h.txns) > 0: // it does not wait for holds, and promises nothing of the data
 	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
 		if err := r.follows(at, limit); err != nil {
 			return err
@@ -186,6 +194,10 @@ type Write struct {
 	outcome int64
 	// answered is when a store first said that it had changed something.
 	answered int64
+	// txn is set if it is a transaction's. Its answer then says nothing of what the key held.
+	txn *Txn
+	// commutes marks an add that may have been reserved.
+	commutes bool
 }
 
 // BeginWrite is called before a write's first attempt.
@@ -204,8 +216,10 @@ func (w *Write) deletesSpan() bool { return w.write.Mutation.Kind == seampb.Muta
 
 // Doubts returns how many of a key's writes are in doubt.
 func (h *History) Doubts(key []byte) int {
-	k, _ := h.within(single(key))
-	return len(h.doubts(k))
+	if k, _ := h.within(single(key)); k < len(h.keys) {
+		return len(h.doubts(k))
+	}
+	return 0
 }
 
 func (h *History) doubts(key int) (doubts []*Write) {

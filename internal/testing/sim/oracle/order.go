@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"strings"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/testing/checker/precedence"
 )
 
@@ -37,34 +39,77 @@ func (v version) String() string {
 	return fmt.Sprintf("[%d %d] %s of %q applied at %d", w.began, w.answered, chain(w.write.Mutation), w.write.Key, v.at)
 }
 
-// checkOrder holds writes and current reads to real time, across keys. Timestamps
-// order the versions of one key, but say nothing of the order of two keys' writes.
+// A lineage is one key's versions, oldest first, as operations of a graph.
+type lineage []placed
+
+type placed struct {
+	at       int64
+	op       precedence.Op
+	commutes bool
+}
+
+type graph = precedence.Graph[fmt.Stringer]
+
+// place puts an operation between two of the versions. Adds that commute are in no order among
+// themselves, so it is ordered against the whole run of them on each side.
+func (l lineage) place(g *graph, op precedence.Op, before, after int, commutes bool) {
+	for i := before; i >= 0; i-- {
+		if l[i].op != op && !(commutes && l[i].commutes) {
+			g.Order(l[i].op, op)
+		}
+		if !l[i].commutes {
+			break
+		}
+	}
+	for i := after; i < len(l); i++ {
+		if l[i].op != op {
+			g.Order(op, l[i].op)
+		}
+		if !l[i].commutes {
+			break
+		}
+	}
+}
+
+// after returns the position of the first version later than a timestamp.
+func (l lineage) after(at int64) int {
+	return sort.Search(len(l), func(i int) bool { return l[i].at > at })
+}
+
+// checkOrder holds writes, transactions and current reads to real time, across keys: that is strict
+// serializability. Timestamps order the versions of one key, but say nothing of the order of two keys' writes.
 func (h *History) checkOrder() error {
-	var g precedence.Graph[fmt.Stringer]
-	stamps, ops := make([][]int64, len(h.keys)), make([][]precedence.Op, len(h.keys))
+	var g graph
+	txns, lineages := map[*Txn]precedence.Op{}, make([]lineage, len(h.keys))
 	for k := range h.keys {
+		addsInDoubt := slices.ContainsFunc(h.doubts(k), func(w *Write) bool { return w.commutes })
 		for i, v := range h.versions(k) {
-			began, answered := int64(0), int64(math.MaxInt64)
-			if v.write != nil {
-				began, answered = v.write.began, v.write.answered
+			p := placed{at: v.at, commutes: addsInDoubt}
+			switch w := v.write; {
+			case w == nil:
+				p.op = g.Add(v, 0, math.MaxInt64)
+			case w.txn == nil:
+				p.op, p.commutes = g.Add(v, w.began, w.answered), false
+			default:
+				p.op, p.commutes = w.txn.in(&g, txns), w.commutes
 			}
-			stamps[k], ops[k] = append(stamps[k], v.at), append(ops[k], g.Add(v, began, answered))
-			if i > 0 {
-				g.Order(ops[k][i-1], ops[k][i])
-			}
+			lineages[k].place(&g, p.op, i-1, i, p.commutes)
+			lineages[k] = append(lineages[k], p)
 		}
 	}
 	for _, s := range h.sightings {
 		read := g.Add(s, s.began, s.answered)
-		for k := s.first; k < s.limit; k++ {
-			next := sort.Search(len(stamps[k]), func(i int) bool { return stamps[k][i] > s.at })
-			if next > 0 {
-				g.Order(ops[k][next-1], read)
-			}
-			if next < len(ops[k]) {
-				g.Order(read, ops[k][next])
-			}
+		for _, l := range lineages[s.first:s.limit] {
+			l.place(&g, read, l.after(s.at)-1, l.after(s.at), false)
 		}
+	}
+	for _, t := range h.txns {
+		t.observed(func(span keys.Span) {
+			first, limit := h.within(span)
+			for _, l := range lineages[first:limit] {
+				l.place(&g, t.in(&g, txns), l.after(t.outcome.Timestamp-1)-1, l.after(t.outcome.Timestamp-1), false)
+			}
+		})
 	}
 	var lines []string
 	for _, op := range g.Contradiction() {
@@ -79,9 +124,17 @@ func (h *History) checkOrder() error {
 // versions returns the known changes to a key, oldest first.
 func (h *History) versions(key int) (versions []version) {
 	for _, p := range timeline(h.points[key]) {
-		if p.from == "" || p.write != nil && changes(p.write.write.Mutation, p.reply) {
+		if p.from == "" || p.write != nil && (p.write.txn != nil || changes(p.write.write.Mutation, p.reply)) {
 			versions = append(versions, version{p.at, p.write})
 		}
 	}
 	return versions
+}
+
+// in returns the transaction's one operation in a graph.
+func (t *Txn) in(g *graph, added map[*Txn]precedence.Op) precedence.Op {
+	if _, ok := added[t]; !ok {
+		added[t] = g.Add(t, t.began, t.answered)
+	}
+	return added[t]
 }

@@ -14,6 +14,7 @@ type hold struct {
 	release func()
 	rule    *sim.Rule
 	work    *sim.Hold
+	steps   *sim.StepRule
 
 	// seen is the packets that the rule has matched, and texts the distinct parts
 	// of them that did.
@@ -27,6 +28,9 @@ func (h *hold) taken() int {
 	if h.work != nil {
 		return h.work.Held()
 	}
+	if h.steps != nil {
+		return h.steps.Held()
+	}
 	return len(h.seen)
 }
 
@@ -38,7 +42,7 @@ func (a *args) packets() *hold {
 
 func (s *Script) holdCommand(verb string, a *args) bool {
 	switch verb {
-	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall", "slow", "evict":
+	case "hold", "drop", "watch", "stall", "pause", "hush", "cut", "partition", "firewall", "delay", "deafen", "twin", "slow", "evict":
 		name := a.word()
 		require(s.holds[name] == nil, "%q is in use", name)
 		s.holds[name] = s.newHold(verb, a)
@@ -52,7 +56,7 @@ func (s *Script) holdCommand(verb string, a *args) bool {
 		h := named(a, s.holds)
 		require(h.rule != nil && h.rule.Step() || h.work != nil && h.work.Step(), "nothing is held")
 	case "pass":
-		a.packets().passing = true
+		named(a, s.holds).passing = true
 	case "discard":
 		a.packets().rule.Discard()
 	case "repeat":
@@ -93,6 +97,11 @@ func (s *Script) newHold(verb string, a *args) *hold {
 			return matches != nil && verb != "watch"
 		})
 		h.release = h.rule.Release
+	case "delay", "deafen", "twin":
+		keeping := map[string]sim.Keeping{"delay": sim.KeepStep, "deafen": sim.KeepAnswer, "twin": sim.KeepFirstCopy}[verb]
+		pattern := a.pattern()
+		h.steps = s.HoldSteps(keeping, func(text string) bool { return !h.passing && pattern.MatchString(text) })
+		h.release = h.steps.Release
 	case "stall":
 		n, what := a.node(), a.word()
 		h.work = n.Hold(func(w sim.Work) bool { return w.Task == what || fmt.Sprint("loop", w.Loop) == what })

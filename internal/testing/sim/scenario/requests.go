@@ -33,7 +33,15 @@ func (s *Script) requestCommand(verb string, a *args) {
 		s.report(call)
 	case "begin":
 		name := a.word()
-		s.calls[name] = s.send(a.word(), a)
+		if a.skip("txn") {
+			s.calls[name] = s.transact(name, a)
+		} else {
+			s.calls[name] = s.send(a.word(), a)
+		}
+	case "txn":
+		s.report(s.transact("-", a))
+	case "kill":
+		named(a, s.callers).Kill()
 	case "fill":
 		s.fill(keys.Span{Start: a.key(), End: a.key()}, a.number())
 	default:
@@ -101,6 +109,10 @@ func (s *Script) request(verb string, a *args) *seampb.Request {
 		return s.when(&seampb.Read{Key: s.knownKey(a)}, a)
 	case "scan":
 		return s.when(&seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_SCAN}, a)
+	case "bounds":
+		return &seampb.Request{Read: &seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_BOUNDS, Snapshot: a.skip("snapshot")}}
+	case "holds":
+		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: a.key(), Boundary: a.key()}}
 	case "split":
 		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: a.key()}}
 	case "merge":
@@ -144,10 +156,17 @@ func (s *Script) report(call *sim.Call) {
 	s.last = response.Timestamp
 	var words []string
 	switch read := call.Request.Read; {
+	case call.Result != nil:
+		words = append(words, describeResult(call.Result))
+	case call.Request.RangeOp.GetKind() == seampb.RangeOp_HOLDS:
+		words = append(words, "holds:")
+		for _, h := range response.Holds {
+			words = append(words, describeHold(h))
+		}
 	case read == nil:
 	case read.Fix.GetStep() == seampb.Fix_SEAL:
 		words = append(words, key+map[bool]string{true: ": changed", false: ": sealed"}[response.Changed])
-	case read.Fix != nil:
+	case read.Shape == seampb.Read_BOUNDS:
 	case response.Item != nil:
 		words = append(words, pair(read.Key, response.Item))
 	case len(response.Items) == 0:

@@ -14,6 +14,7 @@
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
 //	split KEY              merge KEY              transfer KEY NODE
 //	scan-all FROM TO [snapshot]   the Go client's current scan, over any number of ranges
+//	bounds FROM TO [snapshot]     one range's current timestamp
 //	look FROM TO           fence FROM TO ID HOLD  seal FROM TO ID SINCE AT [HOLD]
 //	                       its steps, one range at a time; an ID of 0 is no fence
 //	fill FROM TO BYTES     writes every key of the span
@@ -22,6 +23,12 @@
 //	wait NAME              waits for a request that was begun
 //	pending NAME           fails if that has been answered
 //	answered NAME          is wait, but fails if it would have to
+//
+// A transaction is "txn" and any of these. It runs in a process that "begin" names, and "kill NAME" ends.
+//
+//	if KEY VALUE    if-empty FROM TO    else    id NAME
+//	get KEY         put KEY VALUE       delete-span FROM TO    add KEY DELTA [floor N]
+//	holds FROM TO          is a request for those of one range
 //
 // Each of these lasts until "release NAME...". A packet meets the rules in the
 // order in which they were made.
@@ -37,6 +44,9 @@
 //	slow NAME NODE DURATION  delays each batch to or from it
 //	firewall NAME NODE     keeps all but gossip from it
 //	evict NAME NODE FROM TO  reading those keys needs a "fetch" task; from "-", so does its log
+//	delay NAME PATTERN     keeps back steps of transactions, such as "X resolve b" or "A inquire a"
+//	deafen NAME PATTERN    keeps back their answers
+//	twin NAME PATTERN      keeps back their first copies, and lets the retries by
 //
 // Meanwhile:
 //
@@ -102,6 +112,7 @@ type Script struct {
 	keys []string
 	out  strings.Builder
 
+	callers map[string]*sim.Coordinator
 	calls   map[string]*sim.Call
 	marks   map[string]int64
 	last    int64
@@ -129,7 +140,8 @@ func New(config sim.Config) *Script {
 	cluster.RunFor(3 * time.Second) // until the log is no longer held for the first snapshots
 	return &Script{
 		Cluster: cluster, keys: config.Keys,
-		calls: make(map[string]*sim.Call), marks: make(map[string]int64),
+		callers: make(map[string]*sim.Coordinator),
+		calls:   make(map[string]*sim.Call), marks: make(map[string]int64),
 		holds: make(map[string]*hold), backups: make(map[*sim.Node]*disk.Disk),
 	}
 }

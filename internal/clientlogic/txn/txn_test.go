@@ -1,0 +1,167 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// world is a Cluster and a Caller. It takes every letter to begin a range, and answers at once.
+type world struct {
+	// answers has the answer to some steps, by their text. All others succeed.
+	answers map[string]func() (*seampb.Response, error)
+	sent    []string
+	timers  []func()
+	nonce   uint64
+	result  *seampb.TxnResult
+	err     error
+}
+
+func (w *world) Send(step *seampb.Write, then func(*seampb.Response, error)) {
+	text := fmt.Sprintf("%s %s", strings.ToLower(step.Txn.Kind.String()), step.Key)
+	if step.Txn.Kind == seampb.TxnCommand_RESOLVE && step.Txn.Outcome == nil {
+		text = "abort " + string(step.Key)
+	}
+	w.sent = append(w.sent, text)
+	if answer := w.answers[text]; answer != nil {
+		delete(w.answers, text)
+		then(answer())
+		return
+	}
+	outcome := &seampb.Outcome{Timestamp: 1}
+	outcome.Merge(step.Txn.Outcome)
+	then(&seampb.Response{Txn: &seampb.TxnReply{Outcome: outcome}}, nil)
+}
+
+func (w *world) Range(key []byte) *seampb.Descriptor {
+	return &seampb.Descriptor{Id: uint64(key[0]), Start: key[:1], End: []byte{key[0] + 1}}
+}
+
+func (w *world) After(_ time.Duration, fn func())         { w.timers = append(w.timers, fn) }
+func (w *world) Now() int64                               { return 1 }
+func (w *world) Mono() time.Duration                      { return 0 }
+func (w *world) Expired() error                           { return nil }
+func (w *world) Done(result *seampb.TxnResult, err error) { w.result, w.err = result, err }
+
+func (w *world) Random() uint64 {
+	w.nonce++
+	return w.nonce
+}
+
+func parse(t *testing.T, text string) *seampb.Txn {
+	txn := new(seampb.Txn)
+	if err := prototext.Unmarshal([]byte(text), txn); err != nil {
+		t.Fatal(err)
+	}
+	return txn
+}
+
+func (w *world) run(co *Coordinator, txn *seampb.Txn) string {
+	w.sent = nil
+	for co.Run(txn, w); len(w.timers) > 0; w.timers = w.timers[1:] {
+		w.timers[0]()
+	}
+	return strings.Join(w.sent, ", ")
+}
+
+func expect(t *testing.T, text, step string, answer *seampb.Response, err error, want string) *world {
+	t.Helper()
+	w := &world{answers: map[string]func() (*seampb.Response, error){step: func() (*seampb.Response, error) { return answer, err }}}
+	if got := w.run(New(w), parse(t, text)); got != want {
+		t.Errorf("sent %s\nwant %s", got, want)
+	}
+	return w
+}
+
+const transfer = `then {kind: ADD key: "b" delta: -1} then {kind: ADD key: "a" delta: 1} then {kind: PUT key: "c"}`
+
+func status(s seampb.TxnReply_Status) *seampb.Response {
+	return &seampb.Response{Txn: &seampb.TxnReply{Status: s}}
+}
+
+func TestSteps(t *testing.T) {
+	expect(t, transfer, "", nil, nil, "prepare a, prepare c, commit b, resolve a, resolve c, close b")
+	expect(t, `then {kind: PUT key: "a1"} then {kind: DELETE key: "a2" end: "a3"} request_id: "a4"`, "", nil, nil, "commit a1")
+	expect(t, `then {kind: PUT key: "b"} then {key: "a1" end: "c1"}`, "", nil, nil,
+		"prepare a1, prepare b, prepare c, commit b, resolve a1, resolve b, resolve c, close b")
+	expect(t, transfer, "commit b", status(seampb.TxnReply_BARRED), nil,
+		"prepare a, prepare c, commit b, abort a, abort c, prepare a, prepare c, commit b, resolve a, resolve c, close b")
+	expect(t, transfer, "prepare c", nil, errors.New("no majority"), "prepare a, prepare c, abort a, abort c")
+}
+
+func TestAnAttemptInDoubtIsLeftToItsHome(t *testing.T) {
+	if w := expect(t, transfer, "commit b", nil, ErrUnknownOutcome, "prepare a, prepare c, commit b"); w.err != ErrUnknownOutcome {
+		t.Error(w.err)
+	}
+}
+
+func TestADecisionIsClosedOnlyWhenAllIsResolved(t *testing.T) {
+	expect(t, transfer, "resolve a", nil, errors.New("no majority"), "prepare a, prepare c, commit b, resolve a, resolve c")
+	expect(t, `then {kind: PUT key: "b"} then {kind: PUT key: "a1"} then {kind: PUT key: "a3"}`, "resolve a1", &seampb.Response{Resume: []byte("a2")}, nil,
+		"prepare a1, commit b, resolve a1, resolve a3, close b")
+}
+
+func TestTheHottestKeyIsTheHome(t *testing.T) {
+	w := new(world)
+	co, sent := New(w), ""
+	for i := range 100 {
+		sent = w.run(co, parse(t, fmt.Sprintf(`then {kind: ADD key: "a%d"} then {kind: ADD key: "house"}`, i)))
+	}
+	if want := "prepare a99, commit house, resolve a99, close house"; sent != want {
+		t.Errorf("sent %s", sent)
+	}
+}
+
+func TestWhatIsInvalid(t *testing.T) {
+	puts := func(n int) (text string) {
+		for i := range n {
+			text += fmt.Sprintf(`then {kind: PUT key: "k%d"}`, i)
+		}
+		return text
+	}
+	for text, want := range map[string]string{
+		puts(MaxLegs) + `request_id: "x"`:                                           "",
+		puts(MaxLegs + 1):                                                           "too many legs",
+		puts(1) + `then {kind: ADD key: "k0"}`:                                      "written twice",
+		puts(1) + `then {kind: DELETE key: "j" end: "l"}`:                           "written twice",
+		puts(1) + `then {kind: NESTED nested {otherwise {kind: DELETE key: "k0"}}}`: "written twice",
+		puts(1) + `otherwise {kind: PUT key: "k0"}`:                                 "",
+		`then {kind: DELETE key: "k"} then {kind: DELETE key: "j" end: "l"}`:        "",
+		`then {kind: PUT}`:                                                          "the key is empty",
+		`then {key: "b" end: "a"}`:                                                  "reversed",
+		`then {kind: PUT key: "a" end: "b"}`:                                        "only a read or a delete",
+		`then {kind: PUT key: "a" floor: 0}`:                                        "only an add",
+		`checks {key: "a"}`:                                                         "no condition",
+		`then {kind: NESTED}`:                                                       "missing",
+		`then {kind: NESTED nested {request_id: "x"}}`:                              "no request ID",
+		`date: 5`: "needs a request ID",
+	} {
+		w := new(world)
+		sent := w.run(New(w), parse(t, text))
+		if want == "" && w.err != nil || want != "" && (!errors.Is(w.err, ErrInvalid) || !strings.Contains(w.err.Error(), want) || sent != "") {
+			t.Errorf("%.80s: got %v, want %q", text, w.err, want)
+		}
+	}
+}
+
+func TestDifferentTransactionsHaveDifferentFingerprints(t *testing.T) {
+	var seen []uint64
+	for _, text := range []string{
+		`then {key: "a"}`, `otherwise {key: "a"}`, `then {key: "b"}`, `then {key: "a" end: ""}`, `then {key: "a" want_value: true}`,
+		`then {kind: ADD key: "a"}`, `then {kind: ADD key: "a" floor: 0}`, `then {kind: ADD key: "a" delta: 1}`, `then {kind: PUT key: "a" value: "1"}`,
+		`checks {key: "a" condition {}}`, `checks {key: "a" condition {number: 1}}`, `then {kind: NESTED nested {}}`, `then {kind: NESTED nested {then {key: "a"}}}`,
+	} {
+		fingerprint := fingerprintOf(parse(t, text))
+		if slices.Contains(seen, fingerprint) {
+			t.Errorf("%s has the fingerprint of another", text)
+		}
+		seen = append(seen, fingerprint)
+	}
+}
