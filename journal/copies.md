@@ -46,6 +46,7 @@ The check for addresses went, and so did three special cases of holding a folder
 ## Wrong guesses
 
 - The simulator first let originals refute their copies. A refuted copy then ran for ever, since the simulator does not model its exit, and one seed in fifty never settled.
+- An original that had saved none of its peers' tenures could know no heir, and so never believed that it was ousted: 6 seeds of about 5,000. Such a process now believes a stranger.
 - At first no stranger was believed when it said that the listener was gone. A store that had been killed before it saved its peers' tenures then knew nobody, and never found out. An operator's word now
   counts unless it comes with an old copy. A node's word that it set the store aside is the one that a running store disproves.
 - Each store used to note how many recoveries it had seen, so that one which was damaged after the last could still be deleted. But if a rebuilt range is wholly lost, the next recovery can arrive at the same

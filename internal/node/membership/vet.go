@@ -82,7 +82,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		case !doubted:
 		case r.Store != s.self.Store:
 			claims = append(claims, claim)
-		case !heir:
+		case !heir && s.couldKnowAnHeir():
 			return nil, claim.RefutedBy(s.Peer())
 		}
 	}
@@ -90,6 +90,12 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
 	}
 	return claims, nil
+}
+
+// couldKnowAnHeir is false for a process that stopped before it had saved any peer's tenure.
+// It must believe a stranger, or it would never hear that it was ousted.
+func (s *Protocol) couldKnowAnHeir() bool {
+	return slices.ContainsFunc(s.Records(), func(r *Record) bool { return r.Store != s.self.Store && r.Tenure != nil && !r.gone() })
 }
 
 // outlived reports whether the store went on from a state that t descends from, by another line.
