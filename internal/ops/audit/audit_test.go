@@ -114,6 +114,20 @@ func TestSoundCluster(t *testing.T) {
 	}
 }
 
+// A range that transactions keep busy may never be free of holds, as a current read of its data needs.
+func TestRangeThatIsAlwaysHeld(t *testing.T) {
+	m := new(model).tile(1, "m")
+	m.read = func(_ string, read *seampb.Read, _ *seampb.Response) error {
+		if read.Mode == seampb.Read_CURRENT && !read.Describe {
+			return errors.New("a transaction holds the key")
+		}
+		return nil
+	}
+	if r := run(t, m); !r.OK || !r.Complete || r.Keys != 26 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestNodeDown(t *testing.T) {
 	r := run(t, (&model{down: "c"}).tile(1, "m"))
 	if !r.OK || r.Complete || r.Replicas != 4 || r.Skipped != 2 || !slices.Equal(r.Unreachable, []string{"c"}) {

@@ -114,12 +114,20 @@ func (a *audit) verifyAll(ctx context.Context, s *admin.Survey, tasks []*task) {
 	wg.Wait()
 }
 
-// verify compares a span on every voter in reach. The leader's read is
+// verify compares a span on every voter in reach. The leader's first read is
 // linearizable, which proves that the range does hold the span, and gives the
-// timestamp at which the others must match it.
+// timestamp at which all must match. It asks for no data, since a current read of that
+// would wait until no transaction held any of it, and would set them back to get there.
 func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 	leader := s.Addr(t.of.Leader)
-	want, err := a.digest(ctx, leader, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT})
+	now, err := a.read(ctx, leader, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true})
+	if err != nil {
+		return err
+	}
+	digest := func(addr string) (*seampb.Response, error) {
+		return a.read(ctx, addr, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_AT, Shape: seampb.Read_DIGEST, Timestamp: now.Timestamp, Confirmed: true})
+	}
+	want, err := digest(leader)
 	if err != nil {
 		return err
 	}
@@ -133,13 +141,13 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 			skipped++
 			continue
 		}
-		got, err := a.digest(ctx, n.Addr, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_AT, Timestamp: want.Timestamp, Confirmed: true})
+		got, err := digest(n.Addr)
 		if err != nil {
 			return err
 		}
 		if got.Count != want.Count || got.Digest != want.Digest {
 			a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x",
-				t.Span, want.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest))
+				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest))
 		}
 		compared++
 	}
@@ -157,10 +165,9 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 	return nil
 }
 
-func (a *audit) digest(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+func (a *audit) read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	read.Shape = seampb.Read_DIGEST
 	resp, err := a.cluster.Read(ctx, addr, read)
 	if err == nil && len(resp.Resume) > 0 {
 		err = errChanged
