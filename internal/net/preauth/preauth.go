@@ -83,7 +83,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	c := &Conn{Conn: raw, listener: l, source: sourceOf(raw.RemoteAddr())}
+	c := &Conn{Conn: socket.Wrap(raw), listener: l, source: sourceOf(raw.RemoteAddr())}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bySource[c.source] == nil {
@@ -162,8 +162,11 @@ type Conn struct {
 	received             int
 }
 
-// NetConn returns the TCP connection.
+// NetConn returns the connection that this one wraps.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
+
+// Socket is NetConn, as a connection that can be made eager.
+func (c *Conn) Socket() *socket.Conn { return c.Conn.(*socket.Conn) }
 
 // Admit gives up the connection's place: from now on it is never evicted.
 func (c *Conn) Admit() {

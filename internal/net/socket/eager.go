@@ -25,6 +25,9 @@ type Conn struct {
 // Wrap returns a connection that behaves as conn does, until MakeEager.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
 
+// NetConn returns the connection that was wrapped.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
 // MakeEager must not be called during a Write. The caller must bound Unsent from
 // then on, and Close discards it.
 func (c *Conn) MakeEager() {

@@ -15,7 +15,7 @@ import (
 // Hello.
 const (
 	magic   = "SEAM"
-	version = 7
+	version = 8
 
 	maxHello = 4 << 10
 	maxFrame = 64 << 20
@@ -29,7 +29,7 @@ type Conn struct {
 	Peer *Hello
 
 	raw    net.Conn     // under TLS
-	out    *socket.Conn // between the two, if this end dialled
+	out    *socket.Conn // between the two
 	frames *bufio.Reader
 	forget func() // undoes the endpoint's hold on the connection
 	// evicted keeps the frames that were already read from being acted on.

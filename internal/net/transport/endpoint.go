@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -19,9 +20,10 @@ const dialTimeout = 3 * time.Second
 // Endpoint is one store's presence on a port. Outside the greeting lane it talks
 // only to stores of its own cluster that its gate admits.
 type Endpoint struct {
-	port  *Port
-	store uint64
-	addr  string
+	port    *Port
+	store   uint64
+	addr    string
+	process uint64
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -41,7 +43,7 @@ type Endpoint struct {
 // Attach makes the port answer for a store, which others reach at addr.
 func (p *Port) Attach(store uint64, addr string) *Endpoint {
 	e := &Endpoint{
-		port: p, store: store, addr: addr,
+		port: p, store: store, addr: addr, process: rand.Uint64(),
 		handlers: map[Lane]func(*Conn){},
 		addrs:    map[uint64]string{store: addr},
 		admitted: map[*Conn]bool{},
@@ -109,7 +111,7 @@ func (e *Endpoint) AddrOf(store uint64) string {
 
 func (e *Endpoint) hello(lane Lane) *Hello {
 	e.mu.RLock()
-	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr}, e.gate
+	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr, Process: e.process}, e.gate
 	e.mu.RUnlock()
 	if gate != nil {
 		hello.Credentials = gate.Credentials()

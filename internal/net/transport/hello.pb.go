@@ -105,7 +105,9 @@ type Hello struct {
 	// Why the listener is about to hang up.
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For the other side's Gate.
-	Credentials   []byte `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Credentials []byte `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// Drawn when the store starts. It tells two copies of a store apart.
+	Process       uint64 `protobuf:"fixed64,30,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,11 +191,18 @@ func (x *Hello) GetCredentials() []byte {
 	return nil
 }
 
+func (x *Hello) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 var File_internal_net_transport_hello_proto protoreflect.FileDescriptor
 
 const file_internal_net_transport_hello_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/net/transport/hello.proto\x12\x11seam.transport.v1\"\xc4\x01\n" +
+	"\"internal/net/transport/hello.proto\x12\x11seam.transport.v1\"\xde\x01\n" +
 	"\x05Hello\x12+\n" +
 	"\x04lane\x18\x01 \x01(\x0e2\x17.seam.transport.v1.LaneR\x04lane\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
@@ -201,7 +210,8 @@ const file_internal_net_transport_hello_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12 \n" +
-	"\vcredentials\x18\a \x01(\fR\vcredentials*f\n" +
+	"\vcredentials\x18\a \x01(\fR\vcredentials\x12\x18\n" +
+	"\aprocess\x18\x1e \x01(\x06R\aprocess*f\n" +
 	"\x04Lane\x12\f\n" +
 	"\bGREETING\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +

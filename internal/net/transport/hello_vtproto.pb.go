@@ -5,6 +5,7 @@
 package transport
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -31,6 +32,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Addr = m.Addr
 	r.To = m.To
 	r.Refusal = m.Refusal
+	r.Process = m.Process
 	if rhs := m.Credentials; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -74,6 +76,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if string(this.Credentials) != string(that.Credentials) {
 		return false
 	}
+	if this.Process != that.Process {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -113,6 +118,14 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Process != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Process))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.Credentials) > 0 {
 		i -= len(m.Credentials)
@@ -190,6 +203,9 @@ func (m *Hello) SizeVT() (n int) {
 	l = len(m.Credentials)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Process != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -411,6 +427,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				m.Credentials = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Process", wireType)
+			}
+			m.Process = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Process = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -658,6 +684,16 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Credentials = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Process", wireType)
+			}
+			m.Process = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Process = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

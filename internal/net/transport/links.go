@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,20 +12,13 @@ import (
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
-// A link's receiver says how many bytes it has read, ackDelay after reading
-// any. A sender that is owed such a receipt and gets none for stallTimeout
-// drops the connection and dials again. Left alone, TCP would double its pauses
-// for as long as a partition lasted, and stay silent about as long after it.
 const (
-	ackDelay     = 200 * time.Millisecond
-	stallTimeout = ackDelay + 600*time.Millisecond
-	redialPause  = 50 * time.Millisecond
+	redialPause = 50 * time.Millisecond
 
 	// maxQueued is the backlog for one peer beyond which frames are dropped.
 	maxQueued = 16 << 20
 	// maxSpare is the largest buffer that a link keeps for reuse.
-	maxSpare   = 2 << 20
-	readBuffer = 64 << 10
+	maxSpare = 2 << 20
 )
 
 // Links sends and receives the frames of one lane. A frame arrives at most once,
@@ -38,7 +28,8 @@ type Links struct {
 	lane Lane
 	idle time.Duration
 	// judge may be nil.
-	judge Judge
+	judge   Judge
+	receive func(from uint64, frame []byte) error
 
 	links sync.Map // store ID to *link
 
@@ -66,14 +57,30 @@ func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uin
 }
 
 func (ls *Links) listen(receive func(from uint64, frame []byte) error) *Links {
-	e, lane := ls.e, ls.lane
-	e.Handle(lane, func(c *Conn) {
-		if err := ls.serve(c, receive); err != nil {
-			ls.bad.Add(1)
-			e.port.log.Warn("bad frame from a peer", "peer", c.Peer.Addr, "lane", lane, "err", err)
-		}
-	})
+	ls.receive = receive
+	ls.e.Handle(ls.lane, ls.accept)
 	return ls
+}
+
+// accept serves a connection that a peer has dialed. It outlasts the peer's end, in case the close is lost.
+func (ls *Links) accept(c *Conn) {
+	l := ls.linkTo(c.Peer.Store)
+	s := newSession(c, 2*ls.idle, stallTimeout, l.slack)
+	if ls.lane == Lane_STORE && c.Peer.Store < ls.e.store {
+		l.borrow(s)
+		defer l.giveBack(s)
+	}
+	ls.serve(s)
+}
+
+func (ls *Links) serve(s *session) error {
+	defer s.end()
+	err := s.serve(ls.receive)
+	if errors.Is(err, errNonsense) {
+		ls.bad.Add(1)
+		ls.e.port.log.Warn("bad frame from a peer", "peer", s.Peer.Addr, "lane", ls.lane, "err", err)
+	}
+	return err
 }
 
 // Stats returns the lane's counters.
@@ -82,41 +89,60 @@ func (ls *Links) Stats() Stats {
 }
 
 // Send sends m to a store, or drops it. It encodes m before it returns, and never waits.
-func (ls *Links) Send(to uint64, m frame.Message) {
-	found, ok := ls.links.Load(to)
+func (ls *Links) Send(to uint64, m frame.Message) { ls.linkTo(to).enqueue(m) }
+
+func (ls *Links) linkTo(store uint64) *link {
+	found, ok := ls.links.Load(store)
 	if !ok {
-		found, _ = ls.links.LoadOrStore(to, &link{Links: ls, to: to})
+		found, _ = ls.links.LoadOrStore(store, &link{Links: ls, to: store})
 	}
-	found.(*link).enqueue(m)
+	return found.(*link)
 }
 
 // link is the way to one peer. Its keeper runs while it has a connection or a backlog.
+//
+// Two stores each dial the other, but both write on the connection that the lower ID has
+// dialed, so that TCP's acknowledgements ride on the answers. The higher does so only while its
+// own connection works too: a store that cannot be dialed is of no use to clients, and must not look well.
 type link struct {
 	*Links
 	to uint64
 	// refusals counts the dials in a row that were turned away. It is the keeper's.
 	refusals int
 
-	mu           sync.Mutex
-	conn         *watchedConn
-	queue, spare []byte // whole frames
+	mu sync.Mutex
+	// own is the connection that this store has dialed, and borrowed the peer's.
+	own, borrowed *session
+	queue, spare  []byte // whole frames
 	// writing is set while somebody is in flush.
 	running, writing bool
 }
 
+// way runs under mu, and returns the connection to write on, or nil.
+func (l *link) way() *session {
+	if l.own != nil && l.borrowed != nil && l.borrowed.Peer.Process == l.own.Peer.Process {
+		return l.borrowed
+	}
+	return l.own
+}
+
 func (l *link) enqueue(m frame.Message) {
-	size := m.SizeVT()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	backlog := len(l.queue)
-	if l.conn != nil {
-		backlog += l.conn.out.Unsent()
+	before, unsent := len(l.queue), 0
+	if way := l.way(); way != nil {
+		unsent = way.out.Unsent()
 	}
-	if backlog >= maxQueued || size > maxFrame {
-		l.dropped.Add(int64(size))
+	if before+unsent >= maxQueued {
+		l.dropped.Add(int64(m.SizeVT()))
 		return
 	}
-	l.queue = frame.Append(l.queue, m, size)
+	l.queue = dataFrame.Append(l.queue, m)
+	if size := len(l.queue) - before; size > frame.HeaderSize+maxFrame {
+		l.dropped.Add(int64(size))
+		l.queue = l.queue[:before]
+		return
+	}
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
@@ -130,11 +156,14 @@ func (l *link) flush() {
 		return
 	}
 	l.writing = true
-	for l.conn != nil && len(l.queue) > 0 {
-		conn, frames := l.conn, l.queue
+	for l.own != nil && len(l.queue) > 0 {
+		own, way, frames := l.own, l.way(), l.queue
 		l.queue, l.spare = l.spare[:0], nil
 		l.mu.Unlock()
-		if err := conn.write(frames); err != nil {
+		if way != own {
+			own.doubt()
+		}
+		if err := way.write(frames); err != nil {
 			l.dropped.Add(int64(len(frames)))
 		} else {
 			l.sent.Add(int64(len(frames)))
@@ -181,9 +210,8 @@ func (l *link) run() {
 		}
 		// A slow opening suggests a long round trip.
 		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
-		c := &watchedConn{Conn: conn, idle: l.idle, stall: stall, slack: l.slack}
-		l.use(c)
-		hungUp = c.hungUp()
+		s := newSession(conn, l.idle, stall, l.slack)
+		hungUp = isHangUp(l.use(s)) && s.used()
 	}
 }
 
@@ -209,118 +237,35 @@ func (l *link) slack() time.Duration {
 	return l.judge.Slack(l.to)
 }
 
-// use lets senders write to a connection until it ends.
-func (l *link) use(c *watchedConn) {
+// use lets senders write until this store's own connection ends, and returns why it did.
+func (l *link) use(s *session) error {
 	l.open.Add(1)
 	defer l.open.Add(-1)
-	c.out.MakeEager()
-	l.setConn(c)
-	c.watch()
-	l.dropped.Add(int64(c.out.Unsent()))
-	l.setConn(nil)
-}
-
-func (l *link) setConn(c *watchedConn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conn = c
-	l.flush()
-}
-
-// watchedConn is a sender's connection. Its read deadline is when it will count
-// as stalled if a receipt is owed, and as idle if not.
-type watchedConn struct {
-	*Conn
-	idle, stall time.Duration
-	slack       func() time.Duration
-	// ended is why watch returned.
-	ended error
-
-	mu   sync.Mutex
-	sent uint64
-	owed bool
-}
-
-func (c *watchedConn) write(buf []byte) error {
-	c.mu.Lock()
-	c.sent += uint64(len(buf))
-	if !c.owed {
-		c.owed = true
-		c.SetReadDeadline(time.Now().Add(c.stall + c.slack()))
-	}
-	c.mu.Unlock()
-	_, err := c.Write(buf)
+	l.setOwn(s)
+	defer l.setOwn(nil)
+	err := l.serve(s)
+	l.dropped.Add(int64(s.out.Unsent()))
 	return err
 }
 
-// hungUp reports whether the peer ended a connection that had been used.
-func (c *watchedConn) hungUp() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.sent > 0 && isHangUp(c.ended)
+func (l *link) setOwn(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.own = s
+	l.flush()
 }
 
-// watch reads receipts, and closes the connection when they stop.
-func (c *watchedConn) watch() {
-	defer c.Close()
-	var receipt [8]byte
-	for {
-		c.mu.Lock()
-		timeout := c.idle
-		if c.owed = binary.BigEndian.Uint64(receipt[:]) != c.sent; c.owed {
-			timeout = c.stall + c.slack()
-		}
-		c.SetReadDeadline(time.Now().Add(timeout))
-		c.mu.Unlock()
-		if _, c.ended = io.ReadFull(c, receipt[:]); c.ended != nil {
-			if tcp, ok := c.raw.(*net.TCPConn); ok {
-				tcp.SetLinger(0) // or the kernel would deliver a stalled backlog long after
-			}
-			return
-		}
+func (l *link) borrow(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.borrowed = s
+}
+
+func (l *link) giveBack(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.borrowed == s {
+		l.borrowed = nil
+		l.dropped.Add(int64(s.out.Unsent()))
 	}
-}
-
-// serve returns an error only if the peer sent nonsense.
-func (ls *Links) serve(c *Conn, receive func(from uint64, frame []byte) error) error {
-	frames := bufio.NewReaderSize(newAckingReader(c, ls.idle), readBuffer)
-	for {
-		body, err := frame.Read(frames, maxFrame)
-		if errors.Is(err, frame.ErrOversized) || errors.Is(err, frame.ErrDamaged) {
-			return err
-		} else if err != nil || c.evicted.Load() {
-			return nil
-		}
-		if err := receive(c.Peer.Store, body); err != nil {
-			return err
-		}
-	}
-}
-
-// ackingReader sends the receipts for what is read through it.
-type ackingReader struct {
-	conn  *Conn
-	read  atomic.Uint64
-	armed atomic.Bool
-	timer *time.Timer
-}
-
-func newAckingReader(c *Conn, idle time.Duration) *ackingReader {
-	r := &ackingReader{conn: c}
-	r.armed.Store(true)
-	r.timer = time.AfterFunc(ackDelay, func() {
-		r.armed.Store(false)
-		c.SetDeadline(time.Now().Add(2 * idle)) // in case the sender's close is lost
-		c.Write(binary.BigEndian.AppendUint64(nil, r.read.Load()))
-	})
-	return r
-}
-
-func (r *ackingReader) Read(p []byte) (int, error) {
-	n, err := r.conn.Read(p)
-	r.read.Add(uint64(n))
-	if n > 0 && r.armed.CompareAndSwap(false, true) {
-		r.timer.Reset(ackDelay)
-	}
-	return n, err
 }

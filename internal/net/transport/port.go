@@ -3,7 +3,7 @@
 // A Port is the node's one address. It tells clients from peers by their first
 // bytes, after TLS if there is any. Peers talk to the Endpoint of the port's
 // current store: each connection opens with a hello that names a lane, and then
-// carries frames. Links send frames one way, never block, and may drop; Network
+// carries frames. Links send frames, never block, and may drop; Network
 // is the store's pair of them.
 package transport
 
@@ -101,7 +101,8 @@ func (p *Port) accept() {
 
 // dispatch hands a new connection to the endpoint or to the clients' server.
 func (p *Port) dispatch(stranger *preauth.Conn) error {
-	raw := stranger.NetConn()
+	out := stranger.Socket()
+	raw := out.NetConn()
 	socket.Tune(raw)
 	raw.SetDeadline(time.Now().Add(openingTimeout))
 	conn := net.Conn(stranger)
@@ -118,7 +119,7 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 		return err
 	}
 	if stranger.Admit(); state == nil {
-		conn = raw
+		conn = out
 	}
 	if string(head) != magic {
 		raw.SetDeadline(time.Time{})
@@ -131,5 +132,5 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 	if e == nil {
 		return errors.New("the store is not running")
 	}
-	return e.accept(&Conn{Conn: conn, raw: raw})
+	return e.accept(&Conn{Conn: conn, raw: raw, out: out})
 }

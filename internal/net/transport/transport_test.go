@@ -118,6 +118,55 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	insist(t, a, b, "after")
 }
 
+// sharing returns two peers that write on one connection, and a proxy in front of each.
+func sharing(t *testing.T) (a, b *peer, toA, toB *proxytest.Proxy) {
+	a, b = pair(t, time.Minute)
+	toA, toB = proxytest.Start(t, a.Addr()), proxytest.Start(t, b.Addr())
+	a.addr, b.addr = toA.Addr(), toB.Addr()
+	a.SetAddrOf(2, b.addr)
+	insist(t, a, b, "there")
+	insist(t, b, a, "back")
+	eventually(t, "the connection to be borrowed", func() bool { return b.borrows(1) })
+	return a, b, toA, toB
+}
+
+func (p *peer) borrows(store uint64) bool {
+	l := p.linkTo(store)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.way() != nil && l.way() == l.borrowed
+}
+
+func TestPeerThatCannotBeDialedIsNotWrittenTo(t *testing.T) {
+	t.Parallel()
+	a, b, toA, _ := sharing(t)
+	toA.Cut()
+	eventually(t, "the borrowing to end", func() bool {
+		a.Send(2, frame.Bytes("there"))
+		b.Send(1, frame.Bytes("back"))
+		return !b.borrows(1)
+	})
+	insist(t, a, b, "still there")
+	toA.Heal()
+	insist(t, b, a, "after")
+}
+
+func TestBorrowedConnectionThatDiesIsLeft(t *testing.T) {
+	t.Parallel()
+	a, b, _, toB := sharing(t)
+	toB.Cut()
+	insist(t, b, a, "by its own")
+}
+
+func TestConnectionOfAnotherCopyIsNotBorrowed(t *testing.T) {
+	a, b, _, _ := sharing(t)
+	clone := newPeer(t, 1, time.Minute)
+	clone.addr = a.addr
+	clone.SetAddrOf(2, b.addr)
+	insist(t, clone, b, "from the clone")
+	insist(t, b, a, "for the original")
+}
+
 func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t, 300*time.Millisecond)
