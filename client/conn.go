@@ -54,6 +54,7 @@ type conn struct {
 	watch   watch
 
 	questions questions
+	crowding  crowding
 	stopwatch stopwatch
 	hedges    hedges
 }
@@ -97,6 +98,7 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	cn.pending[k.req.Tag] = k
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
+	cn.crowding.note(k.sent, len(cn.pending), cn.watch.roundTrip)
 	if k.isFollowerGet() {
 		cn.track(k)
 	}

@@ -36,11 +36,11 @@ type inquiry struct {
 }
 
 // sendTo runs under mu, and passes the call to a node's connection. With the first attempt at a
-// current read of one key it also asks a witness, unless none is prompt.
+// current read of one key it also asks a witness, unless none is prompt or the leader is crowded.
 func (k *call) sendTo(n *node) *seampb.Error {
 	read := k.req.Read
 	if read == nil || read.Mode != seampb.Read_CURRENT || read.Shape != seampb.Read_GET ||
-		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader {
+		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader || n.connection().crowding.at(k.sent) {
 		return n.send(k)
 	}
 	first, second, usual := k.witnesses()

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -95,5 +96,28 @@ func TestSilentWitnessesAreLeftBehind(t *testing.T) {
 	}
 	f.nodes[2].freeze()
 	for !slices.Equal(f.readsOf(c), []bool{false}) {
+	}
+}
+
+func TestCrowding(t *testing.T) {
+	const roundTrip = time.Millisecond
+	for _, test := range []struct {
+		name      string
+		gap, wait time.Duration
+		want      bool
+	}{
+		{"saturated", 10 * time.Microsecond, 10 * roundTrip, true},
+		{"busy on a long link", 10 * time.Microsecond, 2 * roundTrip, false},
+		{"waiting for a slow disk", time.Millisecond, 50 * roundTrip, false},
+	} {
+		var c crowding
+		var now time.Duration
+		for range 2 * crowdSample {
+			now += test.gap
+			c.note(now, int(test.wait/test.gap), roundTrip)
+		}
+		if c.at(now) != test.want || c.at(now+crowdLasts) {
+			t.Errorf("%s: crowded is %v, and later %v", test.name, c.at(now), c.at(now+crowdLasts))
+		}
 	}
 }
