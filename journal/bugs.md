@@ -695,6 +695,26 @@ Until its old store is missed, a machine that comes back as a new store has two 
 and only one other store to hear them, that store's clock went 720 hours ahead and stayed there. This was shown on the peer tables alone: on real processes a refused connection usually ends the old vote first.
 A vote that would change the time now counts only once every earlier peer that agrees with it has been heard again, or has fallen silent.
 
+## A backup from before a reboot passed for an heir (`TestRecoveredBackupFromBeforeARebootIsKeptOut`)
+
+The usual backup is of a machine that is off. Copy and original then leave the same incarnation at the same count of syncs, and only that count was compared, however far the original had
+got in its next incarnation. So the copy was an heir. After `seam range recover` on it, and with its original down, it had both other nodes set aside. A copy that had lost `PEERS` did the same, since
+it named no predecessor at all. Two tenures that left one incarnation and do not name each other are now known to be on different lines, and an heir must be able to descend from the known tenure.
+
+## A removed node's disk could remove the cluster (`TestRecoveredDiskOfARemovedNodeIsKeptOut`)
+
+The disk of a node that had been removed by force was started apart, and recovered. It had all its syncs, so it was an heir, and its greeting had both other nodes set aside. So had that of a
+new node which had joined it. A gone store's word now counts for nothing, and each mark names the process that took it from the operator.
+
+## A recovered backup took the cluster back in time (`TestRecoveredBackupIsKeptOutThoughItsLostStoresAreGone`)
+
+A recovery showed only by the stores that it had newly declared gone. If the real cluster had replaced those same stores, the backup passed for one restored disk. Its rebuilt range then outranked
+the real one, and a current read returned the backup's value. A mark that an old copy took now keeps it out, whether or not it is news.
+
+## A store that was removed and then damaged was released (`TestStoreThatWasRemovedAndThenDamagedIsNotReleased`)
+
+A forced removal can give up writes that only the removed store has. Its node asked the peers only whether a later process had run the store, and so marked the folder for deletion. It now leaves that to the operator.
+
 ## A table in another's place passed for sound (`TestTableInAnothersPlaceIsFound`)
 
 A table's checksums do not cover its name, and Pebble compares only its size with the manifest. With one table's file copied over another of the same size, the engine opened without

@@ -55,5 +55,7 @@ The check for addresses went, and so did three special cases of holding a folder
 ## What it costs
 
 - A whole cluster of four or more that is restored from backups made at different times may split in two: the node with the latest backup keeps out three that have already met. Copy all the folders while the cluster is stopped.
+- A store that was restored, or has lost `PEERS`, looks like an old copy from then on to any node with older knowledge. So a disk that is restored after each of its peers has been through that, or been replaced,
+  may find no heir to believe. It logs a warning and stays out until its folder is emptied.
 - A damaged store whose folder has also lost `PEERS` or `CLUSTER` waits for an operator to delete it.
 - An ousted original whose peers have all been restored or replaced never believes them. It has no part in the cluster, and logs a warning or exits.

@@ -233,3 +233,30 @@ With every table checked, and not only those of equal size, no sound store was s
 - A plan for a recovery is made anew after the operator has agreed to it. Only a span that would start empty needs consent again.
 
 Nothing ran with certificates, and tunnels were only read.
+
+## Vetting, and what is released
+
+A reviewer who had not written the code attacked [the vetting of new processes](copies.md) and the release of kept stores. **This review is not clean.** Each finding was reproduced with nodes in one process.
+The fixed ones are in [bugs.md](bugs.md), and nobody else has attacked the fixes. All but the last begin with `seam range recover` on a folder that was started apart from its cluster.
+
+| what happened | harm | fixed |
+|---|---|---|
+| A backup from just before a reboot, or one without `PEERS`, passed for an heir while its original was down. | a majority set aside | yes |
+| So did the disk of a removed node, with no node down, and a node that had joined it was believed too. | the same | yes |
+| A backup whose lost stores had been replaced in the real cluster as well was admitted while its original was down. | a current read gave the backup's value | yes |
+| A copy that the cluster kept out listened at its dead original's address. A client that was given only the other nodes followed it. | 100 of 100 current reads gave the backup's value | no; it is now listed |
+| A store that was removed by force, and then damaged, was released. | a way back lost | yes |
+
+**What held, on real processes with certificates**, under clients that added to 256 counters and read them while ranges split and merged. Clusters of three and five ran for four minutes each through
+22 power cuts, in 11 of which every folder got another address, 6 restores, 12 lost logs, 4 lost `PEERS` files and 13 stray copies. None of 99,000 acknowledged writes was lost, and no answer was wrong.
+A node also returned after the other four had been through 18 power cuts.
+
+**One honest node was kept out.** In the cluster of three, a disk was restored after one peer had been replaced, and the other and its own node had each lost `PEERS`. It found no heir, and stayed out, while the other two served.
+That is [a cost of the design](copies.md#what-it-costs), and is not fixed.
+
+**What remains**, from reading alone.
+
+- Clients could tell a fork from its original if a recovery drew a new history, and they checked it as they do the cluster's ID.
+- A node that joined a recovered backup may pass its vetting, if that backup has lost `PEERS` or is over 16 reboots old, and has never greeted the cluster.
+- A table is checked against the manifest only if another live table has its size, so one from another store can pass.
+- Relays, tunnels, join terms, the vote on the time and the spreading of a forced removal were read, and nothing new was found. No run forced a gone store to speak through a relay.

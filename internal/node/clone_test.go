@@ -28,13 +28,17 @@ type backedUp struct {
 	doors             []*proxytest.Proxy
 }
 
-func startBackedUp(t *testing.T) *backedUp {
+// startBackedUp applies the changes, if any, to each node that starts after the backup.
+func startBackedUp(t *testing.T, changes ...func(*node.Config)) *backedUp {
 	var moving bool
 	b := &backedUp{t: t}
 	b.Cluster = testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) {
 		if moving {
 			cfg.Listen = "127.0.0.1:0"
 			cfg.Join = slices.DeleteFunc(cfg.Join, func(addr string) bool { return slices.Contains(b.oldAddrs, addr) })
+			for _, change := range changes {
+				change(cfg)
+			}
 		}
 	}})
 	put := func(value string) {

@@ -19,8 +19,12 @@ func (s *Saved) admittedIn(r *Record) bool {
 	return r.GetTenure() != nil && r.Tenure.Incarnation == s.record(s.Store()).GetTenure().GetIncarnation()
 }
 
-// succeededIn reports whether a record shows the folder's store to have started since.
+// succeededIn reports whether a record shows the folder's store to have started since, or an
+// operator to have removed it. Either way its ranges may have gone on without some write of its.
 func (s *Saved) succeededIn(r *Record) bool {
+	if r.GetMark().GetKind() == Mark_GONE && !r.Mark.Disowned {
+		return true
+	}
 	last := s.record(s.Store()).GetTenure()
 	return last != nil && r.GetTenure() != nil && r.Tenure.supersedes(last)
 }

@@ -194,7 +194,8 @@ func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
 	old := m.protocol.record(store).Mark
 	m.mu.Unlock()
 	if old.GetKind() != kind {
-		m.hear([]*Record{{Store: store, Mark: &Mark{Kind: kind, Version: after(old.GetVersion())}}})
+		mark := &Mark{Kind: kind, Version: after(old.GetVersion()), By: m.self.store, ByIncarnation: m.cfg.Self.Incarnation}
+		m.hear([]*Record{{Store: store, Mark: mark}})
 	}
 	defer m.Refresh()
 	return m.save()

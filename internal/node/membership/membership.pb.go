@@ -471,7 +471,10 @@ type Mark struct {
 	Kind    Mark_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.membership.v1.Mark_Kind" json:"kind,omitempty"`
 	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The store is gone on the word of the node that set it aside.
-	Disowned      bool `protobuf:"varint,3,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	Disowned bool `protobuf:"varint,3,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	// The store that took the operator's word, and its incarnation then.
+	By            uint64 `protobuf:"varint,4,opt,name=by,proto3" json:"by,omitempty"`
+	ByIncarnation uint64 `protobuf:"fixed64,5,opt,name=by_incarnation,json=byIncarnation,proto3" json:"by_incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +528,20 @@ func (x *Mark) GetDisowned() bool {
 		return x.Disowned
 	}
 	return false
+}
+
+func (x *Mark) GetBy() uint64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *Mark) GetByIncarnation() uint64 {
+	if x != nil {
+		return x.ByIncarnation
+	}
+	return 0
 }
 
 // Tenure says which process speaks for a store.
@@ -1308,11 +1325,13 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
-	"\x05syncs\x18> \x01(\x04R\x05syncsJ\x04\b\a\x10\b\"\xa5\x01\n" +
+	"\x05syncs\x18> \x01(\x04R\x05syncsJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\bR\bdisowned\"4\n" +
+	"\bdisowned\x18\x03 \x01(\bR\bdisowned\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\x04R\x02by\x12%\n" +
+	"\x0eby_incarnation\x18\x05 \x01(\x06R\rbyIncarnation\"4\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +

@@ -142,6 +142,8 @@ func (m *Mark) CloneVT() *Mark {
 	r.Kind = m.Kind
 	r.Version = m.Version
 	r.Disowned = m.Disowned
+	r.By = m.By
+	r.ByIncarnation = m.ByIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +609,12 @@ func (this *Mark) EqualVT(that *Mark) bool {
 		return false
 	}
 	if this.Disowned != that.Disowned {
+		return false
+	}
+	if this.By != that.By {
+		return false
+	}
+	if this.ByIncarnation != that.ByIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1434,6 +1442,17 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ByIncarnation))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.By != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.By))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Disowned {
 		i--
@@ -2336,6 +2355,12 @@ func (m *Mark) SizeVT() (n int) {
 	}
 	if m.Disowned {
 		n += 2
+	}
+	if m.By != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.By))
+	}
+	if m.ByIncarnation != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3714,6 +3739,35 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disowned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field By", wireType)
+			}
+			m.By = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.By |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByIncarnation", wireType)
+			}
+			m.ByIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ByIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6517,6 +6571,35 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Disowned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field By", wireType)
+			}
+			m.By = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.By |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByIncarnation", wireType)
+			}
+			m.ByIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ByIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

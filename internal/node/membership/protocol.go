@@ -136,9 +136,9 @@ func (s *Protocol) hear(r *Record) urgency {
 
 // HearOfSelf takes in what a known or vetted peer knows of the process's store, if they share a history.
 // A retirement is left for the news to bring, with the store's successors: the store
-// would pass it on without them.
+// would pass it on without them. A peer that is gone has no say, though it is known.
 func (s *Protocol) HearOfSelf(p Peer, own *Record) {
-	if !s.kin(p) || own.GetStore() != s.self.Store {
+	if !s.kin(p) || own.GetStore() != s.self.Store || s.record(p.Store).gone() {
 		return
 	}
 	if own.Mark.GetKind() == Mark_RETIRED {

@@ -61,8 +61,9 @@ func (c Claim) RefutedBy(p Peer) error {
 // told it counts, as does its word that this process was ousted.
 func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	peer := s.record(p.Store)
-	heir := peer.Tenure != nil && !peer.outlived(p.Credentials.GetTenure())
-	copies, gone := 0, 0
+	stray := peer.Tenure != nil && !p.Credentials.GetTenure().mayDescendFrom(peer.Tenure)
+	heir := peer.Tenure != nil && !stray && !peer.gone() && !peer.outlived(p.Credentials.GetTenure())
+	copies, rivals, gone := 0, 0, 0
 	for _, r := range endings {
 		known := s.record(r.Store)
 		if known.Tenure == nil {
@@ -70,7 +71,11 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		}
 		claim, doubted := Claim{Store: r.Store, Addr: known.Facts.GetAddr()}, false
 		if known.outlived(r.Tenure) && !known.Tenure.ends(r.Tenure) {
-			copies, claim.successor, doubted = copies+1, r.Tenure, true
+			if r.Store == s.self.Store && !r.Tenure.ends(s.tenure) {
+				rivals++ // which ousts nobody, and is how a restored disk sees its own lost past
+			} else {
+				copies, claim.successor, doubted = copies+1, r.Tenure, true
+			}
 		}
 		if r.gone() && !known.gone() && !heir {
 			gone++
@@ -86,7 +91,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 			return nil, claim.RefutedBy(s.Peer())
 		}
 	}
-	if !heir && (copies >= forkCopies || copies > 0 && gone > 0) {
+	if !heir && (copies+rivals >= forkCopies || (copies > 0 || stray) && gone > 0 || s.markedApart(endings)) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
 	}
 	return claims, nil
@@ -98,12 +103,38 @@ func (s *Protocol) couldKnowAnHeir() bool {
 	return slices.ContainsFunc(s.Records(), func(r *Record) bool { return r.Store != s.self.Store && r.Tenure != nil && !r.gone() })
 }
 
+// markedApart reports whether an operator declared some store gone to a process that had no part in
+// this cluster: an old copy, or a store that is gone itself. That is how such a process is recovered,
+// and its rebuilt ranges would outrank the real ones even if the stores that it names are gone here too.
+func (s *Protocol) markedApart(endings []*Record) bool {
+	theirs := make(map[uint64]*Record, len(endings))
+	for _, r := range endings {
+		theirs[r.Store] = r
+	}
+	return slices.ContainsFunc(endings, func(r *Record) bool {
+		known, by := s.record(r.Store), s.record(r.Mark.GetBy())
+		if !r.gone() || by.Tenure == nil || r.Mark.EqualVT(known.Mark) {
+			return false
+		}
+		unheardOf := !by.Tenure.accountsFor(&Tenure{Incarnation: r.Mark.ByIncarnation})
+		if by.gone() && theirs[by.Store].GetMark().GetKind() != Mark_GONE {
+			return unheardOf || !known.gone()
+		}
+		return unheardOf && by.outlived(theirs[by.Store].GetTenure())
+	})
+}
+
 // outlived reports whether the store went on from a state that t descends from, by another line.
 func (r *Record) outlived(t *Tenure) bool {
 	if t.GetIncarnation() == r.Tenure.Incarnation {
 		return false
 	}
+	// A copy of a machine that was off has all the syncs of the incarnation that it shares with its original.
+	siblings := !t.ends(r.Tenure) && !r.Tenure.ends(t)
 	return slices.ContainsFunc(t.GetEnded(), func(left *Ended) bool {
+		if siblings && r.Tenure.ended(left.Incarnation) != nil {
+			return true
+		}
 		if left.Incarnation == r.Tenure.Incarnation && left.Incarnation == r.Facts.GetIncarnation() {
 			return left.Syncs < r.Facts.GetUsage().GetSyncs()
 		}

@@ -15,6 +15,14 @@ func TestVet(t *testing.T) {
 	copied := func(store uint64) *Record { return restarted(store, 99) }
 	gone := func(store uint64) *Record { return &Record{Store: store, Mark: &Mark{Kind: Mark_GONE}} }
 	disowned := func(store uint64) *Record { return &Record{Store: store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}} }
+	// Store 6 is gone, and store 7 has rebooted since the copy of it that is its sibling.
+	goneBy := func(store, by, incarnation uint64) *Record {
+		return &Record{Store: store, Mark: &Mark{Kind: Mark_GONE, By: by, ByIncarnation: incarnation}}
+	}
+	alone := func(store, epoch uint64) *Record {
+		return &Record{Store: store, Tenure: &Tenure{Epoch: epoch, Boot: 1000 + store, Incarnation: 1000 + store}}
+	}
+	sibling := heir(7)
 	joined := &Record{Store: 77, Tenure: &Tenure{Epoch: 1, Boot: 77, Incarnation: 77}}
 
 	for name, test := range map[string]struct {
@@ -35,15 +43,25 @@ func TestVet(t *testing.T) {
 		"a copy that says we're ousted":      {endings: []*Record{copied(2), copied(1)}, refused: true},
 		"an heir that says so":               {endings: []*Record{heir(2), copied(1)}},
 		"an heir that met two copies":        {endings: []*Record{heir(2), copied(1), copied(3)}, asked: []uint64{3}},
+		"a copy from before a reboot":        {endings: []*Record{sibling}, asked: []uint64{7}},
+		"that copy, recovered":               {endings: []*Record{sibling, gone(3)}, refused: true},
+		"a recovered copy with no past":      {endings: []*Record{alone(2, 1), gone(3)}, refused: true},
+		"an heir after many reboots":         {endings: []*Record{alone(2, 30), gone(3)}},
+		"a gone store, recovered":            {endings: []*Record{heir(6), goneBy(3, 6, 1006)}, refused: true},
+		"a node that joined it":              {endings: []*Record{joined, goneBy(3, 6, 6)}, refused: true},
+		"the word of one gone since":         {endings: []*Record{joined, goneBy(3, 6, 6), gone(6)}},
+		"a recovery from one that is gone":   {endings: []*Record{copied(2), goneBy(6, 2, 1002)}, refused: true},
+		"a copy of one that took that word":  {endings: []*Record{copied(2), goneBy(6, 2, 2)}, asked: []uint64{2}},
 	} {
 		s := started(1, 1)
-		for store := uint64(1); store <= 5; store++ {
+		for store := uint64(1); store <= 7; store++ {
 			r := &Record{Store: store, Facts: &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}}
 			if store != 1 {
 				r.Tenure = &Tenure{Epoch: 1, Boot: store, Incarnation: store}
 			}
 			s.Hear(r)
 		}
+		s.Hear(gone(6), &Record{Store: 7, Tenure: &Tenure{Epoch: 2, Boot: 17, Incarnation: 17, Ended: sibling.Tenure.Ended}})
 		own := test.endings[0]
 		claims, err := s.Vet(Peer{Store: own.Store, Cluster: "c", Credentials: &Credentials{History: 1, Tenure: own.Tenure}}, test.endings)
 		var asked []uint64
@@ -68,5 +86,28 @@ func TestCopyStaysOldHoweverOftenItRestarts(t *testing.T) {
 		if last = next.succeed(last).succeed(original.Tenure); !original.outlived(last) {
 			t.Fatalf("start %d passes for an heir: %v", i, last)
 		}
+	}
+}
+
+func TestGoneStoreHasNoSay(t *testing.T) {
+	s := started(1, 1)
+	s.Hear(&Record{Store: 2, Mark: &Mark{Kind: Mark_GONE}})
+	s.HearOfSelf(Peer{Store: 2, Cluster: "c", Credentials: &Credentials{History: 1}}, &Record{Store: 1, Mark: &Mark{Kind: Mark_GONE}})
+	if err := s.Fenced(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestoredDiskBelievesNewPeers(t *testing.T) {
+	s, backup := started(1, 1), []*Ended{{Incarnation: 50, Syncs: 100}}
+	s.tenure.Ended = backup
+	s.succeed(s.tenure)
+	s.Hear(&Record{Store: 2, Tenure: &Tenure{Epoch: 1, Boot: 2, Incarnation: 2}})
+	_, err := s.Vet(Peer{Store: 77}, []*Record{
+		{Store: 1, Tenure: &Tenure{Epoch: 9, Boot: 51, Incarnation: 51, Ended: backup}},
+		{Store: 2, Mark: &Mark{Kind: Mark_GONE}},
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,112 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// recoverCopy has the first backup go on by itself.
+func (b *backedUp) recoverCopy() *node.Node {
+	copied := b.startCopy(0, "127.0.0.1:0")
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	must(b.t, operator.Recover(b.t.Context(), slices.Clone(b.stores[1:]), nil))
+	return copied
+}
+
+// replace gives a node an empty folder, and declares its old store gone.
+func (b *backedUp) replace(i int) {
+	old := b.stores[i]
+	b.Wipe(i)
+	b.Restart(i)
+	b.WaitHealthy()
+	operator := admin.New(b.Endpoints(), nil)
+	defer operator.Close()
+	must(b.t, operator.DeclareGone(b.t.Context(), &seampb.NodeStatus{Store: old}))
+	b.stores[i] = b.Node(i).StoreID()
+}
+
+// The backup has all the syncs of the incarnation that it shares with its original.
+func TestRecoveredBackupFromBeforeARebootIsKeptOut(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t, func(cfg *node.Config) { cfg.SyncCounterDir = "" })
+	b.recoverCopy()
+	b.killOnceHeard(0)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+func TestRecoveredBackupWithNoListOfPeersIsKeptOut(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	must(t, os.Remove(filepath.Join(b.backups[0], "PEERS")))
+	b.recoverCopy()
+	b.killOnceHeard(0)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+func TestRecoveredBackupIsKeptOutThoughItsLostStoresAreGone(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	b.recoverCopy()
+	b.replace(1)
+	b.replace(2)
+	b.killOnceHeard(0)
+	b.openDoors()
+	for range 3 { // a replica looks for its successor only now and then
+		b.expectOriginals()
+	}
+}
+
+func TestRecoveredDiskOfARemovedNodeIsKeptOut(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	b.Kill(0)
+	b.backups[0] = t.TempDir()
+	must(t, os.CopyFS(b.backups[0], os.DirFS(b.Dir(0))))
+	b.replace(0)
+	for i := range 3 { // or it would hear that it is gone
+		b.Kill(i)
+	}
+	copied := b.recoverCopy()
+	for i := range 3 {
+		b.Restart(i)
+	}
+	b.expectOriginals()
+
+	// Nor does a node that has joined it bring its word.
+	b.doors[0].SetTarget(copied.Addr())
+	b.doors[0].Heal()
+	b.backups[1] = t.TempDir()
+	b.startCopy(1, "127.0.0.1:0")
+	time.Sleep(2 * time.Second)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+// A forced removal can give up writes that only the removed store has.
+func TestStoreThatWasRemovedAndThenDamagedIsNotReleased(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	old := c.Node(0).StoreID()
+	c.Kill(0)
+	operator := admin.New(c.Endpoints(), nil)
+	defer operator.Close()
+	must(t, operator.DeclareGone(t.Context(), &seampb.NodeStatus{Store: old}))
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	c.Restart(0)
+	c.WaitHealthy()
+	time.Sleep(time.Second)
+	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
+		t.Errorf("it has %v", names)
+	}
+}
