@@ -10,9 +10,9 @@ const (
 	newbornGain = 0.38
 	loadGain    = 0.07
 	shedGain    = 0.07
-	// surgeGain is added to those two as a load grows to twice the mean. That overshoots a
-	// little, but a new load would otherwise stay on its first stores for half a minute.
-	surgeGain = 0.3
+	// The surges are added to those two as a load grows to twice the mean. A new load would
+	// otherwise stay on its first stores for half a minute. Transfers overshoot sooner than moves.
+	loadSurge, shedSurge = 0.1, 0.3
 	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
 	// It does not stop them, as the voter that has too few may never be fit.
 	detourPace = 0.1
@@ -25,10 +25,10 @@ func (p *plan) cold() bool { return p.r.Load <= p.c.rangeLoad/4 }
 func (c *Cluster) leaderTolerance() float64 { return max(1.5, 0.1*c.meanLeaders) }
 func (c *Cluster) loadTolerance() float64   { return max(500, 0.25*c.meanLoad) }
 
-// surge is the part of surgeGain that a store with that load earns.
+// surge is from 0 for a load that is tolerable, to 1 for twice the mean.
 func (c *Cluster) surge(load float64) float64 {
 	busy := c.meanLoad + c.loadTolerance()
-	return surgeGain * min(max(load-busy, 0)/(0.6*busy), 1)
+	return min(max(load-busy, 0)/(0.6*busy), 1)
 }
 
 // leadersApart reports whether a transfer between two stores is worth making. A store far
@@ -107,7 +107,7 @@ func (p *plan) balanceLeaders() Step {
 		if !p.fit(to) {
 			continue
 		}
-		if gap, ok := p.relieves(to.Load); ok && p.chance((loadGain+p.c.surge(from.Load))*gap/from.Load) {
+		if gap, ok := p.relieves(to.Load); ok && p.chance((loadGain+loadSurge*p.c.surge(from.Load))*gap/from.Load) {
 			return Step{Action: Transfer, Store: to.ID, Reason: "to balance load"}
 		}
 		gap := float64(from.Leaders - to.Leaders)
@@ -154,7 +154,7 @@ func (p *plan) shedLoad() Step {
 		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue
 		}
-		if p.chance((shedGain + p.c.surge(m.leftLoad)) * gap / p.leader.Load) {
+		if p.chance((shedGain + shedSurge*p.c.surge(m.leftLoad)) * gap / p.leader.Load) {
 			return p.setOut(m.to, "to balance load")
 		}
 		break
@@ -165,16 +165,17 @@ func (p *plan) shedLoad() Step {
 // copysetOverloaded reports whether only moving data would help. One busy store proves
 // little: its load may be a moment's, or one hot key's, or what it has taken over from a
 // member that is slow or draining. So the copyset must be busy as a whole, and so must
-// each of its stores that can lead.
+// each of its stores that can lead, unless there is too much even without the busiest.
 func (p *plan) copysetOverloaded() bool {
-	var total float64
-	busy := p.c.meanLoad + p.c.loadTolerance()*3/4
+	var total, most float64
+	busy, roomInside := p.c.meanLoad+p.c.loadTolerance()*3/4, false
 	for _, s := range p.voters {
-		_, relieves := p.relieves(s.Load)
-		if s.Draining || (relieves || s.Load <= busy) && (s == p.leader || p.fit(s)) {
+		if s.Draining {
 			return false
 		}
-		total += s.Load
+		_, relieves := p.relieves(s.Load)
+		roomInside = roomInside || (relieves || s.Load <= busy) && (s == p.leader || p.fit(s))
+		total, most = total+s.Load, max(most, s.Load)
 	}
-	return total/Replication > busy
+	return total/Replication > busy && !roomInside || (total-most)/(Replication-1) > busy+p.c.loadTolerance()/2
 }
