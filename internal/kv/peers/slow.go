@@ -15,13 +15,16 @@ const (
 	// A window is slow if one of the waits is node.slow-factor times the peers', and a margin more.
 	// Links that carry only heartbeats give few samples, and so prove less.
 	busyMargin, quietMargin = 1500 * time.Microsecond, 12 * time.Millisecond
+	// Peers whose own work waits longer than roomyWait have little room for more leaders, and in a
+	// cluster at its peak the queue gathers at any store. The factor then grows with their wait.
+	roomyWait = 2500 * time.Microsecond
 	// A store is avoided once toAvoid of its last avoidWithin windows were slow. With nothing to lead
 	// it looks better than it is, so it stays avoided while toStay of the last stayWithin are.
 	toAvoid, avoidWithin = 4, 5
 	toStay, stayWithin   = 2, 20
-	// firstShed is the part of its leaders that it gives up at first. Each slow window doubles
-	// that, so one that merely has too much to do stops when it has less.
-	firstShed = 1.0 / 8
+	// firstShed is the part of its leaders that it gives up at first. That doubles while toDouble
+	// of the last avoidWithin are slow, so one that merely has too much to do stops when it has less.
+	firstShed, toDouble = 1.0 / 8, 3
 	// It is avoided until it has been well for the probation. That doubles whenever it is
 	// slow again within relapseWithin, as it will be if leading is what makes it so.
 	firstProbation, longestProbation = 10 * time.Second, 160 * time.Second
@@ -41,7 +44,7 @@ type Pace struct {
 // verdict is a store's judgment of itself.
 type verdict struct {
 	Pace
-	factor time.Duration
+	factor float64
 	// While it is avoided, cause is why, and usual is the peers' wait for that.
 	cause Cause
 	usual time.Duration
@@ -54,8 +57,10 @@ type verdict struct {
 func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duration) {
 	var cause Cause
 	var excess time.Duration
+	factor := v.factor * max(1, float64(usual[CPU])/float64(roomyWait))
 	for c := range own {
-		if over := own[c] - v.factor*usual[c] - margin; v.factor*usual[c] != 0 && over > excess {
+		limit := time.Duration(factor * float64(usual[c]))
+		if over := own[c] - limit - margin; limit != 0 && over > excess {
 			cause, excess = Cause(c), over
 		}
 	}
@@ -64,7 +69,9 @@ func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duratio
 	}
 	switch {
 	case excess > 0 && v.Shed > 0 && v.slowAmong(stayWithin) >= toStay:
-		v.Shed = min(2*v.Shed, 1)
+		if v.slowAmong(avoidWithin) >= toDouble {
+			v.Shed = min(2*v.Shed, 1)
+		}
 	case excess > 0 && v.slowAmong(avoidWithin) >= toAvoid:
 		if v.Shed = firstShed; v.probation == 0 || now > v.until+relapseWithin {
 			v.probation = firstProbation
@@ -127,7 +134,7 @@ func usualWaits(peers []*peer) (usual Waits) {
 func (t *Table) AvoidWhenSlower(factor int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.verdict.factor = time.Duration(factor)
+	t.verdict.factor = float64(factor)
 }
 
 // Pace returns what a store, which may be this one, last said of its speed.

@@ -45,10 +45,22 @@ func TestShedding(t *testing.T) {
 		"mostly slow":                       {[]time.Duration{9, 9, 1, 9, 9, 1, 9, 1, 9, 9}, 1},
 		"well with fewer leaders":           {[]time.Duration{9, 9, 9, 9, 9, 2, 2, 2}, 0.25},
 		"a hiccup on probation":             {slices.Concat([]time.Duration{9, 9, 9, 9}, make([]time.Duration, stayWithin), []time.Duration{9}), firstShed},
-		"slow now and then with no leaders": {slices.Concat([]time.Duration{9, 9, 9, 9}, slices.Repeat([]time.Duration{1, 1, 1, 1, 1, 1, 1, 9}, 20)), 1},
+		"slow now and then with no leaders": {slices.Concat([]time.Duration{9, 9, 9, 9, 9, 9}, slices.Repeat([]time.Duration{1, 1, 1, 1, 1, 1, 1, 9}, 20)), 0.5},
 	} {
 		if got := new(judged).run(c.millis...); got != c.want {
 			t.Errorf("%s: it sheds %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAQueueIsNoSlownessWhenThePeersHaveOneToo(t *testing.T) {
+	for usual, want := range map[time.Duration]float64{time.Millisecond: 1, 10 * time.Millisecond: 0} {
+		v := verdict{factor: 2}
+		for now := range time.Duration(20) {
+			v.judge(now*window, Waits{CPU: 5 * usual}, Waits{CPU: usual}, busyMargin)
+		}
+		if v.Shed != want {
+			t.Errorf("with five times its peers' %v it sheds %v", usual, v.Shed)
 		}
 	}
 }

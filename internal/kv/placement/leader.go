@@ -12,7 +12,7 @@ const (
 	shedGain    = 0.07
 	// The surges are added to those two as a load grows to twice the mean. A new load would
 	// otherwise stay on its first stores for half a minute. Transfers overshoot sooner than moves.
-	loadSurge, shedSurge = 0.1, 0.3
+	loadSurge, shedSurge = 0.1, 0.45
 	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
 	// It does not stop them, as the voter that has too few may never be fit.
 	detourPace = 0.1
