@@ -1,7 +1,6 @@
 package store
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -11,54 +10,50 @@ import (
 // busy, and few enough to stay in the nearest cache until their turn.
 const prefetchGroup = 16
 
-// prefetched yields some inputs in order. It fetches the state of their replicas, which may
+// eachPrefetched handles some inputs in order. It fetches the state of their replicas, which may
 // be nil, just before. Call it on their worker.
-func prefetched[T any](inputs []T, replicaOf func(*T) *replica.Replica) iter.Seq[*T] {
-	return func(yield func(*T) bool) {
-		for group := range slices.Chunk(inputs, prefetchGroup) {
-			replicas := make([]*replica.Replica, 0, prefetchGroup)
-			for i := range group {
-				if r := replicaOf(&group[i]); r != nil && !slices.Contains(replicas, r) {
-					replicas = append(replicas, r)
-				}
-			}
-			for depth := range replica.PrefetchDepth {
-				for _, r := range replicas {
-					r.Prefetch(depth)
-				}
-			}
-			for i := range group {
-				if !yield(&group[i]) {
-					return
-				}
+func eachPrefetched[T any](inputs []T, replicaOf func(T) *replica.Replica, handle func(T)) {
+	for len(inputs) > 0 {
+		group, replicas := inputs[:min(len(inputs), prefetchGroup)], make([]*replica.Replica, 0, prefetchGroup)
+		for _, input := range group {
+			if r := replicaOf(input); r != nil && !slices.Contains(replicas, r) {
+				replicas = append(replicas, r)
 			}
 		}
+		for depth := range replica.PrefetchDepth {
+			for _, r := range replicas {
+				r.Prefetch(depth)
+			}
+		}
+		for _, input := range group {
+			handle(input)
+		}
+		inputs = inputs[len(group):]
 	}
 }
 
-// readers yields the reads among some calls, each with the replica that holds its key. It fetches
+// eachRead handles the reads among some calls, each with the replica that holds its key. It fetches
 // what their gates will look at just before.
-func (s *Store) readers(calls []replica.Call) iter.Seq2[replica.Call, *replica.Replica] {
-	return func(yield func(replica.Call, *replica.Replica) bool) {
-		for group := range slices.Chunk(calls, prefetchGroup) {
-			var holders [prefetchGroup]*replica.Replica
-			for i, c := range group {
-				if c.Request.Read != nil {
-					holders[i] = s.holderFor(c)
-				}
+func (s *Store) eachRead(calls []replica.Call, handle func(replica.Call, *replica.Replica)) {
+	for len(calls) > 0 {
+		group, holders := calls[:min(len(calls), prefetchGroup)], [prefetchGroup]*replica.Replica{}
+		for i, c := range group {
+			if c.Request.Read != nil {
+				holders[i] = s.holderFor(c)
 			}
-			for depth := range replica.ReadPrefetchDepth {
-				for _, r := range holders[:len(group)] {
-					if r != nil {
-						r.PrefetchForRead(depth)
-					}
-				}
-			}
-			for i, c := range group {
-				if holders[i] != nil && !yield(c, holders[i]) {
-					return
+		}
+		for depth := range replica.ReadPrefetchDepth {
+			for _, r := range holders[:len(group)] {
+				if r != nil {
+					r.PrefetchForRead(depth)
 				}
 			}
 		}
+		for i, c := range group {
+			if holders[i] != nil {
+				handle(c, holders[i])
+			}
+		}
+		calls = calls[len(group):]
 	}
 }

@@ -109,14 +109,14 @@ func (s *Store) visitAll(do func(*replica.Replica)) { s.visit(s.index.all(), do)
 func (w *worker) deliver(deliveries []delivery) {
 	w.store.index.addressees(deliveries)
 	var store, boot uint64
-	for d := range prefetched(deliveries, func(d *delivery) *replica.Replica { return d.to }) {
+	eachPrefetched(deliveries, func(d delivery) *replica.Replica { return d.to }, func(d delivery) {
 		if d.from.Store != store || d.boot != boot {
 			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
 		}
 		if d.boot == boot && d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}
-	}
+	})
 }
 
 func (w *worker) step(from raftgroup.Sender, r *replica.Replica, m *wire.Message) {

@@ -58,7 +58,7 @@ func (s *Store) route(calls []replica.Call) {
 	queued = queued[:0]
 	var current []readindex.Read
 	now := s.Now()
-	for c, r := range s.readers(calls) {
+	s.eachRead(calls, func(c replica.Call, r *replica.Replica) {
 		switch reading, wait, err := r.Read(c, now); {
 		case err != nil:
 			s.failCall(c, err)
@@ -71,7 +71,7 @@ func (s *Store) route(calls []replica.Call) {
 		default:
 			current = s.conclude(reading, current)
 		}
-	}
+	})
 	s.enqueue(queued)
 	s.confirmer.Confirm(current)
 }

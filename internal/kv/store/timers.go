@@ -15,7 +15,7 @@ type timer struct {
 }
 
 // replica returns whom the timer would wake, or nil.
-func (t *timer) replica() *replica.Replica {
+func (t timer) replica() *replica.Replica {
 	r, _ := t.alarm.RingsFor(t.at).(*replica.Replica)
 	return r
 }

@@ -214,19 +214,13 @@ func (w *worker) takeInputs() time.Duration {
 	}
 	w.bulk = append(w.bulk, in.bulk...)
 	visits := w.bulk[:min(len(w.bulk), maxBulk)]
-	for v := range prefetched(visits, func(v *visit) *replica.Replica { return v.replica }) {
-		v.do(v.replica)
-	}
+	eachPrefetched(visits, func(v visit) *replica.Replica { return v.replica }, func(v visit) { v.do(v.replica) })
 	clear(visits)
 	w.bulk = w.bulk[len(visits):]
 	w.deliver(in.messages)
-	for c := range prefetched(in.calls, func(c *assignedCall) *replica.Replica { return c.replica }) {
-		c.replica.Handle(c.Call)
-	}
+	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Handle(c.Call) })
 	var due [maxTimers]timer
-	for t := range prefetched(w.timers.expired(w.now, due[:0]), (*timer).replica) {
-		t.alarm.Ring(t.at)
-	}
+	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
 
 	clear(in.posts)
 	clear(in.messages)
