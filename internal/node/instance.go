@@ -38,6 +38,7 @@ type instance struct {
 	syncCounter *synccounter.File
 	space       spaceVerdict
 	troubles    troubles
+	census      census
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -168,7 +169,7 @@ func (in *instance) reclaim() {
 }
 
 func (in *instance) facts() *membership.Facts {
-	stats := in.store.Stats()
+	stats := in.census.get(in.store)
 	usage := &membership.Usage{
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
