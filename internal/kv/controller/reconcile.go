@@ -86,10 +86,10 @@ func (ctl *Controller) reconcile() (idle bool) {
 		ctl.driveMerge()
 		return false
 	}
-	return !ctl.yieldsToScans() && ctl.beginChange()
+	return ctl.beginChange()
 }
 
-// yieldsToScans puts off changes while the range is fenced. A split or a transfer would lose
+// yieldsToScans puts off any change but a repair while the range is fenced. A split or a transfer would lose
 // the fence, and a scan of a hundred ranges that keep changing would never find them all still.
 func (ctl *Controller) yieldsToScans() bool {
 	now := ctl.clock.Now()
@@ -100,8 +100,11 @@ func (ctl *Controller) yieldsToScans() bool {
 	if ctl.fencedAt == 0 {
 		ctl.fencedAt = now
 	}
-	ctl.ReconcileIn(retrySoon / 4)
-	return now < ctl.fencedAt+reconcileInterval
+	yields := now < ctl.fencedAt+reconcileInterval
+	if yields {
+		ctl.ReconcileIn(retrySoon / 4)
+	}
+	return yields
 }
 
 // beginChange does the most urgent thing that the range needs: restore its replicas, split,
@@ -112,6 +115,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 		step = placement.Step{}
 	}
 	switch {
+	case !step.Repair && ctl.yieldsToScans():
 	case step.Action == placement.AddLearner && ctl.SplitsFirst():
 		ctl.split()
 	case ctl.yieldsToOperator():

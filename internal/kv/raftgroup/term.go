@@ -34,7 +34,8 @@ func (g *Group) takeRole(lead uint64) {
 	g.owner.RoleChanged()
 }
 
-// stepDown has a leader become a follower, and campaign for a new term.
+// stepDown has a leader become a follower, and campaign for a new term. It skips the backoff that
+// losing a leader brings, since the others will wait for this one until they hear from it.
 func (g *Group) stepDown() {
 	g.takeRole(0)
 	g.campaignAt = g.clock.Now()
