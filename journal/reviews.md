@@ -250,6 +250,7 @@ The fixed ones are in [bugs.md](bugs.md), and nobody else has attacked the fixes
 **What held, on real processes with certificates**, under clients that added to 256 counters and read them while ranges split and merged. Clusters of three and five ran for four minutes each through
 22 power cuts, in 11 of which every folder got another address, 6 restores, 12 lost logs, 4 lost `PEERS` files and 13 stray copies. None of 99,000 acknowledged writes was lost, and no answer was wrong.
 A node also returned after the other four had been through 18 power cuts.
+After the last fix, three more runs had 84,000 writes, 6 power cuts, 19 removals of which 8 were forced, and 10 recoveries. No answer was wrong, and no node was kept out.
 
 **One honest node was kept out.** In the cluster of three, a disk was restored after one peer had been replaced, and the other and its own node had each lost `PEERS`. It found no heir, and stayed out, while the other two served.
 That is [a cost of the design](copies.md#what-it-costs), and is not fixed.
