@@ -78,10 +78,12 @@ func (q *requests) admitStep(c Call) bool {
 	for _, l := range step.Legs {
 		latest = max(latest, l.Name.GetDate())
 	}
-	switch early := w.Born > limit; {
-	case early && (step.Kind == seampb.TxnCommand_PREPARE || step.Kind == seampb.TxnCommand_COMMIT && !w.Replay):
+	switch early := w.Born > limit && !step.Finishes(); {
+	case early && w.Replay: // which leaves the Commit in doubt
+		q.refuse(c, seampb.Error_BAD_BIRTH, "the transaction was born ahead of the clock")
+	case early:
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BAD_BIRTH}})
-	case early && step.Kind != seampb.TxnCommand_RESOLVE && step.Kind != seampb.TxnCommand_CLOSE, latest > limit:
+	case latest > limit:
 		r.clock.WakeIn(followerTimeout)
 		q.park(c, "a timestamp or a date of the transaction is ahead of the clock")
 	case step.Finishes() && r.leading.Transferring():

@@ -17,3 +17,6 @@ func TestTransactions(t *testing.T) {
 func TestTransactionsReplayExactly(t *testing.T) {
 	runSeeds(t, slices.Collect(Seeds(FirstTxnSeed+100, 1)), true)
 }
+
+// A caller's clock is years ahead, and its Commit is repeated.
+func TestACommitBornInTheFutureEnds(t *testing.T) { runSeeds(t, []uint64{FirstTxnSeed + 267}, false) }
