@@ -278,9 +278,10 @@ type TxnCommand struct {
 	// PREPARE: nanoseconds to wait for the coordinator, if it needs longer than is usual.
 	Patience int64 `protobuf:"varint,6,opt,name=patience,proto3" json:"patience,omitempty"`
 	// COMMIT: the other legs, in order, with only their keys and ends.
-	Held   []*Leg     `protobuf:"bytes,7,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*Leg `protobuf:"bytes,7,rep,name=held,proto3" json:"held,omitempty"`
+	// CLOSE, or riding on any other step.
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
-	// CLOSE: each had one COMMIT, which was answered. So no copy of one is on its way.
+	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
 	Unrepeated    bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -30,6 +30,9 @@ type transaction struct {
 	// patience is how long its holds should be left alone, if a slow attempt has shown that.
 	patience time.Duration
 	pauses   int
+	// It was let in by the window in a period, and at a time.
+	period  int
+	started time.Duration
 }
 
 type attempt struct {
@@ -37,9 +40,10 @@ type attempt struct {
 	id
 	began time.Duration
 	// These are as the transaction had them when the attempt began.
-	since    int64
-	patience time.Duration
-	home     []byte
+	since     int64
+	patience  time.Duration
+	home      []byte
+	homeRange uint64
 	// own are the legs in the home's range, and held the rest.
 	own, held []*seampb.Leg
 
@@ -55,7 +59,7 @@ type attempt struct {
 func (t *transaction) attempt() {
 	cluster := t.co.cluster
 	if err := t.caller.Expired(); err != nil {
-		t.caller.Done(nil, err)
+		t.done(nil, err)
 		return
 	}
 	a := &attempt{transaction: t, began: cluster.Mono()}
@@ -70,6 +74,11 @@ func (t *transaction) attempt() {
 	a.since, a.patience, a.awaited = t.since, max(t.patience, 4*time.Duration(t.co.usual.Load())), 1
 	a.prepare(a.held)
 	a.answered(nil)
+}
+
+func (t *transaction) done(result *seampb.TxnResult, err error) {
+	t.co.leave(t, err == nil)
+	t.caller.Done(result, err)
 }
 
 func (t *transaction) again() {
@@ -89,7 +98,7 @@ func (a *attempt) chooseHome() bool {
 			return false
 		}
 		if score := a.co.heat.score(l); score > best {
-			best, bounds, a.home = score, r.Span(), l.Key
+			best, bounds, a.home, a.homeRange = score, r.Span(), l.Key, r.Id
 		}
 	}
 	sorted := make([]*seampb.Leg, 0, len(a.legs))
@@ -140,7 +149,7 @@ func (a *attempt) takeVote(part []*seampb.Leg, resp *seampb.Response, err error)
 	switch {
 	case wasOver:
 	case err != nil:
-		a.caller.Done(nil, err)
+		a.done(nil, err)
 	case !voted:
 		a.refused(resp)
 	default:
@@ -168,6 +177,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	a.votes.Obstacles = append(a.votes.Obstacles, a.failures...)
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
+	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
 	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
 }
 
@@ -175,10 +185,10 @@ func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err 
 	co, held := a.co, commit.Txn.Held
 	switch {
 	case errors.Is(err, ErrUnknownOutcome): // only the home can say, and the leaders will ask it
-		a.caller.Done(nil, err)
+		a.done(nil, err)
 	case err != nil:
 		co.abort(a.id, held)
-		a.caller.Done(nil, err)
+		a.done(nil, err)
 	case resp.Txn.GetStatus() != seampb.TxnReply_DONE:
 		co.abort(a.id, held)
 		a.refused(resp)
@@ -187,14 +197,13 @@ func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err 
 		if len(held) > 0 {
 			took, usual := int64(co.cluster.Mono()-a.began), co.usual.Load()
 			co.usual.Store(usual + (min(took, 2*usual+int64(usualPatience))-usual)/16)
-			c := closing{a.id, a.home, commit.Replay}
 			co.resolve(a.id, held, a.forLegs(outcome), func(resolved bool) {
 				if resolved {
-					co.close(c)
+					co.close(a.id, a.home, a.homeRange, commit.Replay)
 				}
 			})
 		}
-		a.caller.Done(a.resultOf(outcome, false), nil)
+		a.done(a.resultOf(outcome, false), nil)
 	}
 }
 
@@ -211,16 +220,16 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 func (a *attempt) refused(resp *seampb.Response) {
 	switch resp.Txn.GetStatus() {
 	case seampb.TxnReply_REPLAY:
-		a.caller.Done(a.resultOf(resp.Txn.Outcome, true), nil)
+		a.done(a.resultOf(resp.Txn.Outcome, true), nil)
 		return
 	case seampb.TxnReply_REUSED:
-		a.caller.Done(nil, ErrRequestIDReused)
+		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		a.caller.Done(nil, fmt.Errorf("%w: the request ID's date is older than the records of request IDs", ErrUnknownOutcome))
+		a.done(nil, fmt.Errorf("%w: the request ID's date is older than the records of request IDs", ErrUnknownOutcome))
 		return
 	case seampb.TxnReply_NAMES_FULL:
-		a.caller.Done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
+		a.done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
 		return
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0

@@ -54,6 +54,7 @@ type Caller interface {
 // Coordinator runs the transactions of one process. It is safe for concurrent use.
 type Coordinator struct {
 	cluster    Cluster
+	window     window
 	heat       heat
 	closer     closer
 	recovering recovering
@@ -73,13 +74,13 @@ func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
 		caller.Done(nil, err)
 		return
 	}
-	t.attempt()
+	co.enter(t)
 }
 
 // Flush sends what it has been saving up, and reports whether nothing is left to finish.
 func (co *Coordinator) Flush() (idle bool) {
 	idle = co.finishing.Load() == 0
-	co.flushCloses()
+	co.flushCloses(true)
 	return idle && co.finishing.Load() == 0
 }
 

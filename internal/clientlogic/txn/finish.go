@@ -1,18 +1,10 @@
 package txn
 
 import (
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-)
-
-// Closes are saved up for this long, or until there are this many.
-const (
-	closeEvery = 250 * time.Millisecond
-	maxCloses  = 4096
 )
 
 // firstRange cuts legs, which are in order, where the cached range of the first one ends.
@@ -91,63 +83,5 @@ func (r *resolution) send(legs []*seampb.Leg) {
 	}
 	if r.awaited.Add(-1) == 0 {
 		r.then(!r.failed.Load())
-	}
-}
-
-// A closing is a decision whose holds have all been resolved.
-type closing struct {
-	id
-	home []byte
-	// repeated is set if a copy of its Commit may be on its way.
-	repeated bool
-}
-
-type closer struct {
-	mu    sync.Mutex
-	saved []closing
-}
-
-func (co *Coordinator) close(c closing) {
-	if c.repeated {
-		co.finish(c.command(), func(*seampb.Response, error) {})
-		return
-	}
-	co.closer.mu.Lock()
-	co.closer.saved = append(co.closer.saved, c)
-	count := len(co.closer.saved)
-	co.closer.mu.Unlock()
-	if count == 1 {
-		co.cluster.After(closeEvery, co.flushCloses)
-	} else if count == maxCloses {
-		co.cluster.After(0, co.flushCloses)
-	}
-}
-
-func (c closing) command() *seampb.Write {
-	w := c.step(seampb.TxnCommand_CLOSE, c.home)
-	w.Txn.Closed, w.Txn.Unrepeated = []*seampb.Attempt{{Nonce: c.nonce, Born: c.born}}, !c.repeated
-	return w
-}
-
-// flushCloses sends one Close to each range.
-func (co *Coordinator) flushCloses() {
-	co.closer.mu.Lock()
-	saved := co.closer.saved
-	co.closer.saved = nil
-	co.closer.mu.Unlock()
-
-	var writes []*seampb.Write
-	byRange := map[uint64]*seampb.TxnCommand{}
-	for _, c := range saved {
-		rangeID := co.cluster.Range(c.home).GetId()
-		if command := byRange[rangeID]; command != nil && rangeID != 0 {
-			command.Closed = append(command.Closed, &seampb.Attempt{Nonce: c.nonce, Born: c.born})
-			continue
-		}
-		w := c.command()
-		writes, byRange[rangeID] = append(writes, w), w.Txn
-	}
-	for _, w := range writes {
-		co.finish(w, func(*seampb.Response, error) {})
 	}
 }

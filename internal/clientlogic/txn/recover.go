@@ -65,7 +65,7 @@ func (co *Coordinator) RecoverDecision(d *seampb.Decision) {
 	}
 	co.resolve(k.id, d.Held, d.Outcome, func(resolved bool) {
 		if co.recovering.end(k); resolved {
-			co.close(closing{k.id, d.Home, true})
+			co.close(k.id, d.Home, 0, true)
 		}
 	})
 }

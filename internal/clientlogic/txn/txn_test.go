@@ -18,6 +18,8 @@ type world struct {
 	// answers has the answer to some steps, by their text. All others succeed.
 	answers map[string]func() (*seampb.Response, error)
 	sent    []string
+	last    map[string]*seampb.Write
+	now     time.Duration
 	timers  []func()
 	nonce   uint64
 	result  *seampb.TxnResult
@@ -29,7 +31,9 @@ func (w *world) Send(step *seampb.Write, then func(*seampb.Response, error)) {
 	if step.Txn.Kind == seampb.TxnCommand_RESOLVE && step.Txn.Outcome == nil {
 		text = "abort " + string(step.Key)
 	}
-	w.sent = append(w.sent, text)
+	if w.sent = append(w.sent, text); w.last != nil {
+		w.last[text] = step
+	}
 	if answer := w.answers[text]; answer != nil {
 		delete(w.answers, text)
 		then(answer())
@@ -46,7 +50,7 @@ func (w *world) Range(key []byte) *seampb.Descriptor {
 
 func (w *world) After(_ time.Duration, fn func())         { w.timers = append(w.timers, fn) }
 func (w *world) Now() int64                               { return 1 }
-func (w *world) Mono() time.Duration                      { return 0 }
+func (w *world) Mono() time.Duration                      { return w.now }
 func (w *world) Expired() error                           { return nil }
 func (w *world) Done(result *seampb.TxnResult, err error) { w.result, w.err = result, err }
 
@@ -164,4 +168,57 @@ func TestDifferentTransactionsHaveDifferentFingerprints(t *testing.T) {
 		}
 		seen = append(seen, fingerprint)
 	}
+}
+
+func TestASlowCoordinatorAsksForPatience(t *testing.T) {
+	w := &world{last: map[string]*seampb.Write{}}
+	w.answers = map[string]func() (*seampb.Response, error){"commit b": func() (*seampb.Response, error) {
+		w.now += time.Second
+		return status(seampb.TxnReply_BARRED), nil
+	}}
+	if w.run(New(w), parse(t, transfer)); time.Duration(w.last["prepare a"].Txn.Patience) != 2*usualPatience {
+		t.Errorf("the second attempt sent %v", w.last["prepare a"])
+	}
+}
+
+func TestACloseRidesOnTheNextCommit(t *testing.T) {
+	w := &world{last: map[string]*seampb.Write{}}
+	co := New(w)
+	co.Run(parse(t, transfer), w)
+	first := w.last["commit b"]
+	co.Run(parse(t, transfer), w)
+	if c := w.last["commit b"].Txn; len(c.Closed) != 1 || c.Closed[0].Nonce != first.Nonce || !c.Unrepeated {
+		t.Errorf("the second Commit is %v", c)
+	}
+}
+
+// stalled is a world in which no step is answered until the test says so.
+type stalled struct {
+	world
+	waiting []func(*seampb.Response, error)
+}
+
+func (s *stalled) Send(_ *seampb.Write, then func(*seampb.Response, error)) {
+	s.waiting = append(s.waiting, then)
+}
+
+func TestTheWindowQueuesTransactionsBeforeTheyHoldAnything(t *testing.T) {
+	s := new(stalled)
+	co, started := New(s), func(want int) {
+		t.Helper()
+		if len(s.waiting) != want {
+			t.Fatalf("%d have started, want %d", len(s.waiting), want)
+		}
+	}
+	for range 3 * minWindow {
+		co.Run(parse(t, `then {kind: PUT key: "a"}`), s)
+	}
+	started(minWindow)
+	s.waiting[0](&seampb.Response{Txn: &seampb.TxnReply{Outcome: &seampb.Outcome{Timestamp: 1}}}, nil)
+	started(minWindow + 1)
+	for range 2 { // those that are stuck stop counting
+		s.now += 2 * queueTime
+		s.timers[len(s.timers)-1]()
+	}
+	started(2*minWindow + 1)
 }

@@ -31,7 +31,8 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 		err = a.resolve()
 	case seampb.TxnCommand_INQUIRE:
 		err = a.inquire(&reply)
-	case seampb.TxnCommand_CLOSE:
+	}
+	if !blocked {
 		a.close()
 	}
 	if out != nil && !blocked {

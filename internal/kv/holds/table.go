@@ -30,6 +30,10 @@ type Hold struct {
 	*seampb.Hold
 	// At is when it came to this replica, on the store's monotonic clock.
 	At time.Duration
+
+	// These are copies, so that looking through many holds follows few pointers.
+	key   []byte
+	nonce uint64
 }
 
 // ID returns the hold's attempt.
@@ -54,7 +58,7 @@ func (s *Set) Len() int {
 
 // from returns the position of the first point at or after a key.
 func (s *Set) from(key []byte) int {
-	return sort.Search(len(s.points), func(i int) bool { return bytes.Compare(s.points[i].Leg.Key, key) >= 0 })
+	return sort.Search(len(s.points), func(i int) bool { return bytes.Compare(s.points[i].key, key) >= 0 })
 }
 
 // around returns the positions of the points that a leg has.
@@ -62,10 +66,11 @@ func (s *Set) around(l *seampb.Leg) (first, limit int) {
 	first = s.from(l.Key)
 	switch {
 	case !l.IsSpan():
-		for limit = first; limit < len(s.points) && bytes.Equal(s.points[limit].Leg.Key, l.Key); {
-			limit++
+		rest := s.points[first:]
+		if len(rest) == 0 || !bytes.Equal(rest[0].key, l.Key) {
+			return first, first
 		}
-		return first, limit
+		return first, first + sort.Search(len(rest), func(i int) bool { return !bytes.Equal(rest[i].key, l.Key) })
 	case len(l.End) == 0:
 		return first, len(s.points)
 	}
@@ -149,7 +154,7 @@ func (t *Table) Bytes() int64 {
 
 // Add takes over a hold.
 func (t *Table) Add(h Hold) {
-	if h.Leg.IsSpan() {
+	if h.key, h.nonce = h.Leg.Key, h.Nonce; h.Leg.IsSpan() {
 		t.set.spans = append(t.set.spans, h)
 	} else {
 		_, limit := t.set.around(h.Leg)
@@ -161,7 +166,7 @@ func (t *Table) Add(h Hold) {
 
 // Take removes an attempt's undecided holds, and appends them to a list.
 func (t *Table) Take(id ID, taken []Hold) []Hold {
-	match := func(h Hold) bool { return h.Nonce == id.Nonce && h.Born == id.Born && h.Undecided() }
+	match := func(h Hold) bool { return h.nonce == id.Nonce && h.Born == id.Born && h.Undecided() }
 	if t.Holds() != nil {
 		t.set.points, taken = t.remove(t.set.points, 0, len(t.set.points), match, taken)
 		t.set.spans, taken = t.remove(t.set.spans, 0, len(t.set.spans), match, taken)

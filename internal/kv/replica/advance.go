@@ -67,7 +67,6 @@ func (q *requests) advanceTo(to int64) {
 	if r.state != Live {
 		return
 	}
-	q.hurry()
 	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
 		r.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return

@@ -16,7 +16,7 @@ const (
 	rangeStateRecord       = 'l'
 	progressRecord         = mvcc.Restless
 	spanDeleteRecord       = 't'
-	holdRecord             = 'h'
+	holdRecord             = mvcc.Fleeting
 	replicaTombstoneRecord = 'g'
 )
 

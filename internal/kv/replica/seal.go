@@ -61,7 +61,6 @@ func (q *requests) handleFence(c Call) {
 		for h := range r.data.Holds.Holds().All() {
 			q.recoverHold(h) // its Commit may be behind another of the scan's fences
 		}
-		q.hurry()
 		q.park(c, "transactions hold its keys")
 	case changing && !r.clock.Due(c.since+min(hold, maxHold)/2): // the fence may not outlive the change
 		q.park(c, "it is changing")

@@ -97,7 +97,7 @@ func (e *Engine) drain() error {
 	w.sorting.Lock()
 	full := e.takeBuffer()
 	if full != nil {
-		full.order = full.writeSorted(full.batch, full.order, isRestless)
+		full.order = full.writeSorted(full.batch, full.order, func(c *change) bool { return isRestless(full.key(c)) })
 	}
 	w.committing.Lock()
 	defer w.committing.Unlock()

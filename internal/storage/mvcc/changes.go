@@ -116,10 +116,10 @@ func (cs *changes) write(to *pebble.Batch, c *change) {
 // writeSorted adds the changes to a batch in the order of their keys, so that each
 // insert into the memtable can begin where the last ended. Of the changes to one
 // key of the metadata it adds only the last, unless told to skip it. The list must be free of clearings.
-func (cs *changes) writeSorted(to *pebble.Batch, scratch []int32, skip func(meta []byte) bool) []int32 {
+func (cs *changes) writeSorted(to *pebble.Batch, scratch []int32, skip func(meta *change) bool) []int32 {
 	order := scratch[:0]
 	for i := range cs.list {
-		if c := &cs.list[i]; cs.keys[c.key] != metaPrefix || !skip(cs.key(c)) && cs.find(c.hash, cs.key(c)) == c {
+		if c := &cs.list[i]; cs.keys[c.key] != metaPrefix || !skip(c) && cs.find(c.hash, cs.key(c)) == c {
 			order = append(order, int32(i))
 		}
 	}

@@ -64,6 +64,9 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.unpackAll(); err != nil { // or a pack would override the table's metadata
 		return err
 	}
+	e.behind.committing.Lock()
+	e.packs.expect(meta)
+	e.behind.committing.Unlock()
 	slip, ingested, err := e.beginIngest()
 	if err != nil {
 		return err

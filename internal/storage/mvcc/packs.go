@@ -14,6 +14,10 @@ import (
 // Restless begins the keys of metadata that is rewritten all the time, and seldom read.
 const Restless = 'p'
 
+// Fleeting begins the keys of restless metadata that is soon deleted. If it is deleted
+// while it is still in the packs, neither change costs an insert.
+const Fleeting = 'h'
+
 // Packs are unpacked once they have taken this share of a memtable.
 const packsPerMemTable = 16
 
@@ -32,10 +36,50 @@ type packs struct {
 	count        uint64
 	key, encoded []byte  // scratch
 	order        []int32 // scratch
+	// unpacked has every fleeting key that may be stored under its own name.
+	unpacked map[string]bool
 }
 
 func isRestless(stored []byte) bool {
-	return len(stored) > 1 && stored[0] == metaPrefix && stored[1] == Restless
+	return len(stored) > 1 && stored[0] == metaPrefix && (stored[1] == Restless || stored[1] == Fleeting)
+}
+
+// needless is asked about each change as it is unpacked.
+func (p *packs) needless(c *change) bool {
+	key := p.changes.key(c)
+	switch {
+	case key[1] != Fleeting:
+		return false
+	case p.find(c.hash, key) != c:
+		return true
+	case c.op == opSet:
+		p.unpacked[string(key)] = true
+		return false
+	}
+	stored := p.unpacked[string(key)]
+	delete(p.unpacked, string(key))
+	return !stored
+}
+
+// expect takes metadata that is about to be stored without passing through the packs.
+func (p *packs) expect(meta []MetaWrite) {
+	for _, m := range meta {
+		if m.Value != nil && m.Key[0] == Fleeting {
+			p.unpacked[string(appendMetaKey(nil, m.Key))] = true
+		}
+	}
+}
+
+func (p *packs) loadUnpacked(db *pebble.DB) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{metaPrefix, Fleeting}, UpperBound: []byte{metaPrefix, Fleeting + 1}})
+	if err != nil {
+		return err
+	}
+	p.unpacked = map[string]bool{}
+	for ok := it.First(); ok; ok = it.Next() {
+		p.unpacked[string(it.Key())] = true
+	}
+	return it.Close()
 }
 
 func (p *packs) keyOf(number uint64) []byte {
@@ -79,7 +123,7 @@ func (p *packs) load(db *pebble.DB) error {
 		}
 		p.count++
 	}
-	return it.Close()
+	return errors.Join(it.Close(), p.loadUnpacked(db))
 }
 
 // unpackAll puts every change to restless metadata that was committed before the call under its own key.
@@ -100,7 +144,7 @@ func (e *Engine) unpackBeyond(size int) error {
 	}
 	b := e.db.NewBatch()
 	defer b.Close()
-	p.order = p.writeSorted(b, p.order, func([]byte) bool { return false })
+	p.order = p.writeSorted(b, p.order, p.needless)
 	for number := range p.count {
 		_ = b.Delete(p.keyOf(number), nil)
 	}

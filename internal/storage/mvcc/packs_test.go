@@ -12,7 +12,10 @@ import (
 
 // Restless metadata reaches Pebble by a drain, with a clearing, and with either kind of install.
 // Whichever came last counts, both now and after a crash.
-func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) {
+func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) { testKeptLikeAnyOther(t, string(Restless)) }
+func TestFleetingMetadataIsKeptLikeAnyOther(t *testing.T) { testKeptLikeAnyOther(t, string(Fleeting)) }
+
+func testKeptLikeAnyOther(t *testing.T, prefix string) {
 	fs, rnd := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 5))
 	e := must(Open(fs, "db", Options{MemTableBytes: 64 << 10, Go: neverRuns}))
 	defer e.Close()
@@ -24,7 +27,7 @@ func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) {
 		return all
 	}
 	for n := range 1500 {
-		key, value := numbered(string(Restless), rnd.IntN(8)), numbered("v", n)
+		key, value := numbered(prefix, rnd.IntN(8)), numbered("v", n)
 		want[string(key)] = string(value)
 		switch kind := rnd.IntN(100); {
 		case kind < 2:
@@ -43,7 +46,7 @@ func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) {
 		check(t, b.Commit())
 		switch kind := rnd.IntN(300); {
 		case kind == 0:
-			equal(t, metadata(t, e, string(Restless)), wanted())
+			equal(t, metadata(t, e, prefix), wanted())
 		case kind < 10:
 			check(t, e.Sync())
 			after := must(Open(fs.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}))
@@ -63,4 +66,18 @@ func TestPacksAreBounded(t *testing.T) {
 		check(t, b.Commit())
 		equal(t, e.packs.size() <= e.opts.packBytes(), true)
 	}
+}
+
+func TestFleetingMetadataIsDeletedAfterARestart(t *testing.T) {
+	fs, key := vfs.NewMem(), []byte{Fleeting, 'k'}
+	for _, change := range []func(*Batch){func(b *Batch) { b.SetMeta(key, key) }, func(b *Batch) { b.DeleteMeta(key) }} {
+		e := must(Open(fs, "db", Options{}))
+		b := e.NewBatch()
+		change(b)
+		check(t, b.Commit())
+		check(t, e.unpackAll())
+		check(t, e.Sync())
+		check(t, e.Close())
+	}
+	equal(t, metadata(t, openEngine(t, fs), ""), "")
 }

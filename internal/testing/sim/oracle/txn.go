@@ -3,6 +3,7 @@ package oracle
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strconv"
 
@@ -260,8 +261,10 @@ func (t *Txn) decide(replays []*replay) (v verdict, err error) {
 	})
 	v.declined = slices.IndexFunc(t.taken(v.failed < 0), func(s *seampb.Step) bool {
 		c := before(single(s.Key))[0]
-		if _, said := c.apply(&seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: s.Delta, Floor: s.Floor}, 0); s.Kind == seampb.Step_ADD && said.belowFloor {
-			v.counter = said.total
+		counter, _ := strconv.ParseInt(c.value, 10, 64) // absent is 0
+		total := new(big.Int).Add(big.NewInt(counter), big.NewInt(s.Delta))
+		if s.Kind == seampb.Step_ADD && (!total.IsInt64() || s.Floor != nil && total.Int64() < *s.Floor) {
+			v.counter = counter
 			return true
 		}
 		return s.Kind == seampb.Step_TOUCH && c.version == 0
