@@ -128,7 +128,9 @@ func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(opSet, key, value) }
 func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
 
 func (b *Batch) changeMeta(op op, key, value []byte) {
-	b.stored = appendMetaKey(b.stored[:0], key)
+	if b.stored = appendMetaKey(b.stored[:0], key); len(key) > 0 && key[0] == Fleeting {
+		b.fleeting += len(b.stored) + len(value)
+	}
 	b.add(op, pointread.Hash(b.stored), b.stored, value)
 }
 

@@ -66,12 +66,12 @@ func (e *Engine) buffer(cs *changes) error {
 	w := &e.behind
 	w.mu.Lock()
 	w.filling().addAll(cs)
-	size, asked := w.filling().size(), w.asked
+	size, fleeting, asked := w.filling().size(), w.filling().fleeting, w.asked
 	w.mu.Unlock()
 	switch full := e.opts.bufferBytes(); {
 	case size >= maxBacklog*full:
 		return e.drain()
-	case size >= full && !asked:
+	case size-fleeting*7/8 >= full && !asked: // the longer a fleeting key waits here, the likelier that it is deleted here too
 		e.drainSoon()
 	}
 	return nil

@@ -15,6 +15,8 @@ type changes struct {
 	keys, values []byte
 	// The index: chains of positions in list, newest first, counted from 1.
 	heads, next []int32
+	// fleeting is the part of size that SetMeta and DeleteMeta have spent on fleeting keys.
+	fleeting int
 }
 
 type change struct {
@@ -24,6 +26,7 @@ type change struct {
 	keySize, valueSize uint32
 	op                 op
 	first              bool // a version with none before it
+	superseded         bool // by a later one in the packs
 }
 
 type op uint8
@@ -40,7 +43,7 @@ func (cs *changes) value(c *change) []byte { return cs.values[c.value:][:c.value
 func (cs *changes) size() int { return len(cs.keys) + len(cs.values) }
 
 func (cs *changes) add(op op, hash uint64, key, value []byte) {
-	cs.list = append(cs.list, change{hash, len(cs.keys), len(cs.values), uint32(len(key)), uint32(len(value)), op, false})
+	cs.list = append(cs.list, change{hash, len(cs.keys), len(cs.values), uint32(len(key)), uint32(len(value)), op, false, false})
 	cs.keys, cs.values = append(cs.keys, key...), append(cs.values, value...)
 	cs.index()
 }
@@ -50,7 +53,7 @@ func (cs *changes) addAll(more *changes) {
 		c.key, c.value = c.key+len(cs.keys), c.value+len(cs.values)
 		cs.list = append(cs.list, c)
 	}
-	cs.keys, cs.values = append(cs.keys, more.keys...), append(cs.values, more.values...)
+	cs.keys, cs.values, cs.fleeting = append(cs.keys, more.keys...), append(cs.values, more.values...), cs.fleeting+more.fleeting
 	cs.index()
 }
 
@@ -98,7 +101,7 @@ func (cs *changes) reset(keep int) {
 	for i := range cs.list {
 		*cs.head(cs.list[i].hash) = 0
 	}
-	cs.list, cs.keys, cs.values, cs.next = cs.list[:0], cs.keys[:0], cs.values[:0], cs.next[:0]
+	cs.list, cs.keys, cs.values, cs.next, cs.fleeting = cs.list[:0], cs.keys[:0], cs.values[:0], cs.next[:0], 0
 }
 
 // write adds one change to a batch. Pebble's batches in memory cannot fail.

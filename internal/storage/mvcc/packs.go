@@ -44,14 +44,24 @@ func isRestless(stored []byte) bool {
 	return len(stored) > 1 && stored[0] == metaPrefix && (stored[1] == Restless || stored[1] == Fleeting)
 }
 
+// take adds a change, unless it deletes a fleeting key that Pebble has never been given.
+func (p *packs) take(op op, hash uint64, key, value []byte) bool {
+	earlier := p.find(hash, key)
+	if earlier != nil {
+		earlier.superseded = true
+	} else if op == opDelete && key[1] == Fleeting && !p.unpacked[string(key)] {
+		return false
+	}
+	p.add(op, hash, key, value)
+	return true
+}
+
 // needless is asked about each change as it is unpacked.
 func (p *packs) needless(c *change) bool {
 	key := p.changes.key(c)
 	switch {
-	case key[1] != Fleeting:
-		return false
-	case p.find(c.hash, key) != c:
-		return true
+	case c.superseded, key[1] != Fleeting:
+		return c.superseded
 	case c.op == opSet:
 		p.unpacked[string(key)] = true
 		return false
@@ -92,8 +102,7 @@ func (p *packs) pack(to *pebble.Batch, cs *changes) {
 	p.encoded = p.encoded[:0]
 	for i := range cs.list {
 		c := &cs.list[i]
-		if key := cs.key(c); isRestless(key) && cs.find(c.hash, key) == c {
-			p.add(c.op, c.hash, key, cs.value(c))
+		if key := cs.key(c); isRestless(key) && cs.find(c.hash, key) == c && p.take(c.op, c.hash, key, cs.value(c)) {
 			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(c.op)), key), cs.value(c))
 		}
 	}
@@ -105,6 +114,9 @@ func (p *packs) pack(to *pebble.Batch, cs *changes) {
 
 // load takes up the packs that an earlier run has left.
 func (p *packs) load(db *pebble.DB) error {
+	if err := p.loadUnpacked(db); err != nil {
+		return err
+	}
 	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{packPrefix}, UpperBound: []byte{packPrefix + 1}})
 	if err != nil {
 		return err
@@ -113,7 +125,7 @@ func (p *packs) load(db *pebble.DB) error {
 		d := decoder{rest: it.Value(), failed: !bytes.Equal(it.Key(), p.keyOf(p.count))}
 		for d.more() {
 			if op, key, value := op(d.number()), d.bytes(), d.bytes(); op <= opDelete && isRestless(key) {
-				p.add(op, pointread.Hash(key), key, value)
+				p.take(op, pointread.Hash(key), key, value)
 			} else {
 				d.fail()
 			}
@@ -123,7 +135,7 @@ func (p *packs) load(db *pebble.DB) error {
 		}
 		p.count++
 	}
-	return errors.Join(it.Close(), p.loadUnpacked(db))
+	return it.Close()
 }
 
 // unpackAll puts every change to restless metadata that was committed before the call under its own key.
