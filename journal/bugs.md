@@ -740,3 +740,8 @@ protocol error, as HTTP/2 says. It now ignores one, and 64 runs passed. That gRP
 
 A test wiped a node as soon as `init` had returned, and the first range never found a leader. `init` counted three voters while the third was still joining, when the range needs
 both of the first two. It now waits for the joint configuration to end. The cause is inferred from this and one like failure, and was not forced.
+
+## Copies brought their word with them (`TestRecoveredBackupIsKeptOutThoughItsOriginalIsDown`, `TestNodeThatJoinedSinceTheCopyJoinsNoClustersTogether`)
+
+The third review left four ways, found by reading, in which a copy could have originals set aside or a kept store deleted. [copies.md](copies.md) has them, and the design that replaced the patches.
+A forced removal was also recorded on one node only, and is now recorded on up to four.
