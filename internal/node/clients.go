@@ -29,7 +29,7 @@ func (n *Node) makeClient() (err error) {
 // serveClients adds the etcd API to the node's services, and opens them.
 func (n *Node) serveClients() error {
 	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
-		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, Budget: max(n.cfg.Settings.NodeMemory/16, 16<<20),
+		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, MaxResponse: n.server.Pool().Largest(),
 		IDs: func() (cluster, store uint64) {
 			if in := n.instance.Load(); in != nil {
 				return xxhash.Sum64String(in.members().ClusterID()), in.id

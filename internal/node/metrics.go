@@ -148,6 +148,8 @@ func (s scrape) engine(m mvcc.Metrics) {
 func (s scrape) server(srv *server.Server) {
 	m := srv.Metrics()
 	s.gauge("client_connections", "Open connections from clients of either API.", float64(m.Connections.Load()))
+	s.counter("client_connections_dropped_total", "Connections closed because they held the most, made no progress, or were idle, while node.memory was short.", srv.Pool().Dropped())
+	s.gauge("client_held_bytes", "What clients' connections hold: messages that are arriving, gRPC calls, and unsent responses.", float64(srv.Pool().Used()))
 	s.counter("client_connections_refused_total", "Connections closed at once, because node.memory has room for no more.", m.TurnedAway.Load())
 	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
 	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load())

@@ -19,6 +19,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
@@ -116,10 +117,11 @@ func (n *Node) listen() (err error) {
 			return host
 		})
 	}
+	plan := memory.PlanFor(n.cfg.Settings.NodeMemory)
+	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
-		Addr: n.addr, Directory: n.directory, Budget: max(n.cfg.Settings.NodeMemory/32, 16<<20),
-		MaxConnections: min(max(n.cfg.Settings.NodeMemory/(256<<10), 1024), socket.MaxDescriptors()/2),
-		Insecure:       n.cfg.Insecure, Relay: n.relay, Rebuild: n.rebuild,
+		Addr: n.addr, Directory: n.directory, Memory: plan,
+		Insecure: n.cfg.Insecure, Relay: n.relay, Rebuild: n.rebuild,
 	})
 	return nil
 }

@@ -8,16 +8,14 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/gcpace"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/settings"
 )
 
 // cores is how many the process may use, before TuneRuntime adds processors.
 var cores = runtime.GOMAXPROCS(0)
 
-const (
-	spareProcessors = 2
-	programBytes    = 64 << 20
-)
+const spareProcessors = 2
 
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
 // journal/tail-latency.md. It affects the whole process, so only a process that is
@@ -29,12 +27,8 @@ func TuneRuntime(s settings.Settings) {
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
 		runtime.GOMAXPROCS(cores + spareProcessors)
 	}
-	// The cache of newest versions, about a quarter, is outside Go's heap. With cgo so are Pebble's
-	// cache and memtables, which makes nearly half, and what malloc keeps.
-	limit := s.NodeMemory * 3 / 4
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		limit = max(s.NodeMemory/2-programBytes, s.NodeMemory/4)
-	}
+	info, _ := debug.ReadBuildInfo()
+	limit := memory.HeapLimit(s.NodeMemory, info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}

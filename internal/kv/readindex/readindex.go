@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -74,7 +75,7 @@ type Confirmer struct {
 func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
 	return &Confirmer{
 		env: env, host: host, lastRound: firstRound, rounds: map[uint64]round{}, voters: map[uint64]*voter{},
-		limit: max(env.Settings.NodeMemory/32, 16<<20),
+		limit: memory.PlanFor(env.Settings.NodeMemory).Reads,
 	}
 }
 

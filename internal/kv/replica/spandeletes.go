@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -40,5 +41,5 @@ func (t *spanDeleteRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombs
 // tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
 func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
 	const each = 512 // besides its keys
-	return t.Bytes()+each*int64(t.Len()) >= max(nodeMemory/16, 8<<20)
+	return t.Bytes()+each*int64(t.Len()) >= memory.SpanDeletes(nodeMemory)
 }

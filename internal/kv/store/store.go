@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -24,9 +25,6 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
-
-// engineWorkBytes is what the engine takes beside its cache, to compact and read large values.
-const engineWorkBytes = 80 << 20
 
 // Store is safe for concurrent use.
 type Store struct {
@@ -103,7 +101,7 @@ func Open(cfg Config) (*Store, error) {
 // memTableBytes is so small a part of the disk that, when that counts as exhausted,
 // the unflushed memtables still fit. A store that could not flush them would not reopen.
 func (cfg *Config) memTableBytes() int64 {
-	size := min(cfg.Settings.NodeMemory/32, 128<<20)
+	size := memory.PlanFor(cfg.Settings.NodeMemory).MemTable
 	if cfg.DiskBytes > 0 {
 		size = min(size, cfg.DiskBytes/128)
 	}
@@ -118,7 +116,7 @@ func (cfg *Config) logUncached() func() bool {
 }
 
 func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
-	memory, reserve := cfg.Settings.NodeMemory, int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
+	plan, reserve := memory.PlanFor(cfg.Settings.NodeMemory), int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
@@ -128,7 +126,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		return err
 	}
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "state"), mvcc.Options{
-		CacheBytes: max(memory*3/8-engineWorkBytes, memory/8), MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
+		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,

@@ -87,6 +87,22 @@ func readBody(r io.Reader, size int, sum uint32) ([]byte, error) {
 	return verified(body, sum)
 }
 
+func growBody(r *bufio.Reader, size int, sum uint32, grew func(more int)) (body []byte, _ error) {
+	if _, err := r.Peek(r.Size()); err != nil {
+		return nil, err
+	}
+	for len(body) < size {
+		more := min(max(len(body), 2*r.Size()), size-len(body))
+		grew(more)
+		body = append(make([]byte, 0, len(body)+more), body...)
+		if _, err := io.ReadFull(r, body[len(body):cap(body)]); err != nil {
+			return nil, err
+		}
+		body = body[:cap(body)]
+	}
+	return verified(body, sum)
+}
+
 func verified(body []byte, sum uint32) ([]byte, error) {
 	if checksum(body) != sum {
 		return nil, ErrDamaged
@@ -109,13 +125,19 @@ func NextSize(r *bufio.Reader, limit int) (int, error) {
 }
 
 // Read returns the next frame's body, which is valid until r is used again.
-func Read(r *bufio.Reader, limit int) ([]byte, error) {
+func Read(r *bufio.Reader, limit int) ([]byte, error) { return ReadGrowing(r, limit, nil) }
+
+// ReadGrowing is Read for a sender that may announce more than it sends. A body that r cannot hold
+// is given at most twice the memory of what has come, and grew is told of each increase first.
+func ReadGrowing(r *bufio.Reader, limit int, grew func(more int)) ([]byte, error) {
 	size, sum, err := peekHeader(r, limit)
 	if err != nil {
 		return nil, err
 	}
 	r.Discard(HeaderSize)
-	if size > r.Size() {
+	if size > r.Size() && grew != nil {
+		return growBody(r, size, sum, grew)
+	} else if size > r.Size() {
 		return readBody(r, size, sum)
 	}
 	body, err := r.Peek(size)

@@ -1,49 +1,52 @@
 package etcdapi
 
 import (
-	"sync/atomic"
+	"context"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
-// smallCall is the size up to which a call is not counted.
-const smallCall = 16 << 10
+// smallResponse is the size up to which a response is not counted while it is being made.
+const smallResponse = 16 << 10
 
 var errNoMemory = status.Error(codes.ResourceExhausted, "seam: the node holds too many large requests and responses; try again")
 
-// budget bounds the bytes that large calls hold while they are served.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
+// budget keeps one request for everything from exhausting a node.
+type budget struct{ most int64 }
 
-// checkResponse keeps one request for everything from exhausting a node. For a
-// moment a response is held twice: as it is, and encoded.
 func (b *budget) checkResponse(bytes int) error {
-	if most := min(4*b.limit, 1<<30); int64(bytes) > most {
-		return status.Errorf(codes.ResourceExhausted, "seam: the response would be larger than %d MiB; ask for a smaller span, or set a limit", most>>20)
+	if int64(bytes) > b.most {
+		return status.Errorf(codes.ResourceExhausted, "seam: the response would be larger than %d MiB; ask for a smaller span, or set a limit", b.most>>20)
 	}
 	return nil
 }
 
-// A claim is one call's part of a budget.
+// A claim is what a response that is being made takes of its connection's account.
 type claim struct {
-	*budget
-	bytes int64
+	account *memory.Account
+	bytes   int64
 }
 
-// resize fails if other calls have used the budget up. A call that is alone may
-// thus be larger than the budget.
+func claimFor(ctx context.Context) claim { return claim{account: memory.AccountOf(ctx)} }
+
+// resize fails if the pool is tight and the connection's other calls hold much. A
+// call that is alone may grow until its connection is the largest that there is.
 func (c *claim) resize(bytes int) error {
-	if bytes <= smallCall && c.bytes == 0 {
+	if bytes <= smallResponse && c.bytes == 0 {
 		return nil
 	}
-	others := c.used.Add(int64(bytes)-c.bytes) - int64(bytes)
-	if c.bytes = int64(bytes); others >= c.limit {
+	c.release()
+	if !c.account.Take(int64(bytes)) {
 		return errNoMemory
 	}
+	c.bytes = int64(bytes)
 	return nil
 }
 
-func (c *claim) release() { _ = c.resize(0) }
+func (c *claim) release() {
+	c.account.Release(c.bytes)
+	c.bytes = 0
+}

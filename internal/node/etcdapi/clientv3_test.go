@@ -175,7 +175,7 @@ func TestResponseIsBoundedByTheNodesMemory(t *testing.T) {
 		_, err := c.Txn(ctx).Then(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, n)...).Commit()
 		return err
 	}
-	if err := gets(65); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "larger than 64 MiB") {
+	if err := gets(65); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "larger than 48 MiB") {
 		t.Errorf("got %v", err)
 	}
 	check(t, gets(20))

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // maxBeyond is how far past its limit a Range counts. To count all that is left would
@@ -92,6 +93,9 @@ func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*p
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
 		}
+		if len(got.Value) > smallResponse && memory.AccountOf(ctx).Crowded() {
+			return nil, errNoMemory
+		}
 		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
 	}}
 }
@@ -145,7 +149,7 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 		options = append(options, client.Limit(sel.room+1))
 	}
 	resp := &pb.RangeResponse{Header: s.node.header(0)}
-	held := claim{budget: s.budget}
+	held := claimFor(ctx)
 	defer held.release()
 	for page, err := range s.c.Pages(ctx, r.Key, endOf(r.Key, r.RangeEnd), options...) {
 		if err != nil {

@@ -30,7 +30,7 @@ func (s *kvServer) readTxn(ctx context.Context, r *pb.TxnRequest) (_ *pb.TxnResp
 	if gatherSpans(r, named); len(named) > maxTxnSpans {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	t := readTxn{s: s, held: claim{budget: s.budget}}
+	t := readTxn{s: s, held: claimFor(ctx)}
 	defer t.held.release()
 	if t.revision, err = s.c.Instant(ctx, slices.Collect(maps.Values(named))...); err != nil {
 		return nil, statusOf(ctx, err)

@@ -24,9 +24,8 @@ type Node struct {
 	Addr string
 	// TLS says whether the members' URLs are https.
 	TLS bool
-	// Budget bounds the bytes of the large calls that are being served. One response
-	// may be four times that, up to 1 GiB.
-	Budget int64
+	// MaxResponse is the size of the largest response.
+	MaxResponse int64
 	// IDs goes into every response, and must be cheap.
 	IDs       func() (cluster, store uint64)
 	DiskBytes func() int64
@@ -36,9 +35,8 @@ type Node struct {
 // Register adds the KV service to a server, and the parts of the Maintenance
 // and Cluster services that tools call before they start.
 func Register(s *rpc.Server, c *client.Client, node Node) {
-	kv := &kvServer{c: c, node: node, budget: &budget{limit: node.Budget}}
+	kv := &kvServer{c: c, node: node, budget: &budget{most: min(node.MaxResponse, 1<<30)}}
 	pb.RegisterKVServer(s, kv)
-	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func() rpc.Inline { return inline{kv, c.NewBatch()} })
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/client"
 )
@@ -59,11 +58,6 @@ type pastRange struct {
 func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	t := txn{budget: s.budget}
 	if err := t.survey(r, maxTxnOps); err != nil {
-		return nil, err
-	}
-	held := claim{budget: s.budget}
-	defer held.release()
-	if err := held.resize(proto.Size(r)); err != nil {
 		return nil, err
 	}
 	if t.several && !t.writes {

@@ -49,11 +49,6 @@ func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
-	held := claim{budget: s.budget}
-	defer held.release()
-	if err := held.resize(len(r.Value)); err != nil {
-		return nil, err
-	}
 	return s.putStep(r).run(ctx, s.c)
 }
 

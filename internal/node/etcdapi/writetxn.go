@@ -44,7 +44,7 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest) (*pb.
 	case result.Decline != nil:
 		return nil, tr.faults[binary.BigEndian.Uint32(result.Decline.Key)]
 	}
-	p := playback{s: s, past: t.past, header: s.node.header(result.Timestamp), bytes: t.bytes, held: claim{budget: s.budget}}
+	p := playback{s: s, past: t.past, header: s.node.header(result.Timestamp), bytes: t.bytes, held: claimFor(ctx)}
 	defer p.held.release()
 	resp, err := p.txn(ctx, r, result.Branch)
 	if err != nil && ctx.Err() == nil { // with any other code, the caller might try again or take it that nothing was written

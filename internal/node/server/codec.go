@@ -6,8 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/seamkv/seam/api/seampb"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // codec uses the generated code of Seam's messages, and reflection for others.
@@ -35,43 +34,51 @@ func (codec) Decode(data []byte, v any) error {
 	if !ok {
 		return proto.Unmarshal(data, v.(proto.Message))
 	}
-	if _, ok := v.(*seampb.RequestBatch); ok && tooDeep(data, 0) {
-		return errors.New("the batch is malformed, or nested too deeply")
-	}
 	return m.UnmarshalVT(data)
 }
 
-// The generated decoder recurses without limit, so a chain of a million mutations
-// would overflow the stack. Chains that pass here are left to the store to judge.
+// Two bytes can encode a message that takes two hundred, and the generated decoders recurse without
+// limit. So a request is measured before it is decoded, unless it is too small to matter.
 const (
-	maxDepth = 1000
-	// shallow is a size that cannot nest deeply enough to matter.
-	shallow = 16 << 10
+	unweighed = 16 << 10
+	partBytes = 192
+	maxParts  = 128 << 10
+	maxDepth  = 1000
 )
 
-// chainFields lead from a RequestBatch to a request, its write, its mutation,
-// and from there on to each alternative.
-var chainFields = []protowire.Number{1, 2, 2, 7}
+var errMisshapen = errors.New("the request is malformed, has too many parts, or is nested too deeply")
 
-func tooDeep(message []byte, depth int) bool {
-	if len(message) <= shallow || depth > maxDepth {
-		return depth > maxDepth
+func (codec) Weigh(data []byte, v any) (int64, error) {
+	if len(data) <= unweighed {
+		return 4 * int64(len(data)), nil
 	}
-	for len(message) > 0 {
-		field, kind, n := protowire.ConsumeTag(message)
-		if n < 0 {
-			return true
+	parts := 0
+	if !countParts(data, v.(proto.Message).ProtoReflect().Descriptor(), 0, &parts) {
+		return 0, errMisshapen
+	}
+	return int64(len(data) + parts*partBytes), nil
+}
+
+// countParts adds up the messages and the elements of lists within a message, and reports whether it is in bounds.
+func countParts(data []byte, message protoreflect.MessageDescriptor, depth int, parts *int) bool {
+	for len(data) > 0 {
+		number, kind, n := protowire.ConsumeTag(data)
+		if n < 0 || depth > maxDepth || kind == protowire.StartGroupType {
+			return false
 		}
-		size := protowire.ConsumeFieldValue(field, kind, message[n:])
+		size := protowire.ConsumeFieldValue(number, kind, data[n:])
 		if size < 0 {
-			return true // the decoder might read it some other way
+			return false // the decoder might read it some other way
 		}
-		if kind == protowire.BytesType && field == chainFields[min(depth, len(chainFields)-1)] {
-			if inner, _ := protowire.ConsumeBytes(message[n:]); tooDeep(inner, depth+1) {
-				return true
+		if field := message.Fields().ByNumber(number); field != nil && (field.Message() != nil || field.IsList()) {
+			if *parts++; *parts > maxParts {
+				return false
+			}
+			if inner, _ := protowire.ConsumeBytes(data[n:]); field.Message() != nil && kind == protowire.BytesType && !countParts(inner, field.Message(), depth+1, parts) {
+				return false
 			}
 		}
-		message = message[n+size:]
+		data = data[n+size:]
 	}
-	return false
+	return true
 }

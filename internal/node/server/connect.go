@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/rpc"
@@ -22,10 +24,8 @@ const (
 	readBuffer = 32 << 10
 	// openingTime is how long a client has to name its version.
 	openingTime = 5 * time.Second
-	// frameTime is how long it may leave a frame unread, or take to send a large one.
+	// frameTime is how long it may leave a frame unread.
 	frameTime = 45 * time.Second
-	// largeFrame is more than a batch of several requests takes.
-	largeFrame = 320 << 10
 	// lingerTime is how long it has to hang up after a farewell. If the node did so
 	// first, a reset could destroy responses that the client has yet to read.
 	lingerTime = time.Second
@@ -40,37 +40,54 @@ func isAdmin(ctx context.Context) bool { return ctx.Value(adminKey{}) != nil }
 // and all others gRPC.
 func (s *Server) Serve(port *transport.Port) {
 	for c := port.Accept(); c != nil; c = port.Accept() {
-		role := certs.RoleOf(c.TLS)
 		s.accepting.Lock()
-		switch {
-		case s.closing.Err() != nil:
+		if s.closing.Err() != nil || !s.take(c) {
 			c.Close()
-		case s.metrics.Connections.Load() >= s.cfg.MaxConnections && role != certs.Node && role != certs.Admin:
-			s.metrics.TurnedAway.Add(1)
-			c.Close()
-		default:
-			s.metrics.Connections.Add(1)
-			s.conns.Go(func() {
-				defer s.metrics.Connections.Add(-1)
-				s.serveClient(c, s.cfg.Insecure || role == certs.Admin)
-			})
 		}
 		s.accepting.Unlock()
 	}
 }
 
-func (s *Server) serveClient(c *transport.Client, admin bool) {
-	ctx := s.lifetime
-	if admin {
+// take starts to serve a client, unless there is no place for it.
+func (s *Server) take(c *transport.Client) bool {
+	role := certs.RoleOf(c.TLS)
+	ctx, drop := context.WithCancel(s.lifetime)
+	account := s.pool.Open(clientOf(c), role == certs.Node || role == certs.Admin, drop, time.Now())
+	if account == nil {
+		drop()
+		s.metrics.TurnedAway.Add(1)
+		return false
+	}
+	if s.cfg.Insecure || role == certs.Admin {
 		ctx = context.WithValue(ctx, adminKey{}, true)
 	}
+	s.metrics.Connections.Add(1)
+	s.conns.Go(func() {
+		defer s.metrics.Connections.Add(-1)
+		defer account.Close()
+		defer drop()
+		s.serveClient(memory.WithAccount(ctx, account), c)
+	})
+	return true
+}
+
+// clientOf names whoever is behind a connection, as well as can be told: a certificate on a machine.
+func clientOf(c *transport.Client) string {
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	if c.TLS != nil {
+		host += " " + c.TLS.PeerCertificates[0].SerialNumber.String()
+	}
+	return host
+}
+
+func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
 	switch c.Opening {
 	case frame.ClientMagic:
 		s.serveFrames(ctx, c)
 	case "GET ", "HEAD", "POST":
 		refuseHTTP1(c)
 	default:
-		s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening)
+		s.rpc.Serve(ctx, c.Conn, c.Opening)
 	}
 }
 
@@ -90,6 +107,9 @@ type framed struct {
 	in     *bufio.Reader
 	ctx    context.Context
 	cancel context.CancelFunc
+	// held is what the last frame takes of the account, until the next is wanted.
+	account *memory.Account
+	held    int64
 
 	sending sync.Mutex
 }
@@ -98,7 +118,7 @@ type framed struct {
 var outputs = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
-	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer)}
+	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer), account: memory.AccountOf(ctx)}
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	defer f.cancel()
 	context.AfterFunc(f.ctx, func() {
@@ -136,8 +156,7 @@ func (f *framed) Recv() (*seampb.RequestBatch, error) {
 		}
 		switch kind, data := frame.Cut(body); kind {
 		case frame.Batch:
-			batch := new(seampb.RequestBatch)
-			return batch, codec{}.Decode(data, batch)
+			return f.decode(data)
 		case frame.Routes:
 			if err := f.answerRoutes(data); err != nil {
 				return nil, err
@@ -148,22 +167,29 @@ func (f *framed) Recv() (*seampb.RequestBatch, error) {
 	}
 }
 
-// read leaves a large frame in the socket until the node has room for it. The room is
-// given back once the frame is whole, as decoding and admission wait for no client.
+// read charges a large frame as its bytes come.
 func (f *framed) read() ([]byte, error) {
-	size, err := frame.NextSize(f.in, rpc.MaxMessage)
+	f.account.Release(f.held)
+	f.held = 0
+	return frame.ReadGrowing(f.in, rpc.MaxMessage, func(more int) {
+		f.held += int64(more)
+		f.account.Charge(int64(more))
+	})
+}
+
+func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
+	batch := new(seampb.RequestBatch)
+	weight, err := codec{}.Weigh(data, batch)
 	if err != nil {
 		return nil, err
 	}
-	if size > largeFrame {
-		room := min(int64(size), f.s.cfg.Budget)
-		if err := f.s.arriving.Acquire(f.ctx, room); err != nil {
-			return nil, err
+	if len(data) > unweighed {
+		f.held += weight
+		if f.account.Charge(weight); f.ctx.Err() != nil {
+			return nil, f.ctx.Err()
 		}
-		defer f.s.arriving.Release(room)
-		defer time.AfterFunc(frameTime, f.cancel).Stop()
 	}
-	return frame.Read(f.in, rpc.MaxMessage)
+	return batch, codec{}.Decode(data, batch)
 }
 
 func (f *framed) answerRoutes(data []byte) error {
@@ -184,7 +210,11 @@ func (f *framed) write(kind frame.Kind, m frame.Message) error {
 	f.sending.Lock()
 	defer f.sending.Unlock()
 	out := outputs.Get().(*[]byte)
-	defer outputs.Put(out)
+	defer func() {
+		if cap(*out) <= 2*responseBatchBytes {
+			outputs.Put(out)
+		}
+	}()
 	*out = kind.Append((*out)[:0], m)
 	f.client.SetWriteDeadline(time.Now().Add(frameTime))
 	_, err := f.client.Write(*out)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -87,31 +88,29 @@ func TestBadFramesAreAnsweredWithTheReason(t *testing.T) {
 	}
 }
 
-func TestLargeFrameWaitsForRoomAndSmallOnesDoNot(t *testing.T) {
+func TestUnfinishedFramesShutNobodyOut(t *testing.T) {
 	f := newFixture(t, 0)
-	var stalled []framedClient
-	for range testBudget / rpc.MaxMessage {
-		c := f.openFrames(t.Context(), frame.ClientVersion)
-		c.Write(frame.Batch.Append(nil, make(frame.Bytes, rpc.MaxMessage-1))[:frame.HeaderSize])
-		stalled = append(stalled, c)
+	whole := frame.Batch.Append(nil, make(frame.Bytes, rpc.MaxMessage-1))
+	for range 16 {
+		f.openFrames(t.Context(), frame.ClientVersion).Write(whole[:frame.HeaderSize+1])
 	}
-	f.eventually("the room to be taken", func() bool {
-		if !f.arriving.TryAcquire(1) {
-			return true
+	if f.eventually("them to connect", func() bool { return f.metrics.Streams.Load() == 16 }); f.pool.Used() > 0 {
+		t.Errorf("announcements took %d bytes", f.pool.Used())
+	}
+	for range 16 {
+		f.openFrames(t.Context(), frame.ClientVersion).Write(whole[:len(whole)-1])
+		if used := f.pool.Used(); used > memory.Overdraft*testBudget+rpc.MaxMessage {
+			t.Fatalf("%d bytes are held", used)
 		}
-		f.arriving.Release(1)
-		return false
-	})
-	large, batch := f.openFrames(t.Context(), frame.ClientVersion), batchOf(1, true)
-	batch.Requests[0].Write.Key = make([]byte, 2*largeFrame)
-	go large.Send(batch)
-	small := f.openFrames(t.Context(), frame.ClientVersion)
-	small.Send(batchOf(1, false))
-	if got := f.collect(small, 1); got["OK"] != 1 || len(f.fake.writes) > 0 {
-		t.Errorf("the small batch got %v, and %d large ones were read", got, len(f.fake.writes))
 	}
-	stalled[0].Close()
+	large, batch := f.openFrames(t.Context(), frame.ClientVersion), batchOf(1, true)
+	batch.Requests[0].Write.Key = make([]byte, 1<<20)
+	large.Send(batch)
 	(<-f.fake.writes)()
+	if got := f.collect(large, 1); got["OK"] != 1 {
+		t.Errorf("a large batch got %v", got)
+	}
+	f.eventually("those that are stuck to be dropped", func() bool { return f.pool.Used() <= testBudget })
 }
 
 const testConnections = 64
@@ -151,10 +150,10 @@ func TestManySlowClientsShareOneBound(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	batch := batchOf(1, false)
 	for range 10 * testBudget >> 20 {
-		st := &stream{s: f.Server}
+		st := &stream{s: f.Server, account: f.pool.Open("slow", true, func() {}, time.Now())}
 		st.submit(batch.Requests, false)
 	}
-	if backlog := f.backlog.Load(); backlog > overdraft*testBudget+2<<20 {
+	if backlog := f.pool.Used(); backlog > memory.Overdraft*testBudget {
 		t.Errorf("%d bytes are waiting to be sent", backlog)
 	}
 }

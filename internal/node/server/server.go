@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/node/membership"
@@ -48,12 +49,9 @@ type Config struct {
 	// Addr is the node's advertised address.
 	Addr      string
 	Directory *directory.Table
-	// Budget bounds the memory of requests in flight, and again of those that are arriving
-	// and of unsent responses.
-	Budget int64
-	// MaxConnections bounds the clients, each of which has buffers outside Budget.
-	// Those with the certificate of a node or an admin are never turned away.
-	MaxConnections int64
+	// Memory has the shares for requests and for clients. A connection with the
+	// certificate of a node or an admin is never turned away.
+	Memory memory.Plan
 	// Insecure makes everyone an admin.
 	Insecure bool
 	// Rebuild restarts the store, which carries out the request as it opens.
@@ -71,11 +69,9 @@ type Server struct {
 	rpc     *rpc.Server
 	epoch   time.Time
 	budget  budget
-	backlog atomic.Int64 // the size of all unsent responses
-	// arriving bounds the large frames that are partly read.
-	arriving *semaphore.Weighted
-	metrics  Metrics
-	readers  chan func()
+	pool    *memory.Pool
+	metrics Metrics
+	readers chan func()
 
 	// mu is held for reading during every call to the store.
 	mu      sync.RWMutex
@@ -95,11 +91,17 @@ type Server struct {
 
 // New returns a server with no store.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Budget}, readers: make(chan func())}
-	s.arriving = semaphore.NewWeighted(cfg.Budget)
+	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
+	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lifetime, s.drop = context.WithCancel(context.Background())
-	s.rpc = rpc.NewServer(codec{}, cfg.Budget)
+	s.rpc = rpc.NewServer(codec{})
+	context.AfterFunc(s.closing, s.rpc.Drain)
+	go func() {
+		for sleep.For(s.closing, memory.ReviewEvery) {
+			s.pool.Review(time.Now())
+		}
+	}()
 	seampb.RegisterKVServer(s.rpc, s)
 	seampb.RegisterAdminServer(s.rpc, s)
 	grpc_health_v1.RegisterHealthServer(s.rpc, healthService{s: s})
@@ -112,6 +114,9 @@ func New(cfg Config) *Server {
 
 // RPC returns the gRPC server, to add services to.
 func (s *Server) RPC() *rpc.Server { return s.rpc }
+
+// Pool returns what the clients' connections hold.
+func (s *Server) Pool() *memory.Pool { return s.pool }
 
 // Attach starts serving from a store.
 func (s *Server) Attach(st Store, members *membership.Membership) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 const (
@@ -24,25 +25,20 @@ const (
 	// responseOverhead is about what a queued response takes beyond its encoding.
 	responseOverhead = 256
 
-	// A stream whose unsent responses pass pauseBacklog is not read from. Past
-	// shedBacklog, large responses to what was already read become errors.
-	// Both fall to tightBacklog while the node's budget for responses is used up.
+	// A stream whose unsent responses pass pauseBacklog is not read from, and nor is one that
+	// crowds the pool. A largeResponse for which the pool has no room becomes an error.
 	pauseBacklog  = 16 << 20
-	shedBacklog   = 64 << 20
-	tightBacklog  = 1 << 20
 	largeResponse = 1 << 10
-	// At overdraft times that budget, no stream has room for a hugeResponse.
-	overdraft    = 3
-	hugeResponse = 64 << 10
 )
 
 // stream is one client's KV.Stream. Its reader submits requests, the store queues
 // responses without ever waiting, and its sender sends all that has gathered.
 type stream struct {
-	s     *Server
-	admin bool
-	wake  chan struct{} // for the sender
-	room  chan struct{} // for the reader
+	s       *Server
+	admin   bool
+	account *memory.Account
+	wake    chan struct{} // for the sender
+	room    chan struct{} // for the reader
 
 	mu       sync.Mutex
 	queue    []sizedResponse
@@ -73,7 +69,7 @@ func (s *Server) Stream(conn seampb.KV_StreamServer) error { return s.serveStrea
 func (s *Server) serveStream(conn batches) error {
 	s.metrics.Streams.Add(1)
 	defer s.metrics.Streams.Add(-1)
-	st := &stream{s: s, admin: isAdmin(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	st := &stream{s: s, admin: isAdmin(conn.Context()), account: memory.AccountOf(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	defer st.discard()
 	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
@@ -96,13 +92,17 @@ func (st *stream) end(err error) {
 func (st *stream) discard() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.s.backlog.Add(-st.backlog)
-	st.ended, st.queue, st.words = true, nil, nil
+	st.account.Release(st.backlog)
+	st.ended, st.queue, st.words, st.backlog = true, nil, nil, 0
 }
 
 func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
 	for in := (gatherer{conn: conn}); ; {
+		// It waits here, and never with a batch in hand, which would be many times the size that it came in.
+		if err := st.awaitRoom(conn.Context()); err != nil {
+			return err
+		}
 		batch, pinged, err := in.next()
 		if err != nil {
 			return err
@@ -117,7 +117,7 @@ func (st *stream) receive(conn batches) error {
 			return err
 		}
 		for part := range slices.Chunk(batch.Requests, writeGroup) {
-			if err := st.awaitRoom(conn.Context()); err != nil {
+			if err := conn.Context().Err(); err != nil {
 				return err
 			}
 			reads, writes = st.sort(part, reads[:0], writes[:0])
@@ -159,7 +159,7 @@ func (st *stream) submit(reqs []*seampb.Request, writes bool) {
 }
 
 // admit returns a ticket for all of reqs, or refuses them all. One stream may take
-// half of the node's budget.
+// half of the node's budget. One that asks for little is served though that is used up.
 func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 	if len(reqs) == 0 {
 		return nil
@@ -169,13 +169,14 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 	st.mu.Lock()
 	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2
 	st.inFlight += n * out.share
+	modest := st.inFlight <= st.s.budget.limit/modestShare
 	st.mu.Unlock()
 	if ending {
 		st.s.refuse(reqs, out, seampb.Error_UNAVAILABLE, "the node is stopping")
 		return nil
 	}
 	if !greedy {
-		if t := st.s.admit(len(reqs), out.share, writes, out); t != nil {
+		if t := st.s.admit(len(reqs), out.share, writes, modest, out); t != nil {
 			return t
 		}
 	}
@@ -183,20 +184,10 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 	return nil
 }
 
-// over reports whether the backlog is past a limit. The caller holds mu.
-func (st *stream) over(limit int64) bool {
-	return st.backlog > limit || st.backlog > tightBacklog && st.s.backlog.Load() > st.s.budget.limit
-}
-
-// tooLarge reports whether there is no room for a response. The caller holds mu.
-func (st *stream) tooLarge(size int64) bool {
-	return size > largeResponse && st.over(shedBacklog) || size > hugeResponse && st.s.backlog.Load() > overdraft*st.s.budget.limit
-}
-
 func (st *stream) awaitRoom(ctx context.Context) error {
 	for {
 		st.mu.Lock()
-		full := st.over(pauseBacklog)
+		full := st.backlog > pauseBacklog || st.backlog > 0 && st.account.Crowded()
 		st.mu.Unlock()
 		if !full {
 			return nil
@@ -224,16 +215,17 @@ func (o *outlet) Respond(resp *seampb.Response) {
 	if st.inFlight -= o.share; st.ended {
 		return
 	}
-	if resp.Error == nil && st.tooLarge(size) {
+	if size += responseOverhead; size <= largeResponse || resp.Error != nil {
+		st.account.Charge(size)
+	} else if !st.account.TakeBeside(st.backlog, size) {
 		shed := &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the client is not reading its responses"}
 		if o.writes {
 			shed.Code = seampb.Error_UNKNOWN_OUTCOME
 		}
-		resp, size = &seampb.Response{Tag: resp.Tag, Error: shed}, 0
+		resp, size = &seampb.Response{Tag: resp.Tag, Error: shed}, responseOverhead
+		st.account.Charge(size)
 	}
-	size += responseOverhead
 	st.backlog += size
-	st.s.backlog.Add(size)
 	if st.queue = append(st.queue, sizedResponse{resp, size}); len(st.queue) == 1 {
 		signal(st.wake)
 	}
@@ -287,7 +279,7 @@ func (st *stream) sent(size int64) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.backlog -= size
-	st.s.backlog.Add(-size)
+	st.account.Release(size)
 	signal(st.room)
 }
 

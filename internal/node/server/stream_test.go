@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -65,7 +67,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, valueSize int) *fixture {
 	f := &fixture{TB: t, fake: &fakeStore{value: make([]byte, valueSize), writes: make(chan func(), 2*maxInFlight)}}
-	f.Server = New(Config{Directory: directory.New(), Budget: testBudget, MaxConnections: testConnections, Insecure: true})
+	f.Server = New(Config{Directory: directory.New(), Memory: memory.Plan{Requests: testBudget, Clients: testBudget, Connections: testConnections}, Insecure: true})
 	f.Attach(f.fake, nil)
 	port, err := transport.Listen("127.0.0.1:0", nil, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -143,9 +145,12 @@ func (f *fixture) eventually(what string, ok func() bool) {
 	}
 }
 
+// idleStream is what gRPC charges for a call that waits for its next message.
+const idleStream = 128 << 10
+
 func (f *fixture) expectNothingHeld() {
 	f.Helper()
-	f.eventually("the budgets to be returned", func() bool { return f.budget.used.Load() == 0 && f.backlog.Load() == 0 })
+	f.eventually("the budgets to be returned", func() bool { return f.budget.used.Load() == 0 && f.pool.Used() <= f.metrics.Streams.Load()*idleStream })
 }
 
 func TestEveryRequestIsAnsweredOnceBeforeTheStreamEnds(t *testing.T) {
@@ -185,6 +190,10 @@ func TestExcessIsRefusedEarly(t *testing.T) {
 		if batch, err := ping.Recv(); err != nil || batch.Now != 42 {
 			t.Errorf("a ping under overload got %v, %v", batch, err)
 		}
+		ping.Send(batchOf(1, false))
+		if got := f.collect(ping, 1); got["OK"] != 1 {
+			t.Errorf("a client that asks for little got %v", got)
+		}
 		for len(f.fake.writes) > 0 {
 			(<-f.fake.writes)()
 		}
@@ -201,7 +210,7 @@ func TestSlowClientNeitherBlocksTheStoreNorFillsMemory(t *testing.T) {
 		for range 400 {
 			(<-f.fake.writes)() // would hang if responding waited for the client
 		}
-		if backlog := f.backlog.Load(); backlog > testBudget+2<<20 {
+		if backlog := f.pool.Used(); backlog > testBudget+2<<20 {
 			t.Errorf("%d bytes are waiting to be sent", backlog)
 		}
 		other := f.open(t.Context())
@@ -264,6 +273,7 @@ func TestRequestsAreRefusedWithoutAStore(t *testing.T) {
 
 // chain encodes a batch whose one write has n mutations, without recursing.
 func chain(n int) []byte {
+	chainFields := []protowire.Number{1, 2, 2, 7} // to a request, its write, its mutation, and each alternative
 	var reversed []byte
 	for depth := n + 1; depth >= 0; depth-- {
 		header := protowire.AppendTag(nil, chainFields[min(depth, len(chainFields)-1)], protowire.BytesType)
@@ -278,6 +288,9 @@ func chain(n int) []byte {
 
 func decodeBatch(data []byte) (*seampb.RequestBatch, error) {
 	batch := new(seampb.RequestBatch)
+	if _, err := (codec{}).Weigh(data, batch); err != nil {
+		return nil, err
+	}
 	return batch, codec{}.Decode(data, batch)
 }
 
@@ -287,6 +300,16 @@ func TestEndlessChainIsRefusedBeforeItIsDecoded(t *testing.T) {
 	}
 	if _, err := decodeBatch(chain(1_500_000)); err == nil {
 		t.Error("a chain of millions was decoded")
+	}
+}
+
+func TestBatchIsWeighedByItsParts(t *testing.T) {
+	empty := func(n int) []byte { return bytes.Repeat([]byte{0x0a, 0}, n) }
+	if weight, err := (codec{}).Weigh(empty(50_000), new(seampb.RequestBatch)); err != nil || weight < 50_000*int64(unsafe.Sizeof(seampb.Request{})) {
+		t.Errorf("50,000 empty requests weigh %d: %v", weight, err)
+	}
+	if _, err := decodeBatch(empty(4 << 20)); err == nil {
+		t.Error("millions of requests were decoded")
 	}
 }
 

@@ -8,11 +8,15 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // maxInFlight is how many requests the budget holds, however small they are.
 // More would only wait, and be answered after their callers have given up.
 const maxInFlight = 64 << 10
+
+// A stream that has no more than one part in modestShare of the budget may overdraw it.
+const modestShare = 1024
 
 // budget bounds the requests that the store has not answered yet.
 type budget struct {
@@ -30,8 +34,12 @@ func (b *budget) share(reqs []*seampb.Request) int64 {
 }
 
 // take reserves cost if the budget is not used up, so it is overdrawn by one at most.
-func (b *budget) take(cost int64) bool {
-	if b.used.Add(cost)-cost >= b.limit {
+func (b *budget) take(cost int64, modest bool) bool {
+	limit := b.limit
+	if modest {
+		limit *= memory.Overdraft
+	}
+	if b.used.Add(cost)-cost >= limit {
 		b.used.Add(-cost)
 		return false
 	}
@@ -49,8 +57,8 @@ type ticket struct {
 }
 
 // admit returns a ticket for n requests that cost share each, or nil.
-func (s *Server) admit(n int, share int64, writes bool, to Responder) *ticket {
-	if !s.budget.take(int64(n) * share) {
+func (s *Server) admit(n int, share int64, writes, modest bool, to Responder) *ticket {
+	if !s.budget.take(int64(n)*share, modest) {
 		return nil
 	}
 	return &ticket{s: s, to: to, writes: writes, arrived: time.Since(s.epoch), share: share}
@@ -135,7 +143,7 @@ func (s *Server) Submit(reqs []*seampb.Request, to Responder) {
 		if len(part) == 0 {
 			continue
 		}
-		if t := s.admit(len(part), s.budget.share(part), i == 0, to); t != nil {
+		if t := s.admit(len(part), s.budget.share(part), i == 0, false, to); t != nil {
 			t.submit(part)
 		} else {
 			s.refuseExcess(part, to)

@@ -35,7 +35,7 @@ func (st *stream) witness(ctx context.Context, questions []*seampb.Question) err
 		if !st.ended {
 			st.words = append(st.words, words...)
 			st.backlog += size
-			st.s.backlog.Add(size)
+			st.account.Charge(size)
 		}
 		st.mu.Unlock()
 	}

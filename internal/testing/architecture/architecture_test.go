@@ -25,13 +25,13 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`prefetch keys seampb retry scan txn witness settings wire quorum directory placement health inquiry peers pagecache enginefs pointread mvcc holds eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
+var core = strings.Fields(`prefetch keys memory seampb retry scan txn witness settings wire quorum directory placement health inquiry peers pagecache enginefs pointread mvcc holds eval staging raftlog storeenv rangestate raftgroup controller replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
 	"client":  "seampb directory frame hedge keys retry scan socket txn witness",
-	"etcdapi": "seampb client keys rpc",
+	"etcdapi": "seampb client certs keys memory rpc",
 	"admin":   "seampb directory hedge inquiry keys sleep",
 	"audit":   "seampb admin keys",
 	"console": "seampb admin keys",

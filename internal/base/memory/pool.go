@@ -1,0 +1,263 @@
+package memory
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// allowance is what a connection may hold and still be given more, however tight the pool is.
+	allowance = 1 << 20
+	// While the pool is tight, a connection that gives nothing back for patience is dropped.
+	patience = 2 * time.Second
+	// ReviewEvery is how often the owner of a pool calls Review.
+	ReviewEvery = patience / 2
+	// idleAfter is how long a connection must have done nothing to lose its place to its own client's next.
+	idleAfter = 10 * time.Second
+)
+
+// A Pool bounds what a node's clients make it hold. Each connection has an account, which is
+// charged for bytes when they exist, and never on an announcement.
+//
+//   - Above its limit the pool is tight. Connections that hold much are refused more, and
+//     those that make no progress are dropped.
+//   - Above Overdraft times the limit, the largest connection of the largest client is dropped at once.
+//
+// So a client that holds little is served, whatever the others do.
+type Pool struct {
+	limit       int64
+	connections int
+	used        atomic.Int64
+	dropped     atomic.Uint64
+
+	mu      sync.Mutex
+	clients map[string]map[*Account]bool
+	open    int
+}
+
+// NewPool returns a pool of so many bytes and connections.
+func NewPool(limit int64, connections int) *Pool {
+	return &Pool{limit: limit, connections: connections, clients: map[string]map[*Account]bool{}}
+}
+
+// Used is the sum of all accounts.
+func (p *Pool) Used() int64 { return p.used.Load() }
+
+// Dropped counts the connections that were closed to make room.
+func (p *Pool) Dropped() uint64 { return p.dropped.Load() }
+
+// An Account is what one connection holds.
+type Account struct {
+	pool   *Pool
+	client string
+	drop   func()
+	// reserved is set for a connection that keeps its place when there are too many.
+	reserved bool
+
+	mu     sync.Mutex
+	held   int64
+	closed bool
+	// progressed is set when bytes are given back, and cleared by Review.
+	progressed bool
+	// activeAt is when Review last saw progress, and stuckAt when it first saw bytes held with none.
+	activeAt, stuckAt time.Time
+}
+
+// Open returns an account for a client's new connection, or nil if there is no place for it. drop
+// must close the connection without waiting. A reserved connection always has a place.
+func (p *Pool) Open(client string, reserved bool, drop func(), now time.Time) *Account {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open >= p.connections && !reserved && !p.makePlace(client, now) {
+		return nil
+	}
+	a := &Account{pool: p, client: client, drop: drop, reserved: reserved, activeAt: now}
+	if p.clients[client] == nil {
+		p.clients[client] = map[*Account]bool{}
+	}
+	p.clients[client][a] = true
+	p.open++
+	return a
+}
+
+// makePlace drops the idlest connection of the client that has most. Unless that
+// leaves it with more than the newcomer's client, the connection must be quite idle.
+func (p *Pool) makePlace(client string, now time.Time) bool {
+	var idlest *Account
+	var since time.Time
+	most := 0
+	for _, accounts := range p.clients {
+		if len(accounts) < most {
+			continue
+		}
+		for a := range accounts {
+			if at := a.lastActive(now); !a.reserved && (len(accounts) > most || at.Before(since)) {
+				idlest, since, most = a, at, len(accounts)
+			}
+		}
+	}
+	if idlest == nil || most <= len(p.clients[client])+1 && now.Sub(since) < idleAfter {
+		return false
+	}
+	p.shed(idlest)
+	return true
+}
+
+func (a *Account) lastActive(now time.Time) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.progressed {
+		return now
+	}
+	return a.activeAt
+}
+
+// largest returns the largest account of the client that holds most.
+func (p *Pool) largest() (largest *Account) {
+	var most int64
+	for _, accounts := range p.clients {
+		var top *Account
+		var sum, topHeld int64
+		for a := range accounts {
+			held := a.Held()
+			if sum += held; held > topHeld {
+				top, topHeld = a, held
+			}
+		}
+		if sum > most {
+			largest, most = top, sum
+		}
+	}
+	return largest
+}
+
+// shed counts an account's bytes as free at once, though its connection takes a moment to let go of them.
+func (p *Pool) shed(a *Account) {
+	p.remove(a)
+	p.dropped.Add(1)
+	a.drop()
+}
+
+func (p *Pool) remove(a *Account) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.closed {
+		return
+	}
+	p.used.Add(-a.held)
+	a.held, a.closed = 0, true
+	if delete(p.clients[a.client], a); len(p.clients[a.client]) == 0 {
+		delete(p.clients, a.client)
+	}
+	p.open--
+}
+
+// Review notes which connections have made progress, and drops the stuck ones while the pool is tight.
+func (p *Pool) Review(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, accounts := range p.clients {
+		for a := range accounts {
+			if a.stuck(now) && p.Used() > p.limit && a.Held() > p.limit/int64(p.open) {
+				p.shed(a)
+			}
+		}
+	}
+}
+
+func (a *Account) stuck(now time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.progressed {
+		a.activeAt = now
+	}
+	if a.progressed || a.held == 0 || a.stuckAt.IsZero() {
+		a.stuckAt = now
+	}
+	a.progressed = false
+	return now.Sub(a.stuckAt) >= patience
+}
+
+// Held is the account's balance.
+func (a *Account) Held() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.held
+}
+
+// Crowded reports whether the connection holds so much, of a tight pool, that it should be given no more.
+func (a *Account) Crowded() bool { return a.pool.crowdedBy(a.Held()) }
+
+func (p *Pool) crowdedBy(held int64) bool { return held > allowance && p.Used() > p.limit }
+
+// Charge counts bytes that exist already. It may drop a connection, this one included.
+func (a *Account) Charge(bytes int64) {
+	if p := a.pool; a.add(bytes) > Overdraft*p.limit {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for victim := p.largest(); victim != nil && p.Used() > Overdraft*p.limit; victim = p.largest() {
+			p.shed(victim)
+		}
+	}
+}
+
+// Take counts bytes that are about to exist, or reports that they must not. It drops only a
+// connection of a client that holds more, or one that holds more than this one would.
+func (a *Account) Take(bytes int64) bool { return a.TakeBeside(a.Held(), bytes) }
+
+// TakeBeside is Take for one of a connection's streams, which is judged by what it holds itself.
+func (a *Account) TakeBeside(held, bytes int64) bool {
+	p := a.pool
+	if p.crowdedBy(held) || bytes > p.Largest() {
+		return false
+	}
+	if p.Used()+bytes > Overdraft*p.limit {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for p.Used()+bytes > Overdraft*p.limit {
+			victim := p.largest()
+			if victim == nil || victim.client == a.client && victim.Held() <= a.Held()+bytes {
+				return false
+			}
+			p.shed(victim)
+		}
+	}
+	a.add(bytes)
+	return true
+}
+
+// Largest is the most that can be taken at once.
+func (p *Pool) Largest() int64 { return p.limit * 3 / 2 }
+
+// Release gives bytes back, which shows that the connection makes progress.
+func (a *Account) Release(bytes int64) { a.add(-bytes) }
+
+// add returns the pool's new total.
+func (a *Account) add(bytes int64) int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.closed {
+		return 0
+	}
+	a.held, a.progressed = a.held+bytes, a.progressed || bytes < 0
+	return a.pool.used.Add(bytes)
+}
+
+// Close gives everything back. Nothing counts after it.
+func (a *Account) Close() {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	a.pool.remove(a)
+}
+
+type accountKey struct{}
+
+// WithAccount returns the context of a connection's calls.
+func WithAccount(ctx context.Context, a *Account) context.Context {
+	return context.WithValue(ctx, accountKey{}, a)
+}
+
+// AccountOf returns the account of the connection that a call came by.
+func AccountOf(ctx context.Context) *Account { return ctx.Value(accountKey{}).(*Account) }
