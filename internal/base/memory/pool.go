@@ -188,9 +188,13 @@ func (a *Account) Held() int64 {
 }
 
 // Crowded reports whether the connection holds so much, of a tight pool, that it should be given no more.
-func (a *Account) Crowded() bool { return a.pool.crowdedBy(a.Held()) }
+func (a *Account) Crowded() bool { return a.CrowdedBy(a.Held()) }
 
-func (p *Pool) crowdedBy(held int64) bool { return held > allowance && p.Used() > p.limit }
+// CrowdedBy is Crowded for a caller that knows what is held.
+func (a *Account) CrowdedBy(held int64) bool { return held > allowance && a.pool.Used() > a.pool.limit }
+
+// Limit is that of the account's pool.
+func (a *Account) Limit() int64 { return a.pool.limit }
 
 // Charge counts bytes that exist already. It may drop a connection, this one included.
 func (a *Account) Charge(bytes int64) {
@@ -210,7 +214,7 @@ func (a *Account) Take(bytes int64) bool { return a.TakeBeside(a.Held(), bytes) 
 // TakeBeside is Take for one of a connection's streams, which is judged by what it holds itself.
 func (a *Account) TakeBeside(held, bytes int64) bool {
 	p := a.pool
-	if p.crowdedBy(held) || bytes > p.Largest() {
+	if a.CrowdedBy(held) || bytes > p.Largest() {
 		return false
 	}
 	if p.Used()+bytes > Overdraft*p.limit {

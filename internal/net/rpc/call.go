@@ -1,166 +1,289 @@
 package rpc
 
 import (
-	"container/list"
+	"bytes"
 	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 )
 
 const (
-	// maxStreaming is how many streaming calls a connection may have. Each may go on working for ever, at no cost to the client.
-	maxStreaming = 256
-	// fewCalls may be open even on a connection that crowds the pool, so that one stream does not stop the rest.
-	fewCalls = 16
+	// A message follows a byte that says whether it is compressed, and its length.
+	prefixSize = 5
+	// smallMessage is a size that the number of streams bounds well enough.
+	smallMessage = 1 << 10
 )
 
 var (
-	errOverloaded = status.Error(codes.ResourceExhausted, "overloaded: the call would not be answered in time")
-	errNoMemory   = status.Error(codes.ResourceExhausted, "overloaded: the node holds too much for this connection")
-	errStreams    = status.Error(codes.ResourceExhausted, "the connection has too many streaming calls")
+	statusOK         = status.New(codes.OK, "")
+	errNotOneMessage = status.New(codes.Internal, "the request is not one whole message")
+	errCompressed    = status.New(codes.Unimplemented, "compression is not supported")
+	// The call may have had its effect, which ResourceExhausted would seem to deny.
+	errNotReading = status.New(codes.Unavailable, "the client is not reading its responses")
 )
 
-// A call is the context of its handler. It has grpc-go's deadline, and its connection's values.
-type call struct {
-	context.Context
-	conn *conn
-	// timeout is how long it had at its headers, or 0.
-	timeout time.Duration
-	// held is what the handler will give back to the account.
-	held int64
+// A Call is one stream of a connection. It is also the call's context, and a cheap
+// one as long as nobody asks for Done.
+type Call struct {
+	c        *conn
+	id       uint32
+	method   *method
+	timeout  time.Duration
+	deadline time.Time   // zero if there is none
+	closed   atomic.Bool // the stream; set under c.mu
 
-	// These belong to conn.mu.
-	place *list.Element
-	since int64
+	// The rest is guarded by c.mu.
+	in     []byte // received, and not yet taken
+	credit int    // what the client may still send
+	owed   int    // credit that it is yet to get back
+	ended  bool   // it has sent all
+	sized  bool   // it has given a content-length,
+	unread int64  // of which this much is to come
+	// announced and weight are its parts of the ledger.
+	announced, weight int
+
+	answering bool // the response's headers are sent
+	window    int64
+	backlog   []byte // the part of a message that waits for a window
+	queued    bool   // in c.blocked
+	status    *status.Status
+
+	ctx     context.Context // made when first needed
+	cancel  context.CancelFunc
+	changed *sync.Cond // for a streaming handler
 }
 
-type callKey struct{}
+// Deadline implements context.Context.
+func (call *Call) Deadline() (time.Time, bool) { return call.deadline, !call.deadline.IsZero() }
 
-func (k *call) Value(key any) any {
-	if key == (callKey{}) {
-		return k
+// Done implements context.Context.
+func (call *Call) Done() <-chan struct{} { return call.context().Done() }
+
+// Value implements context.Context.
+func (call *Call) Value(key any) any { return call.c.ctx.Value(key) }
+
+// Err implements context.Context.
+func (call *Call) Err() error {
+	if call.closed.Load() || !call.deadline.IsZero() && time.Until(call.deadline) <= 0 {
+		ctx := call.context()
+		<-ctx.Done() // the moment that its timer may lag
+		return ctx.Err()
 	}
-	if v := k.Context.Value(key); v != nil {
-		return v
-	}
-	return k.conn.ctx.Value(key)
+	return nil
 }
 
-// admit judges a call at its headers, on its connection's reader.
-func (s *Server) admit(ctx context.Context, info *tap.Info) (context.Context, error) {
-	from, _ := peer.FromContext(ctx)
-	c := from.LocalAddr.(localAddr).conn
-	streaming, known := s.streaming[info.FullMethodName]
-	if !known {
-		return ctx, status.Errorf(codes.Unimplemented, "there is no method %s", info.FullMethodName)
-	} else if c.account.Crowded() && c.open() >= fewCalls {
-		return ctx, errNoMemory
-	}
-	var timeout time.Duration
-	if deadline, limited := ctx.Deadline(); limited && !streaming {
-		now := time.Now()
-		if timeout = deadline.Sub(now); s.shedder.refuses(now, timeout, queue{now.Sub(c.intake.arrived), c.intake.remaining(now)}) {
-			return ctx, errOverloaded
+func (call *Call) context() context.Context {
+	c := call.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.ctx == nil {
+		// The connection's end reaches it by way of close.
+		if parent := context.WithoutCancel(c.ctx); call.deadline.IsZero() {
+			call.ctx, call.cancel = context.WithCancel(parent)
+		} else {
+			call.ctx, call.cancel = context.WithDeadline(parent, call.deadline)
+		}
+		if call.closed.Load() {
+			call.cancel()
 		}
 	}
-	k := &call{Context: ctx, conn: c, timeout: timeout}
-	if !streaming {
-		s.shedder.begin()
-	}
-	c.await(k)
-	return k, nil
+	return call.ctx
 }
 
-func serveUnary(handler grpc.MethodHandler, interceptor grpc.UnaryServerInterceptor) grpc.StreamHandler {
-	return func(impl any, stream grpc.ServerStream) error {
-		k := stream.Context().Value(callKey{}).(*call)
-		defer k.end()
-		shedder := &k.conn.s.shedder
-		deadline, _ := k.Deadline()
-		var err error
-		defer func() {
-			now := time.Now()
-			shedder.end(now, deadline.Sub(now), k.timeout, err == nil && k.timeout > 0)
-		}()
-		if now := time.Now(); k.timeout > 0 && shedder.startsLate(now, k.timeout-deadline.Sub(now), k.timeout) {
-			err = errOverloaded
-			return err
+// startUnary hands a whole request to an Inline, or else to a goroutine.
+func (call *Call) startUnary(body []byte, b *batch) {
+	m, s := call.method, call.c.s
+	size, refusal := messageSize(body)
+	if refusal == nil && size != len(body) {
+		refusal = errNotOneMessage
+	}
+	if refusal != nil {
+		call.Reply(nil, refusal.Err())
+		return
+	}
+	request, inline := body[prefixSize:], b.byService[m.service]
+	if inline == nil && s.inline[m.service] != nil {
+		if inline = s.inline[m.service](call.c.ctx); inline != nil {
+			b.byService[m.service] = inline
 		}
-		var data mem.BufferSlice
-		if err = k.receiveInTurn(stream, &data); err != nil {
-			return err
-		}
-		k.conn.running.Add(1)
-		defer k.conn.running.Add(-1)
-		resp, err := handler(impl, k, func(request any) error { return k.decode(data, request, callBytes) }, interceptor)
-		if err != nil {
-			return err
-		}
-		return k.send(stream, resp)
+	}
+	if inline != nil && inline.Start(call, m.name, request) {
+		b.started = true
+		return
+	}
+	if len(body) <= frameSize { // it may lie in the reader's buffer
+		request = bytes.Clone(request)
+	}
+	go call.runUnary(request)
+}
+
+func (call *Call) runUnary(request []byte) {
+	decode := func(message any) error {
+		defer func() { request = nil }() // the handler may take long
+		return call.decode(request, message)
+	}
+	call.Reply(call.method.unary(call.method.impl, call.context(), decode, call.method.interceptor))
+}
+
+// messageSize returns the size of the first message with its prefix, which is all
+// that is known while the prefix is incomplete.
+func messageSize(in []byte) (int, *status.Status) {
+	if len(in) < prefixSize {
+		return prefixSize, nil
+	}
+	switch size := binary.BigEndian.Uint32(in[1:]); {
+	case in[0] != 0:
+		return 0, errCompressed
+	case size > MaxMessage:
+		return 0, status.Newf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, MaxMessage)
+	default:
+		return prefixSize + int(size), nil
 	}
 }
 
-func (k *call) receiveInTurn(stream grpc.ServerStream, data *mem.BufferSlice) error {
-	select {
-	case k.conn.turns <- struct{}{}:
-		defer func() { <-k.conn.turns }()
-		return stream.RecvMsg(data)
-	case <-k.Done():
-		return status.FromContextError(k.Err()).Err()
-	}
-}
-
-// decode frees data, and keeps the message and some overhead on the account until the call's next message or its end.
-func (k *call) decode(data mem.BufferSlice, request any, overhead int64) error {
-	c, whole := k.conn, data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer whole.Free()
-	data.Free()
-	c.arrived(k, whole.Len())
-	weight, err := c.s.codec.Weigh(whole.ReadOnlyData(), request)
+// decode counts the message, and its handler, until the call's next message or its end.
+func (call *Call) decode(data []byte, message any) error {
+	c := call.c
+	weight, err := c.s.codec.Weigh(data, message)
 	if err == nil {
-		if err := k.hold(weight, overhead); err != nil {
-			return err
+		c.mu.Lock()
+		call.holdWhileRunning(goroutineBytes + int(weight) - call.weight)
+		c.mu.Unlock()
+		if err = c.ctx.Err(); err == nil { // it may have been dropped for that
+			err = c.s.codec.Decode(data, message)
 		}
-		err = c.s.codec.Decode(whole.ReadOnlyData(), request)
 	}
 	if err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return status.Errorf(codes.Internal, "cannot decode the request: %v", err)
 	}
 	return nil
 }
 
-// hold may refuse a large message. A small one's call was judged at its headers.
-func (k *call) hold(weight, overhead int64) error {
-	if weight <= streamWindow {
-		k.conn.account.Charge(weight + overhead)
-	} else if !k.conn.account.Take(weight + overhead) {
-		return errNoMemory
+// scratch holds buffers for messages on their way to the output.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// encode returns a message with its prefix, in a buffer from scratch.
+func (s *Server) encode(message any) (*[]byte, error) {
+	buf := scratch.Get().(*[]byte)
+	data, err := s.codec.Append(append((*buf)[:0], 0, 0, 0, 0, 0), message)
+	if err != nil || len(data) > math.MaxInt32 {
+		return nil, status.Errorf(codes.Internal, "cannot encode a response of %d bytes: %v", len(data), err)
 	}
-	k.held += weight + overhead
-	return nil
+	binary.BigEndian.PutUint32(data[1:], uint32(len(data)-prefixSize))
+	*buf = data
+	return buf, nil
 }
 
-// release gives back what the call's last message took.
-func (k *call) release() {
-	k.conn.account.Release(k.held)
-	k.held = 0
-}
-
-func (k *call) end() {
-	k.conn.arrived(k, 0)
-	k.release()
-}
-
-func (k *call) send(stream grpc.ServerStream, response any) error {
-	encoded, err := k.conn.encode(response)
-	if err != nil {
-		return err
+// sendBuffer runs under mu, and takes over a buffer from encode.
+func (call *Call) sendBuffer(buf *[]byte) {
+	if !call.send(*buf) && cap(*buf) <= outData {
+		scratch.Put(buf)
 	}
-	return stream.SendMsg(encoded)
+}
+
+// Reply ends a unary call with a response or an error. It may be called from any
+// goroutine, and never waits for the client.
+func (call *Call) Reply(response any, err error) {
+	c := call.c
+	if now := time.Now(); call.timeout > 0 {
+		c.s.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
+	}
+	var buf *[]byte
+	if err == nil {
+		buf, err = c.s.encode(response)
+	}
+	st := statusOf(err)
+	c.mu.Lock()
+	defer c.unlock()
+	call.stopRunning()
+	switch {
+	case err != nil || call.closed.Load():
+	case len(*buf) > smallMessage && c.crowds():
+		st, c.deaf = errNotReading, true
+	default:
+		call.sendBuffer(buf)
+	}
+	call.finish(st)
+}
+
+func statusOf(err error) *status.Status {
+	if err == nil {
+		return statusOK
+	}
+	if st, ok := status.FromError(err); ok {
+		return st
+	}
+	return status.FromContextError(err)
+}
+
+// The methods from here on run under mu.
+
+// buffer keeps a part of the request, or ends the call and returns false.
+func (call *Call) buffer(data []byte, padding int) bool {
+	call.setInput(append(call.in, data...))
+	call.release(padding)
+	size, refusal := messageSize(call.in)
+	switch missing, unary := size-len(call.in), call.method.unary != nil; {
+	case refusal != nil:
+	case unary && missing < 0:
+		refusal = errNotOneMessage
+	case unary && !call.mayGrow(size):
+		refusal = errTooManyBytes
+	default:
+		// The room for a message follows what has come of it, and never what was announced.
+		if len(call.in) >= frameSize/2 && cap(call.in)-len(call.in) < min(missing, frameSize) {
+			call.setInput(slices.Grow(call.in, min(missing, 3*len(call.in))))
+		}
+		call.signal()
+		return true
+	}
+	call.finish(refusal)
+	return false
+}
+
+// release gives the client credit for bytes that have been taken.
+func (call *Call) release(n int) {
+	if call.owed += n; call.owed >= window/4 && !call.ended {
+		call.c.frames.WriteWindowUpdate(call.id, uint32(call.owed))
+		call.credit, call.owed = call.credit+call.owed, 0
+	}
+}
+
+func (call *Call) setInput(in []byte) {
+	call.c.hold(cap(in) - cap(call.in))
+	if call.in = in; in == nil {
+		call.announce(0)
+	}
+}
+
+func (call *Call) signal() {
+	if call.changed != nil {
+		call.changed.Broadcast()
+	}
+}
+
+// close forgets the stream, and cancels its handler.
+func (call *Call) close() {
+	c := call.c
+	if call.closed.Swap(true) {
+		return
+	}
+	delete(c.calls, call.id)
+	c.hold(-callBytes)
+	call.setInput(nil)
+	c.hold(-len(call.backlog))
+	call.backlog = nil
+	if call.queued && len(c.blocked) > 2*maxStreams { // a client that resets what it will not read
+		c.blocked = slices.DeleteFunc(c.blocked, func(call *Call) bool { return call.closed.Load() })
+	}
+	if call.signal(); call.cancel != nil {
+		call.cancel()
+	}
 }

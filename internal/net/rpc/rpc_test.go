@@ -13,15 +13,19 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/base/sleep"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
-const waitTimeout = 20 * time.Second
+const (
+	waitTimeout = 20 * time.Second
+	testLimit   = 16 << 20
+)
 
 // rawCodec has messages that are bytes, for both ends.
 type rawCodec struct{}
@@ -39,33 +43,57 @@ func (c rawCodec) Unmarshal(data mem.BufferSlice, m any) error {
 	return c.Decode(data.Materialize(), m)
 }
 
-const testLimit = 16 << 20
-
-// A fixture serves /t/. Echo and Stream echo, Fail fails with its request as the text,
-// Large answers with a MiB, and Hold hands its call to the test.
+// A fixture serves /t/. Echo, Inline and Stream echo. Fail fails with its request
+// as the text, Large answers with a MiB, and Hold hands its call to the test.
+// Stall echoes, but its Flush waits for the test.
 type fixture struct {
 	testing.TB
 	*Server
-	pool   *memory.Pool
-	held   chan heldCall
-	served sync.WaitGroup
+	pool    *memory.Pool
+	held    chan *Call
+	stalled chan struct{}
+	drain   context.CancelFunc
+	serve   func(net.Conn)
+	served  sync.WaitGroup
 }
 
-type heldCall struct {
-	context.Context
-	release chan struct{}
+type testInline struct {
+	f       *fixture
+	replies []func()
 }
 
 var large = make([]byte, 1<<20)
 
-func unary(name string, answer func(context.Context, []byte) ([]byte, error)) grpc.MethodDesc {
-	return grpc.MethodDesc{MethodName: name, Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		var m []byte
-		if err := decode(&m); err != nil {
-			return nil, err
-		}
-		return answer(ctx, m)
-	}}
+func (in *testInline) Start(call *Call, method string, request []byte) bool {
+	switch request = bytes.Clone(request); method {
+	case "Echo":
+		return false
+	case "Hold":
+		in.f.held <- call
+	case "Fail":
+		call.Reply(nil, status.Error(codes.Aborted, string(request)))
+	case "Large":
+		call.Reply(large, nil)
+	case "Stall":
+		in.replies = append(in.replies, func() { in.f.stalled <- struct{}{}; <-in.f.stalled })
+		fallthrough
+	default:
+		in.replies = append(in.replies, func() { call.Reply(request, nil) })
+	}
+	return true
+}
+
+func (in *testInline) Flush() {
+	for _, reply := range in.replies {
+		reply()
+	}
+	in.replies = nil
+}
+
+func echo(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var m []byte
+	err := decode(&m)
+	return m, err
 }
 
 func echoStream(_ any, stream grpc.ServerStream) (err error) {
@@ -81,41 +109,25 @@ func echoStream(_ any, stream grpc.ServerStream) (err error) {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{TB: t, Server: NewServer(rawCodec{}), pool: memory.NewPool(testLimit, 1000), held: make(chan heldCall, 1000)}
-	f.RegisterService(&grpc.ServiceDesc{
-		ServiceName: "t",
-		Streams:     []grpc.StreamDesc{{StreamName: "Stream", Handler: echoStream, ClientStreams: true, ServerStreams: true}},
-		Methods: []grpc.MethodDesc{
-			unary("Echo", func(_ context.Context, m []byte) ([]byte, error) { return m, nil }),
-			unary("Fail", func(_ context.Context, m []byte) ([]byte, error) { return nil, status.Error(codes.Aborted, string(m)) }),
-			unary("Large", func(context.Context, []byte) ([]byte, error) { return large, nil }),
-			unary("Hold", func(ctx context.Context, _ []byte) ([]byte, error) {
-				call := heldCall{ctx, make(chan struct{})}
-				f.held <- call
-				<-call.release
-				return large, nil
-			}),
-		},
-	}, nil)
-	go func(pool *memory.Pool) {
-		for sleep.For(t.Context(), memory.ReviewEvery) {
-			pool.Review(time.Now())
-		}
-	}(f.pool)
-	t.Cleanup(func() {
-		f.served.Wait()
-		f.Drain()
-	})
+	f := &fixture{TB: t, Server: NewServer(rawCodec{}), pool: memory.NewPool(testLimit, 1000), held: make(chan *Call, 2*maxStreams), stalled: make(chan struct{})}
+	desc := &grpc.ServiceDesc{ServiceName: "t", Streams: []grpc.StreamDesc{{StreamName: "Stream", Handler: echoStream}}}
+	for _, name := range strings.Fields("Echo Inline Fail Large Hold Stall") {
+		desc.Methods = append(desc.Methods, grpc.MethodDesc{MethodName: name, Handler: echo})
+	}
+	f.RegisterService(desc, nil)
+	f.RegisterInline("t", func(context.Context) Inline { return &testInline{f: f} })
+	drain, cancel := context.WithCancel(context.Background())
+	f.drain = cancel
+	f.serve = func(nc net.Conn) {
+		ctx, drop := context.WithCancel(t.Context())
+		account := f.pool.Open("client", false, drop, time.Now())
+		f.served.Go(func() {
+			defer account.Close()
+			f.Serve(memory.WithAccount(ctx, account), drain, nc, "")
+		})
+	}
+	t.Cleanup(f.served.Wait)
 	return f
-}
-
-func (f *fixture) serve(nc net.Conn) {
-	ctx, drop := context.WithCancel(f.Context())
-	account := f.pool.Open("client", false, drop, time.Now())
-	f.served.Go(func() {
-		defer account.Close()
-		f.Serve(memory.WithAccount(ctx, account), nc, "")
-	})
 }
 
 func (f *fixture) eventually(what string, ok func() bool) {
@@ -188,7 +200,7 @@ func noise(size int) []byte {
 func TestCallsOfAllSizesShareAConnection(t *testing.T) {
 	for name, options := range map[string][]grpc.DialOption{
 		"growing windows": nil,
-		"small windows":   {grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(streamWindow)},
+		"small windows":   {grpc.WithStaticStreamWindowSize(initialWindow), grpc.WithStaticConnWindowSize(initialWindow)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -197,15 +209,16 @@ func TestCallsOfAllSizesShareAConnection(t *testing.T) {
 			var callers sync.WaitGroup
 			for i := range 32 {
 				callers.Go(func() {
-					for _, size := range []int{0, 1, 16<<10 - 5, 16 << 10, rand.N(1 << 20), MaxMessage >> min(i, 20), 100} {
+					for _, size := range []int{0, 1, frameSize - prefixSize, frameSize, rand.N(1 << 20), MaxMessage >> min(i, 20), 100} {
 						sent := noise(size)
-						if got, err := invoke(t.Context(), cc, "Echo", sent); err != nil || !bytes.Equal(got, sent) {
+						if got, err := invoke(t.Context(), cc, []string{"Echo", "Inline"}[i%2], sent); err != nil || !bytes.Equal(got, sent) {
 							t.Errorf("%d bytes came back as %d: %v", size, len(got), err)
 						}
 					}
 				})
 			}
 			callers.Wait()
+			f.eventually("all to be given back", func() bool { return f.pool.Used() == 0 })
 		})
 	}
 }
@@ -214,7 +227,7 @@ func TestStreamCarriesMoreThanItsWindow(t *testing.T) {
 	f := newFixture(t)
 	f.pool = memory.NewPool(1<<30, 1)
 	stream := must(f.client().NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/t/Stream"))
-	messages := [][]byte{noise(streamWindow/4 - 100), noise(MaxMessage), {}, noise(1), noise(MaxMessage), noise(MaxMessage), noise(9)}
+	messages := [][]byte{noise(window/4 - 100), noise(MaxMessage), {}, noise(1), noise(MaxMessage), noise(MaxMessage), noise(9)}
 	go func() {
 		for _, m := range messages {
 			stream.SendMsg(m)
@@ -232,27 +245,47 @@ func TestStreamCarriesMoreThanItsWindow(t *testing.T) {
 	}
 }
 
-func TestErrorsEndOnlyTheirCallsAndLeaveNothingHeld(t *testing.T) {
-	f := newFixture(t)
-	cc := f.client()
+func TestErrorsEndOnlyTheirCalls(t *testing.T) {
+	cc := newFixture(t).client()
+	const odd = "100% naïve\n\x00"
 	for _, c := range []struct {
 		method  string
 		request []byte
+		option  grpc.CallOption
 		code    codes.Code
 		text    string
 	}{
-		{"Fail", []byte("why"), codes.Aborted, "why"},
-		{"Absent", large, codes.Unimplemented, "/t/Absent"},
-		{"Echo", make([]byte, MaxMessage+1), codes.ResourceExhausted, "larger than max"},
-		{"Echo", []byte{}, codes.OK, ""},
-		{"Large", []byte{}, codes.OK, ""},
+		{"Fail", []byte(odd), grpc.EmptyCallOption{}, codes.Aborted, odd},
+		{"Fail", []byte(strings.Repeat("€", 1<<16)), grpc.EmptyCallOption{}, codes.Aborted, "€€€"},
+		{"Absent", large, grpc.EmptyCallOption{}, codes.Unimplemented, "/t/Absent"},
+		{"Inline", make([]byte, MaxMessage+1), grpc.EmptyCallOption{}, codes.ResourceExhausted, "larger than max"},
+		{"Inline", large, grpc.UseCompressor(gzip.Name), codes.Unimplemented, "compression"},
+		{"Stream", large, grpc.UseCompressor(gzip.Name), codes.Unimplemented, "compression"},
 	} {
-		_, err := invoke(t.Context(), cc, c.method, c.request)
+		_, err := invoke(t.Context(), cc, c.method, c.request, c.option)
 		if st := status.Convert(err); st.Code() != c.code || !strings.Contains(st.Message(), c.text) {
 			t.Errorf("%s got %.100v, want %v with %q", c.method, err, c.code, c.text)
 		}
 	}
-	f.eventually("all to be given back", func() bool { return f.pool.Used() == 0 })
+	continued := metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("~", 2*frameSize))
+	if err := <-begin(continued, cc, "Inline"); err != nil {
+		t.Errorf("headers of several frames: %v", err)
+	}
+}
+
+func TestHeadersSurviveTheTablesTurnover(t *testing.T) {
+	cc := newFixture(t).client()
+	for i := range 200 {
+		text := strings.Repeat("x", i*7%300+1)
+		if _, err := invoke(t.Context(), cc, "Fail", []byte(text)); status.Convert(err).Message() != text {
+			t.Fatal(err)
+		}
+		for range i % 5 {
+			if _, err := invoke(t.Context(), cc, "Inline", []byte{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
 }
 
 func TestCallIsItsCallersContext(t *testing.T) {
@@ -269,7 +302,7 @@ func TestCallIsItsCallersContext(t *testing.T) {
 		if <-call.Done(); call.Err() != context.Canceled {
 			t.Errorf("the call ended with %v", call.Err())
 		}
-		close(call.release)
+		call.Reply(large, nil)
 		ctx = t.Context()
 	}
 }
@@ -279,12 +312,24 @@ func TestDrainLetsCallsFinish(t *testing.T) {
 	cc := f.client()
 	done := begin(t.Context(), cc, "Hold")
 	call := <-f.held
-	go f.Drain()
-	for <-begin(t.Context(), cc, "Echo") == nil { // until the client has heard
+	f.drain()
+	for <-begin(t.Context(), cc, "Inline") == nil { // until the client has heard
 	}
-	close(call.release)
+	call.Reply(large, nil)
 	if err := <-done; err != nil {
 		t.Error(err)
 	}
 	f.served.Wait()
+}
+
+func TestStuckFlushHoldsUpOnlyItsBatch(t *testing.T) {
+	f := newFixture(t)
+	cc := f.client()
+	stuck := begin(t.Context(), cc, "Stall")
+	<-f.stalled
+	before := <-begin(t.Context(), cc, "Inline")
+	f.stalled <- struct{}{}
+	if err := errors.Join(before, <-stuck, <-begin(t.Context(), cc, "Inline")); err != nil {
+		t.Error(err)
+	}
 }

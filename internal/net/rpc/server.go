@@ -1,27 +1,36 @@
-// Package rpc serves gRPC with grpc-go, and adds what a server that many clients share needs.
-// All that a connection makes the node hold is charged to its account in a memory.Pool, and
-// calls that would miss their deadlines are refused at their headers.
+// Package rpc is a gRPC server that needs no goroutine for a call.
+//
+// It serves the services that protoc-gen-go-grpc generates, to any gRPC client.
+// What grpc-go cannot offer is Inline: a service may start unary calls on the
+// connection's reader, take all that one read brought as a batch, and answer from
+// wherever the results turn up. journal/etcd-api.md has the reasons and the numbers.
+//
+// All that a connection makes the node hold is charged to its account in a memory.Pool (account.go).
+//
+// Frames and HPACK's encoder are golang.org/x/net's. There is no compression, and handlers
+// neither see nor set metadata.
 package rpc
 
 import (
 	"context"
 	"net"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 )
 
 const (
 	// MaxMessage is the largest request. Responses have no limit of their own.
 	MaxMessage = 8 << 20
-	// streamWindow is what a client may send on a call before the call's turn to be read.
-	streamWindow = 64 << 10
-	readBuffer   = 32 << 10
-	maxHeaders   = 64 << 10
-	// workers keep the stacks that their calls have grown. Most calls wait for Raft, so many are under way.
-	workers = 512
+	// maxStreams is how many calls a connection may have open. Those that it has
+	// canceled count, up to twice this, until their handlers end.
+	maxStreams = 16 << 10
+	// maxStreaming is how many of them may be streaming calls. Each has a goroutine, and
+	// may go on working for ever at no cost to the client.
+	maxStreaming = 256
+	// window is what a client may send ahead, on a connection and on each stream. It
+	// leaves room for a whole message beside credit that is yet to be returned.
+	window = 2 * MaxMessage
 )
 
 // A Codec encodes messages. Decode does not keep data.
@@ -32,37 +41,49 @@ type Codec interface {
 	Decode(data []byte, message any) error
 }
 
+// Inline starts the unary calls of one service on one connection. It is used by
+// one goroutine at a time, and every other call waits for it.
+type Inline interface {
+	// Start takes over a call, which it must Reply to once, or returns false to
+	// leave it to the service's handler. It must not block or keep request.
+	Start(call *Call, method string, request []byte) bool
+	// Flush says that no more calls have arrived.
+	Flush()
+}
+
 // Server holds the services. All are registered before it serves.
 type Server struct {
-	grpc    *grpc.Server
 	codec   Codec
 	shedder shedder
-	// streaming has every method's path, and says whether its calls may last for ever.
-	streaming map[string]bool
 
-	listening sync.Once
-	accepted  listener
+	methods  map[string]*method // by path
+	services map[string]grpc.ServiceInfo
+	inline   map[string]func(context.Context) Inline
+
+	// A connection is pinged after one keepalive of silence, and dropped after two.
+	keepalive time.Duration
+}
+
+type method struct {
+	service, name string
+	impl          any
+	unary         grpc.MethodHandler // or else
+	stream        grpc.StreamHandler
+	interceptor   grpc.UnaryServerInterceptor
 }
 
 // NewServer returns a server with no services.
 func NewServer(codec Codec) *Server {
-	s := &Server{codec: codec, streaming: map[string]bool{}}
-	s.accepted = listener{conns: make(chan net.Conn), closed: make(chan struct{})}
-	s.grpc = grpc.NewServer(
-		grpc.InTapHandle(s.admit), grpc.ForceServerCodecV2(passThrough{}), grpc.NumStreamWorkers(workers),
-		grpc.MaxRecvMsgSize(MaxMessage), grpc.MaxHeaderListSize(maxHeaders), grpc.ReadBufferSize(readBuffer),
-		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(2*MaxMessage),
-		grpc.ConnectionTimeout(5*time.Second),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 20 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}),
-	)
-	return s
+	return &Server{
+		codec: codec, keepalive: 20 * time.Second,
+		methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{}, inline: map[string]func(context.Context) Inline{},
+	}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) { s.register(desc, impl, nil) }
 
-// Through returns a registrar whose services' unary calls pass through an interceptor.
+// Through returns a registrar whose services' unary handlers are behind an interceptor. An Inline is not.
 func (s *Server) Through(interceptor grpc.UnaryServerInterceptor) grpc.ServiceRegistrar {
 	return intercepted{s, interceptor}
 }
@@ -76,65 +97,39 @@ func (i intercepted) RegisterService(desc *grpc.ServiceDesc, impl any) {
 	i.s.register(desc, impl, i.interceptor)
 }
 
-// register tells grpc-go that every method is a stream, since it would read a unary
-// call's message before anything could give it a turn.
 func (s *Server) register(desc *grpc.ServiceDesc, impl any, interceptor grpc.UnaryServerInterceptor) {
-	served := *desc
-	served.Methods, served.Streams = nil, nil
+	info := grpc.ServiceInfo{Metadata: desc.Metadata}
+	add := func(m method, about grpc.MethodInfo) {
+		m.service, m.name, m.impl = desc.ServiceName, about.Name, impl
+		s.methods["/"+m.service+"/"+m.name] = &m
+		info.Methods = append(info.Methods, about)
+	}
 	for _, m := range desc.Methods {
-		s.streaming["/"+desc.ServiceName+"/"+m.MethodName] = false
-		served.Streams = append(served.Streams, grpc.StreamDesc{StreamName: m.MethodName, Handler: serveUnary(m.Handler, interceptor)})
+		add(method{unary: m.Handler, interceptor: interceptor}, grpc.MethodInfo{Name: m.MethodName})
 	}
 	for _, m := range desc.Streams {
-		s.streaming["/"+desc.ServiceName+"/"+m.StreamName] = true
-		m.Handler = serveStreaming(m.Handler, m.ClientStreams)
-		served.Streams = append(served.Streams, m)
+		add(method{stream: m.Handler}, grpc.MethodInfo{Name: m.StreamName, IsClientStream: m.ClientStreams, IsServerStream: m.ServerStreams})
 	}
-	s.grpc.RegisterService(&served, impl)
+	s.services[desc.ServiceName] = info
 }
 
-// GetServiceInfo lists the services, as reflection needs.
-func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.grpc.GetServiceInfo() }
-
-// Serve speaks HTTP/2 on a connection, of which opening has already been read, until it ends, and closes
-// it. Calls have the values of ctx, which must have a memory.Account. Its end drops the connection.
-func (s *Server) Serve(ctx context.Context, nc net.Conn, opening string) {
-	s.listening.Do(func() { go s.grpc.Serve(&s.accepted) })
-	c := newConn(ctx, s, nc, opening)
-	select {
-	case s.accepted.conns <- c:
-		<-c.ctx.Done()
-	case <-s.accepted.closed:
-	}
-	nc.SetDeadline(time.Now()) // TLS's farewell must not wait for a write
-	nc.Close()
+// RegisterInline offers a service's unary calls to an Inline before its handlers. open is
+// given the connection's context, and may return nil.
+func (s *Server) RegisterInline(service string, open func(context.Context) Inline) {
+	s.inline[service] = open
 }
 
-// Drain sends clients elsewhere, and returns once their calls have finished or their connections ended.
-func (s *Server) Drain() {
-	s.grpc.GracefulStop()
-	s.accepted.Close()
-}
+// GetServiceInfo lists the services, as reflection needs. It must not be changed.
+func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }
 
-// listener hands grpc-go the connections that a node's port has accepted.
-type listener struct {
-	conns   chan net.Conn
-	closed  chan struct{}
-	closing sync.Once
+// Serve speaks HTTP/2 on a connection, of which opening has already been read, until
+// it ends, and closes it. Calls have the values of ctx, which must have a memory.Account, and whose end drops the connection.
+// The end of drain sends the client elsewhere, and lets its calls finish.
+func (s *Server) Serve(ctx, drain context.Context, nc net.Conn, opening string) {
+	c := newConn(ctx, s, nc)
+	defer context.AfterFunc(drain, c.drain)()
+	defer context.AfterFunc(c.ctx, c.close)()
+	go c.read(opening)
+	c.write()
+	c.close()
 }
-
-func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case c := <-l.conns:
-		return c, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *listener) Close() error {
-	l.closing.Do(func() { close(l.closed) })
-	return nil
-}
-
-func (l *listener) Addr() net.Addr { return new(net.TCPAddr) }

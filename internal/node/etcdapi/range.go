@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // maxBeyond is how far past its limit a Range counts. To count all that is left would
@@ -92,9 +91,6 @@ func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*p
 	return step[*pb.RangeResponse]{op, func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
-		}
-		if len(got.Value) > smallResponse && memory.AccountOf(ctx).Crowded() {
-			return nil, errNoMemory
 		}
 		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
 	}}

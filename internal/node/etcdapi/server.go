@@ -37,6 +37,7 @@ type Node struct {
 func Register(s *rpc.Server, c *client.Client, node Node) {
 	kv := &kvServer{c: c, node: node, budget: &budget{most: min(node.MaxResponse, 1<<30)}}
 	pb.RegisterKVServer(s, kv)
+	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func(context.Context) rpc.Inline { return inline{kv, c.NewBatch()} })
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }

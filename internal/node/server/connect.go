@@ -87,7 +87,7 @@ func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
 	case "GET ", "HEAD", "POST":
 		refuseHTTP1(c)
 	default:
-		s.rpc.Serve(ctx, c.Conn, c.Opening)
+		s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening)
 	}
 }
 

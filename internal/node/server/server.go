@@ -96,7 +96,6 @@ func New(cfg Config) *Server {
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
-	context.AfterFunc(s.closing, s.rpc.Drain)
 	go func() {
 		for sleep.For(s.closing, memory.ReviewEvery) {
 			s.pool.Review(time.Now())

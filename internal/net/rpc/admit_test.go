@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/seamkv/seam/internal/net/socket"
 )
 
@@ -39,6 +41,9 @@ func TestSheddingNeedsProofAndEnds(t *testing.T) {
 	if admit(now, 0, time.Second) || !admit(now, 0, time.Minute) || admit(now, 25*time.Second, time.Minute) {
 		t.Error("the wrong calls were refused")
 	}
+	if !s.refuses(now, time.Minute, queue{unsent: 1 << 20}) {
+		t.Error("responses that wait for a window did not count")
+	}
 	if !admit(now.Add(sheddingLasts), 0, time.Second) {
 		t.Error("the shedding went on")
 	}
@@ -51,7 +56,7 @@ func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
 		for range lateCalls {
 			refused = s.refuses(now, time.Second, queue{waited: waited, behind: time.Second})
 		}
-		if refused != want {
+		if refused != want || s.shedding.Load() != want {
 			t.Errorf("after a wait of %v, refused is %v", waited, refused)
 		}
 	}
@@ -67,6 +72,48 @@ func TestRateOutlastsAPause(t *testing.T) {
 	s := shedder{since: now, rate: 10_000, open: 1000, until: now.Add(sheddingLasts)}
 	if s.refuses(now.Add(rateMemory), time.Second, queue{}) {
 		t.Error("half a second without endings closed the door")
+	}
+}
+
+func TestLateCallsGetOthersRefused(t *testing.T) {
+	p := newFixture(t).peer()
+	for id := range uint32(lateCalls) {
+		p.open(2*id+1, "Inline", "grpc-timeout", "1n")
+		p.WriteData(2*id+1, true, message(""))
+	}
+	p.skipTo("127 status 8")
+	p.call(129, "Inline", "with no deadline")
+	p.skipTo("129 status 0")
+	p.open(131, "Inline", "grpc-timeout", "1H")
+	p.WriteData(131, true, message("with time to spare"))
+	p.skipTo("131 status 0")
+}
+
+func TestRefusedRequestIsSkippedOrReset(t *testing.T) {
+	f := newFixture(t)
+	f.shedder.until, f.shedder.open = time.Now().Add(time.Hour), minOpen
+	p := f.peer()
+	var whole bytes.Buffer
+	together := &peer{Framer: http2.NewFramer(&whole, nil)}
+	together.open(1, "Inline", "grpc-timeout", "1H")
+	together.WriteData(1, true, message("unwanted"))
+	p.nc.Write(whole.Bytes())
+	p.open(3, "Inline", "grpc-timeout", "1H")
+	for limit := uint32(0); limit <= maxStreams; { // it is lifted before the first refusal
+		if settings, ok := must(p.ReadFrame()).(*http2.SettingsFrame); ok {
+			limit, _ = settings.Value(http2.SettingMaxConcurrentStreams)
+		}
+	}
+	p.expect("1 status 8, 3 status 8, 3 NO_ERROR")
+	p.call(5, "Inline", "")
+	p.expect("5 data 5, 5 status 0")
+}
+
+func TestBandwidthIsGaugedOverSomeTime(t *testing.T) {
+	p, began := newFixture(t).peer(), time.Now()
+	p.WritePing(false, gaugePing)
+	if p.skipTo("ping \x02"); time.Since(began) < gaugeTime {
+		t.Error("the ping was answered at once")
 	}
 }
 

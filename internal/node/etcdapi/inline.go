@@ -1,0 +1,78 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/rpc"
+)
+
+const (
+	// inlineBytes is the size of the largest request that is started inline.
+	inlineBytes = 16 << 10
+	// inlineRanges bounds how many copies of a value are encoded on one of the store's workers.
+	inlineRanges = 4
+)
+
+// A step is a call that takes one operation on one key.
+type step[Response any] struct {
+	op      client.Op
+	respond func(context.Context, client.Result, error) (Response, error)
+}
+
+func (st step[Response]) run(ctx context.Context, c *client.Client) (Response, error) {
+	result, err := c.Do(ctx, st.op)
+	return st.respond(ctx, result, err)
+}
+
+func (st step[Response]) start(call *rpc.Call, b *client.Batch) {
+	respond := st.respond
+	b.Go(call, st.op, func(result client.Result, err error) { call.Reply(respond(call, result, err)) })
+}
+
+// inline starts a connection's small and valid steps, which are nearly all calls,
+// without a goroutine. The rest is left to the handlers.
+type inline struct {
+	s *kvServer
+	*client.Batch
+}
+
+func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
+	if len(request) > inlineBytes {
+		return false
+	}
+	switch method {
+	case "Range":
+		r := new(pb.RangeRequest)
+		if proto.Unmarshal(request, r) == nil && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
+			var when [2]client.ReadOption
+			in.s.getStep(r, in.s.consistency(when[:0], r)).start(call, in.Batch)
+			return true
+		}
+	case "Put":
+		r := new(pb.PutRequest)
+		if proto.Unmarshal(request, r) == nil && checkPut(r) == nil && isPlain(r) {
+			in.s.putStep(r).start(call, in.Batch)
+			return true
+		}
+	case "DeleteRange":
+		r := new(pb.DeleteRangeRequest)
+		if proto.Unmarshal(request, r) == nil && len(r.Key) > 0 && isOneKey(r.Key, r.RangeEnd) {
+			in.s.deleteStep(r).start(call, in.Batch)
+			return true
+		}
+	case "Txn":
+		r, t := new(pb.TxnRequest), &txn{budget: in.s.budget}
+		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
+			break
+		}
+		if st, err := in.s.txnStep(t, r); err == nil {
+			st.start(call, in.Batch)
+			return true
+		}
+	}
+	return false
+}
