@@ -20,13 +20,15 @@ Each range is deleted atomically, but not all at once.
 
 An empty START needs --from-start, and an empty END --to-end, so that a variable
 that was never set cannot erase everything.`,
-		Example: "  seam del-range journal/2023/ journal/2024/\n  seam del-range journal/2031/ '' --to-end",
+		Example: "  seam del-range journal/2023/ journal/2024/\n  seam del-range --prefix journal/2024/\n  seam del-range journal/2031/ '' --to-end",
 	}
 	id := addRequestIDFlag(cmd)
 	fromStart := cmd.Flags().Bool("from-start", false, "let an empty START mean the start of the keyspace")
 	toEnd := cmd.Flags().Bool("to-end", false, "let an empty END mean the end of the keyspace")
+	var bounds spanArgs
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		switch {
+		case bounds.prefix:
 		case args[0] == "" && !*fromStart:
 			return invalid(errors.New("START is empty, so nothing was deleted; to delete from the start of the keyspace, add --from-start"))
 		case args[1] == "" && !*toEnd:
@@ -34,7 +36,8 @@ that was never set cannot erase everything.`,
 		}
 		return nil
 	}
-	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		span := bounds.span(args)
 		var deleted atomic.Int64
 		var uncounted atomic.Bool
 		// A range does not visit the keys that it deletes, so they are counted in its history.
@@ -45,15 +48,15 @@ that was never set cannot erase everything.`,
 			}
 			return nil
 		})
-		ts, err := c.DeleteSpan(ctx, args[0], args[1], client.FromStart(), client.ToEnd(), id(), count)
+		ts, err := c.DeleteSpan(ctx, span.Start, span.End, client.FromStart(), client.ToEnd(), id(), count)
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"start": keys.Escape(args[0]), "end": keys.Escape(args[1]), "timestamp": stamp(ts), "deleted": deleted.Load()}
+		result := map[string]any{"start": keys.Escape(span.Start), "end": keys.Escape(span.End), "timestamp": stamp(ts), "deleted": deleted.Load()}
 		if uncounted.Load() {
 			result["deleted"] = nil
 			return s.print(result, "deleted the span, but could not count its keys")
 		}
 		return s.print(result, "deleted %s", plural(int(deleted.Load()), "key"))
-	})
+	}))
 }

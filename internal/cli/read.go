@@ -100,7 +100,7 @@ The keys were all as they are shown at one instant while the command ran. To fin
 such an instant it may hold back writes to the span for some milliseconds. With
 --snapshot it never does, and still shows every write that was acknowledged before
 it began; but of two writes made in turn while it runs, it may show only the second.`,
-		Example: "  seam scan account/ account0\n  seam scan '' '' --limit 10",
+		Example: "  seam scan account/ account0\n  seam scan --prefix account/\n  seam scan '' '' --limit 10",
 	}
 	at := addAtFlag(cmd)
 	limit := cmd.Flags().Uint32("limit", 0, "print at most `N` keys")
@@ -108,13 +108,14 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 	count := cmd.Flags().Bool("count", false, "print only how many keys there are")
 	snapshot := cmd.Flags().Bool("snapshot", false, "make a cheaper scan, which is not linearizable")
 	cmd.MarkFlagsMutuallyExclusive("count", "limit")
-	return dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
-		options := at.options(c)
+	var bounds spanArgs
+	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		span, options := bounds.span(args), at.options(c)
 		if *snapshot {
 			options = append(options, client.Snapshot())
 		}
 		if *count {
-			n, ts, err := c.Count(ctx, args[0], args[1], options...)
+			n, ts, err := c.Count(ctx, span.Start, span.End, options...)
 			if err != nil {
 				return err
 			}
@@ -123,14 +124,14 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		if *keysOnly {
 			options = append(options, client.KeysOnly())
 		}
-		items := scanItems(ctx, c, args[0], args[1], int(*limit), options)
+		items := scanItems(ctx, c, span.Start, span.End, int(*limit), options)
 		out := bufio.NewWriter(s.out)
 		defer out.Flush()
 		if s.json {
 			return writeItemsJSON(out, items)
 		}
 		return writeItems(out, items, *keysOnly)
-	})
+	}))
 }
 
 // scanItems streams a span. A few keys are read at once instead, which involves only

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -47,34 +46,6 @@ that they are in none.`,
 		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if most --join nodes are silent, another cluster knows their addresses, or their clocks are behind")
-	return cmd
-}
-
-func newCerts() *cobra.Command {
-	var dir string
-	cmd := &cobra.Command{
-		Use:   "certs HOST...",
-		Short: "Make a certificate authority, and node, admin and client certificates",
-		Long: `Make a certificate authority, and a certificate for each role. HOST is each name
-or IP address at which clients reach nodes. If the folder has an authority it is
-kept, so running this again renews the certificates or changes the hosts.`,
-		Example: "  seam certs --dir certs a.example.com b.example.com 10.0.0.3",
-		Args:    usageArgs,
-		RunE: func(cmd *cobra.Command, hosts []string) error {
-			if err := certs.Generate(dir, hosts); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s. Everyone needs ca.crt, and:\n", dir)
-			t := newTable(cmd.OutOrStdout())
-			t.row("  node.crt, node.key", "go on each node")
-			t.row("  admin.crt, admin.key", "let an operator change ranges and nodes")
-			t.row("  client.crt, client.key", "let a program read and write data")
-			t.row("  ca.key", "makes more of them: keep it somewhere safe")
-			return t.Flush()
-		},
-	}
-	cmd.Flags().StringVar(&dir, "dir", "certs", "the `DIR` to write to")
-	cobra.CheckErr(cmd.MarkFlagDirname("dir"))
 	return cmd
 }
 

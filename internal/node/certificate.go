@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	certificateEvery = 5 * time.Second
+	// certificateEvery is how soon a revocation ends open connections.
+	certificateEvery = 2 * time.Second
 	// renewWithin is how long before a certificate expires the log begins to say so.
 	renewWithin = 30 * 24 * time.Hour
 	remindEvery = time.Hour

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"net"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -8,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/server"
 )
@@ -21,9 +24,19 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
-		Local: local{n.server}, Detour: n.detour, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
+		Local: local{n.server}, Dial: n.dial, Detour: n.detour, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
 	return err
+}
+
+// dial opens a connection for the node's own client. That does not say whose certificate it
+// met, so the connection ends at any change of trust, and the next handshake decides.
+func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := socket.Dial(ctx, addr)
+	if err == nil && n.certs != nil {
+		context.AfterFunc(ctx, n.certs.Watch(nil, func() { conn.Close() }))
+	}
+	return conn, err
 }
 
 // serveClients adds the etcd API to the node's services, and opens them.

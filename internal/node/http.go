@@ -17,14 +17,14 @@ import (
 )
 
 // serveHTTP opens --http. With certificates, probes need none, profiles need an
-// admin's, and the rest need any.
+// admin's, the console one that may read every key, and metrics any.
 func (n *Node) serveHTTP() error {
 	if n.web == nil {
 		return nil
 	}
 	n.surveyor = admin.New([]string{n.addr}, n.clientTLS())
-	anyRole := func(role certs.Role) bool { return role != "" }
-	adminRole := func(role certs.Role) bool { return role == certs.Admin }
+	anyRole := func(g *certs.Grant) bool { return g.Role != "" }
+	adminRole := func(g *certs.Grant) bool { return g.Role == certs.Admin }
 
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)
@@ -37,7 +37,7 @@ func (n *Node) serveHTTP() error {
 	mux.HandleFunc("/readyz", n.readyz)
 	mux.Handle("/metrics", n.require("a", anyRole, n.metricsHandler()))
 	mux.Handle("/debug/pprof/", n.require("an admin", adminRole, profiles))
-	mux.Handle("/", n.require("a", anyRole, console.New(n.surveyor)))
+	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor)))
 
 	n.http = &http.Server{
 		Handler: oneRequestForStrangers(mux), ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
@@ -62,12 +62,12 @@ func oneRequestForStrangers(next http.Handler) http.Handler {
 	})
 }
 
-func (n *Node) require(which string, allowed func(certs.Role) bool, next http.Handler) http.Handler {
+func (n *Node) require(which string, allowed func(*certs.Grant) bool, next http.Handler) http.Handler {
 	if n.certs == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if allowed(certs.RoleOf(r.TLS)) {
+		if allowed(new(certs.GrantOf(r.TLS))) && n.certs.Trusts(r.TLS) {
 			next.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "this needs "+which+" certificate", http.StatusForbidden)

@@ -121,7 +121,7 @@ func (n *Node) listen() (err error) {
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Memory: plan,
-		Insecure: n.cfg.Insecure, Relay: n.relay, Rebuild: n.rebuild,
+		Certs: n.certs, Logger: n.cfg.Logger, Relay: n.relay, Rebuild: n.rebuild,
 	})
 	return nil
 }

@@ -65,3 +65,18 @@ func CompareEnds(a, b []byte) int {
 
 // Next returns the first key after key.
 func Next(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// Only returns the span that holds one key.
+func Only(key []byte) Span { return Span{key, Next(key)} }
+
+// Prefix returns the span of the keys that begin with prefix.
+func Prefix(prefix []byte) Span {
+	end := bytes.Clone(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return Span{prefix, end}
+}

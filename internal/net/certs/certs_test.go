@@ -3,6 +3,7 @@ package certs
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"testing"
@@ -125,5 +126,26 @@ func TestCheckReportsARenewalThatCannotBeLoaded(t *testing.T) {
 	os.WriteFile(keyPath(dir, string(Node)), nil, 0o600)
 	if still, err := source.Check(); err == nil || !still.Equal(expiry) {
 		t.Errorf("without its key: expires %v, %v", still, err)
+	}
+}
+
+func TestRevokedCertificateFailsTheHandshake(t *testing.T) {
+	dir, holder := t.TempDir(), t.TempDir()
+	if err := errors.Join(Generate(dir, nil), Issue(dir, holder, Grant{Role: Client, Name: "alice"})); err != nil {
+		t.Fatal(err)
+	}
+	source, _ := Load(dir, Node)
+	config, _ := ClientTLS(holder)
+	config.ServerName = "localhost"
+	for _, revoked := range []bool{false, true} {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, tls.Client(near, config))
+		if err := tls.Server(far, source.Server(tls.RequireAndVerifyClientCert)).Handshake(); errors.Is(err, errRevoked) != revoked || !revoked && err != nil {
+			t.Errorf("revoked is %v, and the handshake gave %v", revoked, err)
+		}
+		far.Close()
+		if name, err := Revoke(dir, certPath(holder, "client")); name != "alice" || err != nil {
+			t.Fatal(name, err)
+		}
 	}
 }

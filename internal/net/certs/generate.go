@@ -1,6 +1,7 @@
 // Package certs makes and loads a cluster's certificates. They live in one
 // folder: ca.crt, and ROLE.crt with ROLE.key for each role. Only Generate needs
-// ca.key. A certificate's role is its organizational unit.
+// ca.key. A certificate's role is its organizational unit. revoked.crt, if it is there,
+// lists the certificates that are no longer trusted.
 package certs
 
 import (
@@ -28,6 +29,8 @@ type Role string
 const (
 	// Client reads and writes data.
 	Client Role = "client"
+	// Reader only reads it.
+	Reader Role = "reader"
 	// Admin may also change ranges and nodes, and take profiles.
 	Admin Role = "admin"
 	// Node may do what a client may, and take part in the cluster.
@@ -53,12 +56,7 @@ func Generate(dir string, hosts []string) error {
 		return err
 	}
 	for _, role := range []Role{Node, Admin, Client} {
-		template := &x509.Certificate{
-			Subject:     pkix.Name{CommonName: "seam " + string(role), OrganizationalUnit: []string{string(role)}},
-			KeyUsage:    x509.KeyUsageDigitalSignature,
-			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-			NotAfter:    time.Now().Add(5 * year),
-		}
+		template := templateOf(Grant{Role: role, Name: "seam " + string(role)})
 		if role == Node {
 			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 			for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
@@ -70,6 +68,39 @@ func Generate(dir string, hosts []string) error {
 		}
 	}
 	return nil
+}
+
+// Issue makes one more certificate with the authority in dir. It fills the folder out with all that its holder needs.
+func Issue(dir, out string, g Grant) error {
+	authorities, err := os.ReadFile(certPath(dir, authority))
+	if err != nil {
+		return err
+	}
+	ca, err := ensureAuthority(dir)
+	if err != nil {
+		return err
+	}
+	name := string(Client)
+	if g.Role == Admin {
+		name = string(Admin)
+	}
+	if _, err := os.Stat(keyPath(out, name)); err == nil {
+		return fmt.Errorf("%s is there already, and could not be revoked once it was replaced", certPath(out, name))
+	}
+	if err := os.MkdirAll(out, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(replaceFile(certPath(out, authority), authorities, 0o644), issue(out, name, templateOf(g), ca))
+}
+
+func templateOf(g Grant) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:     pkix.Name{CommonName: g.Name, OrganizationalUnit: []string{string(g.Role)}},
+		URIs:        prefixURIs(g.Prefixes),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		NotAfter:    time.Now().Add(5 * year),
+	}
 }
 
 func addHost(template *x509.Certificate, host string) {
@@ -127,9 +158,13 @@ func issue(dir, name string, template *x509.Certificate, ca *tls.Certificate) er
 	return writePEM(certPath(dir, name), "CERTIFICATE", cert, 0o644)
 }
 
-// writePEM replaces the file in one step, as a running node may be reading it.
 func writePEM(path, kind string, der []byte, mode os.FileMode) error {
-	if err := os.WriteFile(path+".new", pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode); err != nil {
+	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
+}
+
+// replaceFile does so in one step, as a running node may be reading it.
+func replaceFile(path string, data []byte, mode os.FileMode) error {
+	if err := os.WriteFile(path+".new", data, mode); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

@@ -12,24 +12,25 @@ import (
 	"time"
 )
 
-// Source is one role's certificate and the authority, as they are on disk at
+// Source is one role's certificate, the authority and the revocations, as they are on disk at
 // each handshake. While the files do not fit together, as in the middle of a
 // renewal, it keeps the last that did.
 type Source struct {
 	dir  string
 	role Role
 
-	mu    sync.Mutex
-	files [3]string // the contents that cert and roots came from
-	cert  *tls.Certificate
-	roots *x509.CertPool
+	mu       sync.Mutex
+	files    [4]string // the contents that cert and trust came from
+	cert     *tls.Certificate
+	trust    *trust
+	watchers map[*watcher]bool
 	// expiry is the certificate's, or its authority's if that comes first.
 	expiry time.Time
 }
 
 // Load reads the files of a role.
 func Load(dir string, role Role) (*Source, error) {
-	s := &Source{dir: dir, role: role}
+	s := &Source{dir: dir, role: role, watchers: map[*watcher]bool{}}
 	if err := s.reload(); err != nil {
 		return nil, fmt.Errorf("loading the %s certificate: %w", role, err)
 	}
@@ -37,7 +38,11 @@ func Load(dir string, role Role) (*Source, error) {
 }
 
 func (s *Source) reload() error {
-	var files [3]string
+	list, err := readRevoked(s.dir)
+	if err != nil {
+		return err
+	}
+	files := [4]string{3: string(list)}
 	name := string(s.role)
 	for i, path := range []string{certPath(s.dir, authority), certPath(s.dir, name), keyPath(s.dir, name)} {
 		data, err := os.ReadFile(path)
@@ -57,7 +62,14 @@ func (s *Source) reload() error {
 	if err != nil {
 		return err
 	}
-	s.files, s.cert, s.roots, s.expiry = files, &cert, roots, cert.Leaf.NotAfter
+	t := &trust{roots: roots}
+	if t.revoked, err = parseAll(list); err != nil {
+		return fmt.Errorf("%s: %w", certPath(s.dir, revoked), err)
+	}
+	changed := files[0] != s.files[0] || files[3] != s.files[3]
+	if s.files, s.cert, s.trust, s.expiry = files, &cert, t, cert.Leaf.NotAfter; changed {
+		s.dropDistrusted()
+	}
 	if issuer := issuerOf(cert.Leaf, []byte(files[0])); issuer != nil && issuer.NotAfter.Before(s.expiry) {
 		s.expiry = issuer.NotAfter
 	}
@@ -84,11 +96,11 @@ func (s *Source) Check() (expiry time.Time, err error) {
 	return s.expiry, err
 }
 
-func (s *Source) current() (*tls.Certificate, *x509.CertPool) {
+func (s *Source) current() (*tls.Certificate, *trust) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_ = s.reload() // on failure the last good files stay
-	return s.cert, s.roots
+	return s.cert, s.trust
 }
 
 // Names reports whether the certificate is valid for a host name or an IP address.
@@ -100,10 +112,16 @@ func (s *Source) Names(host string) bool {
 // Server returns the configuration of a port that offers the given protocols.
 func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		cert, roots := s.current()
+		cert, t := s.current()
 		return &tls.Config{
-			Certificates: []tls.Certificate{*cert}, ClientCAs: roots, ClientAuth: auth,
+			Certificates: []tls.Certificate{*cert}, ClientCAs: t.roots, ClientAuth: auth,
 			NextProtos: protocols, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true,
+			VerifyConnection: func(state tls.ConnectionState) error {
+				if slices.ContainsFunc(slices.Concat(state.VerifiedChains...), t.isRevoked) {
+					return errRevoked
+				}
+				return nil
+			},
 		}, nil
 	}}
 }
@@ -117,13 +135,9 @@ func (s *Source) Peer() *tls.Config {
 		GetClientCertificate: s.clientCertificate,
 		InsecureSkipVerify:   true, // replaced by VerifyConnection
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, roots := s.current()
-			options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
-			for _, cert := range state.PeerCertificates[1:] {
-				options.Intermediates.AddCert(cert)
-			}
+			_, t := s.current()
 			var err error
-			if state.VerifiedChains, err = state.PeerCertificates[0].Verify(options); err != nil {
+			if state.VerifiedChains, err = t.verify(state.PeerCertificates, time.Now()); err != nil {
 				return err
 			}
 			if RoleOf(&state) != Node {
@@ -153,7 +167,15 @@ func ClientTLS(dir string, prefer ...Role) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: s.roots, GetClientCertificate: s.clientCertificate}, nil
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, RootCAs: s.trust.roots, GetClientCertificate: s.clientCertificate,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, t := s.current(); t.isRevoked(state.PeerCertificates[0]) {
+				return errRevoked
+			}
+			return nil
+		},
+	}, nil
 }
 
 // RoleOf returns the role of the certificate that a server verified, or "" if
@@ -163,7 +185,7 @@ func RoleOf(state *tls.ConnectionState) Role {
 		return ""
 	}
 	for _, unit := range state.VerifiedChains[0][0].Subject.OrganizationalUnit {
-		if role := Role(unit); role == Node || role == Admin {
+		if role := Role(unit); role == Node || role == Admin || role == Reader {
 			return role
 		}
 	}

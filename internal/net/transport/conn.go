@@ -44,6 +44,11 @@ func (c *Conn) Close() error {
 	return c.raw.Close()
 }
 
+func (c *Conn) evict() {
+	c.evicted.Store(true)
+	c.raw.Close()
+}
+
 // Send writes one frame.
 func (c *Conn) Send(m frame.Message) error {
 	_, err := c.Write(frame.Append(nil, m, m.SizeVT()))

@@ -153,7 +153,11 @@ func (e *Endpoint) accept(c *Conn) error {
 func (e *Endpoint) hold(c *Conn) {
 	c.raw.SetDeadline(time.Time{})
 	stop := context.AfterFunc(e.ctx, func() { c.raw.Close() })
-	c.forget = func() { stop(); e.release(c) }
+	unwatch := func() {}
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		unwatch = e.port.certs.Watch(new(secure.ConnectionState()), c.evict)
+	}
+	c.forget = func() { stop(); unwatch(); e.release(c) }
 }
 
 // Dial connects to a store at addr, or to whichever is there if store is 0.

@@ -72,8 +72,7 @@ func (e *Endpoint) Review(stays func(peer *Hello) bool) {
 	e.mu.RUnlock()
 	for _, c := range conns {
 		if !stays(c.Peer) {
-			c.evicted.Store(true)
-			c.raw.Close()
+			c.evict()
 		}
 	}
 }

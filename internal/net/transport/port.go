@@ -30,7 +30,7 @@ const openingTimeout = 5 * time.Second
 // Port listens for TCP and UDP on one address.
 type Port struct {
 	tcp   *preauth.Listener
-	udp   *net.UDPConn  // nil if the port number was taken
+	udp   *net.UDPConn  // nil with certificates, or if the port number was taken
 	certs *certs.Source // nil for plain text
 	log   *slog.Logger
 
@@ -43,7 +43,7 @@ type Port struct {
 }
 
 // Listen opens a port. With a source of certificates, every connection uses
-// mutual TLS.
+// mutual TLS, and there is no UDP.
 func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) {
 	tcp, err := preauth.Listen(addr)
 	if err != nil {
@@ -52,14 +52,22 @@ func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) 
 	p := &Port{tcp: tcp, certs: source, log: log, clients: make(chan *Client)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 
-	bound := tcp.Addr().(*net.TCPAddr)
-	if p.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(bound.AddrPort())); err != nil {
-		log.Warn("gossip will use TCP alone", "port", bound.Port, "err", err)
-	} else {
-		p.wg.Go(p.readPackets)
+	if source == nil { // a packet's key would stay with a node whose certificate was revoked
+		p.listenForPackets()
 	}
 	p.wg.Go(p.accept)
 	return p, nil
+}
+
+func (p *Port) listenForPackets() {
+	bound := p.tcp.Addr().(*net.TCPAddr)
+	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(bound.AddrPort()))
+	if err != nil {
+		p.log.Warn("gossip will use TCP alone", "port", bound.Port, "err", err)
+		return
+	}
+	p.udp = udp
+	p.wg.Go(p.readPackets)
 }
 
 // Addr returns the address that was bound.

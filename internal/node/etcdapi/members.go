@@ -4,6 +4,8 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/client"
 )
@@ -25,6 +27,14 @@ func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		Header: header, Version: apiVersion, Leader: header.MemberId, RaftTerm: raftTerm,
 		DbSize: size, DbSizeInUse: size,
 	}, nil
+}
+
+// Alarm lists none, which is what "etcdctl endpoint health" looks for. A full disk shows in "seam status".
+func (s *maintenanceServer) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action == pb.AlarmRequest_ACTIVATE {
+		return nil, status.Error(codes.Unimplemented, "seam: there are no alarms to raise")
+	}
+	return &pb.AlarmResponse{Header: s.node.header(s.c.Now())}, nil
 }
 
 type clusterServer struct {

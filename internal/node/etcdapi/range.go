@@ -98,6 +98,9 @@ func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*p
 
 // RangeStream is Range without a bound on the size of the result.
 func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {
+	if err := permit(stream.Context(), r); err != nil {
+		return err
+	}
 	send := func(resp *pb.RangeResponse) error { return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp}) }
 	err := checkRange(r)
 	var last *pb.RangeResponse

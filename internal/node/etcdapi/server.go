@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 
@@ -36,8 +37,13 @@ type Node struct {
 // and Cluster services that tools call before they start.
 func Register(s *rpc.Server, c *client.Client, node Node) {
 	kv := &kvServer{c: c, node: node, budget: &budget{most: min(node.MaxResponse, 1<<30)}}
-	pb.RegisterKVServer(s, kv)
-	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func(context.Context) rpc.Inline { return inline{kv, c.NewBatch()} })
+	pb.RegisterKVServer(s.Through(guard), kv)
+	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func(ctx context.Context) rpc.Inline {
+		if !certs.GrantIn(ctx).Unlimited() {
+			return nil // its calls must pass the guard
+		}
+		return inline{kv, c.NewBatch()}
+	})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }

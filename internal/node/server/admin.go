@@ -38,9 +38,6 @@ func await(ctx context.Context, done func() bool) error {
 
 // Init founds a cluster, and waits until its first range is replicated and led.
 func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.InitResponse, error) {
-	if !isAdmin(ctx) {
-		return nil, errNotAdmin
-	}
 	members := s.members.Load()
 	if members == nil {
 		return nil, errNoStore
@@ -86,9 +83,6 @@ func (s *Server) Draining() bool { return s.draining.Load() }
 
 // Drain moves leaders off this node, or lets it take them again.
 func (s *Server) Drain(ctx context.Context, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
-	if !isAdmin(ctx) {
-		return nil, errNotAdmin
-	}
 	if req.Cancel {
 		s.draining.Store(false)
 		return &seampb.DrainResponse{Leaders: uint32(s.leaders())}, nil

@@ -31,10 +31,8 @@ const (
 	lingerTime = time.Second
 )
 
-// adminKey is in the context of a connection that may change the cluster.
-type adminKey struct{}
-
-func isAdmin(ctx context.Context) bool { return ctx.Value(adminKey{}) != nil }
+// fromKey is in a connection's context, with the client's address.
+type fromKey struct{}
 
 // Serve takes a port's clients until it is closed. The Go client speaks in frames,
 // and all others gRPC.
@@ -50,17 +48,20 @@ func (s *Server) Serve(port *transport.Port) {
 
 // take starts to serve a client, unless there is no place for it.
 func (s *Server) take(c *transport.Client) bool {
-	role := certs.RoleOf(c.TLS)
+	grant := certs.GrantOf(c.TLS)
 	ctx, drop := context.WithCancel(s.lifetime)
-	account := s.pool.Open(clientOf(c), role == certs.Node || role == certs.Admin, drop, time.Now())
+	account := s.pool.Open(clientOf(c), grant.Role == certs.Node || grant.Role == certs.Admin, drop, time.Now())
 	if account == nil {
 		drop()
 		s.metrics.TurnedAway.Add(1)
 		return false
 	}
-	if s.cfg.Insecure || role == certs.Admin {
-		ctx = context.WithValue(ctx, adminKey{}, true)
+	if s.cfg.Certs == nil {
+		grant = certs.Grant{Role: certs.Admin, Name: "anyone"}
+	} else {
+		context.AfterFunc(ctx, s.cfg.Certs.Watch(c.TLS, drop))
 	}
+	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, c.RemoteAddr().String())
 	s.metrics.Connections.Add(1)
 	s.conns.Go(func() {
 		defer s.metrics.Connections.Add(-1)

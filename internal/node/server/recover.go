@@ -12,9 +12,6 @@ import (
 
 // Recover has the store rebuild some spans, once it keeps the lost stores out for good.
 func (s *Server) Recover(ctx context.Context, req *seampb.RecoverRequest) (*seampb.RecoverResponse, error) {
-	if !isAdmin(ctx) {
-		return nil, errNotAdmin
-	}
 	members, err := s.cluster()
 	if err != nil {
 		return nil, err

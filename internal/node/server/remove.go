@@ -16,10 +16,7 @@ import (
 )
 
 // Remove marks a store as leaving, as gone, or as neither.
-func (s *Server) Remove(ctx context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
-	if !isAdmin(ctx) {
-		return nil, errNotAdmin
-	}
+func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
 	members, err := s.cluster()
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/node/membership"
 )
@@ -52,8 +54,9 @@ type Config struct {
 	// Memory has the shares for requests and for clients. A connection with the
 	// certificate of a node or an admin is never turned away.
 	Memory memory.Plan
-	// Insecure makes everyone an admin.
-	Insecure bool
+	// Certs is nil on an insecure node, where everyone is an admin.
+	Certs  *certs.Source
+	Logger *slog.Logger
 	// Rebuild restarts the store, which carries out the request as it opens.
 	Rebuild func(context.Context, *seampb.RecoverRequest) error
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
@@ -102,7 +105,7 @@ func New(cfg Config) *Server {
 		}
 	}()
 	seampb.RegisterKVServer(s.rpc, s)
-	seampb.RegisterAdminServer(s.rpc, s)
+	seampb.RegisterAdminServer(s.rpc.Through(s.guardAdmin), s)
 	grpc_health_v1.RegisterHealthServer(s.rpc, healthService{s: s})
 	registerReflection(s.rpc)
 	for range runtime.GOMAXPROCS(0) {
@@ -177,7 +180,6 @@ var (
 	errNoStore   = status.Error(codes.Unavailable, "the node's store is not running")
 	errHung      = status.Error(codes.Unavailable, "the node's disk does not answer")
 	errNoCluster = status.Error(codes.FailedPrecondition, `the node is in no cluster yet: run "seam init", or check --join`)
-	errNotAdmin  = status.Error(codes.PermissionDenied, "this needs an admin certificate")
 )
 
 // cluster returns the node's membership, once it is in a cluster.

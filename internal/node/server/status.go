@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/health"
 )
@@ -90,7 +91,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 
 // Inspect describes this node's replicas.
 func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
-	if req.WriteOff != 0 && !isAdmin(ctx) {
+	if req.WriteOff != 0 && certs.GrantIn(ctx).Role != certs.Admin {
 		return nil, errNotAdmin
 	}
 	if !s.withStore(func(st Store) { resp, err = st.Inspect(req.Audit) }) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 const (
@@ -35,7 +36,8 @@ const (
 // responses without ever waiting, and its sender sends all that has gathered.
 type stream struct {
 	s       *Server
-	admin   bool
+	ctx     context.Context
+	grant   *certs.Grant
 	account *memory.Account
 	wake    chan struct{} // for the sender
 	room    chan struct{} // for the reader
@@ -69,7 +71,7 @@ func (s *Server) Stream(conn seampb.KV_StreamServer) error { return s.serveStrea
 func (s *Server) serveStream(conn batches) error {
 	s.metrics.Streams.Add(1)
 	defer s.metrics.Streams.Add(-1)
-	st := &stream{s: s, admin: isAdmin(conn.Context()), account: memory.AccountOf(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), account: memory.AccountOf(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	defer st.discard()
 	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
@@ -136,9 +138,13 @@ func (st *stream) receive(conn batches) error {
 // are forbidden, or to be relayed.
 func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
 	for i, req := range reqs {
+		err := permit(st.grant, req)
+		if changesRange(req.RangeOp) {
+			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
+		}
 		switch {
-		case req.RangeOp.GetKind() != seampb.RangeOp_DESCRIBE && !st.admin:
-			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, "changing a range needs an admin certificate")
+		case err != nil:
+			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
 		case req.Write != nil:
 			writes = append(writes, req)
 		case req.Read.GetRelay() && st.s.cfg.Relay != nil:

@@ -67,7 +67,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, valueSize int) *fixture {
 	f := &fixture{TB: t, fake: &fakeStore{value: make([]byte, valueSize), writes: make(chan func(), 2*maxInFlight)}}
-	f.Server = New(Config{Directory: directory.New(), Memory: memory.Plan{Requests: testBudget, Clients: testBudget, Connections: testConnections}, Insecure: true})
+	f.Server = New(Config{Directory: directory.New(), Memory: memory.Plan{Requests: testBudget, Clients: testBudget, Connections: testConnections}, Logger: slog.New(slog.DiscardHandler)})
 	f.Attach(f.fake, nil)
 	port, err := transport.Listen("127.0.0.1:0", nil, slog.New(slog.DiscardHandler))
 	if err != nil {

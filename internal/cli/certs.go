@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+func newCerts() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "certs HOST...",
+		Short: "Make a certificate authority, and node, admin and client certificates",
+		Long: `Make a certificate authority, and a certificate for each role. HOST is each name
+or IP address at which clients reach nodes. If the folder has an authority it is
+kept, so running this again renews the certificates or changes the hosts.`,
+		Example: "  seam certs --dir certs a.example.com b.example.com 10.0.0.3",
+		Args:    usageArgs,
+		RunE: func(cmd *cobra.Command, hosts []string) error {
+			if err := certs.Generate(dir, hosts); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s. Everyone needs ca.crt, and:\n", dir)
+			t := newTable(cmd.OutOrStdout())
+			t.row("  node.crt, node.key", "go on each node")
+			t.row("  admin.crt, admin.key", "let an operator change ranges and nodes")
+			t.row("  client.crt, client.key", "let a program read and write data")
+			t.row("  ca.key", "makes more of them: keep it somewhere safe")
+			return t.Flush()
+		},
+	}
+	cmd.PersistentFlags().StringVar(&dir, "dir", "certs", "the `DIR` of the authority")
+	cobra.CheckErr(cmd.MarkPersistentFlagDirname("dir"))
+	cmd.AddCommand(newIssue(&dir), newRevoke(&dir))
+	return cmd
+}
+
+func newIssue(dir *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "issue NAME",
+		Short: "Make a certificate for one program or person",
+		Long: `Make a certificate for one program or person, in a folder of its own that they pass
+to --certs. NAME appears in the nodes' logs. Keep a copy of the certificate, so that
+you can revoke it.`,
+		Example: "  seam certs issue statements --role reader --prefix journal/\n  seam certs issue alice --role admin",
+		Args:    usageArgs,
+	}
+	role := cmd.Flags().String("role", "client", "`reader`, client or admin")
+	suggest(cmd, "role", "reader", "client", "admin")
+	prefixes := cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
+	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		g := certs.Grant{Role: certs.Role(*role), Name: args[0]}
+		for _, text := range *prefixes {
+			prefix, err := keys.Unescape(text)
+			if err != nil || len(prefix) == 0 {
+				return invalid(fmt.Errorf("%q is not a prefix", text))
+			}
+			g.Prefixes = append(g.Prefixes, prefix)
+		}
+		if g.Role != certs.Reader && g.Role != certs.Client && g.Role != certs.Admin {
+			return invalid(errors.New("--role must be reader, client or admin"))
+		} else if g.Role == certs.Admin && !g.SeesAll() {
+			return invalid(errors.New("an admin cannot be limited to some keys"))
+		}
+		if *out == "" {
+			*out = filepath.Join(*dir, g.Name)
+		}
+		if err := certs.Issue(*dir, *out, g); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Wrote a %s certificate for %s. Use it with --certs %s.\n", g.Role, g.Name, *out)
+		return err
+	}
+	return cmd
+}
+
+func newRevoke(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke FILE",
+		Short: "Stop trusting a certificate",
+		Long: `Add the certificate in FILE to revoked.crt. Copy that to every node's --certs folder:
+within a few seconds each closes the certificate's connections, and takes no more.`,
+		Example: "  seam certs revoke certs/statements/client.crt",
+		Args:    usageArgs,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := certs.Revoke(*dir, args[0])
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Now copy %s to every node.\n", name, filepath.Join(*dir, "revoked.crt"))
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,139 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+)
+
+// revoked names the file of certificates that are no longer trusted. Like ca.crt it is
+// believed for being in the folder, so it needs no signature.
+const revoked = "revoked"
+
+var errRevoked = errors.New("the certificate was revoked")
+
+// Revoke adds the certificate in a file to the folder's list, and returns its name.
+func Revoke(dir, path string) (name string, _ error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	certs, err := parseAll(data)
+	if err != nil || len(certs) == 0 {
+		return "", fmt.Errorf("%s holds no certificate", path)
+	}
+	list, err := readRevoked(dir)
+	if err != nil {
+		return "", err
+	}
+	list = append(list, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certs[0].Raw})...)
+	return certs[0].Subject.CommonName, replaceFile(certPath(dir, revoked), list, 0o644)
+}
+
+func readRevoked(dir string) ([]byte, error) {
+	data, err := os.ReadFile(certPath(dir, revoked))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// parseAll fails on a file that was cut short, which would otherwise revoke too little.
+func parseAll(data []byte) (certs []*x509.Certificate, _ error) {
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certs = append(certs, cert)
+	}
+	if slices.Contains(rest, '-') {
+		return nil, errors.New("a certificate is incomplete")
+	}
+	return certs, nil
+}
+
+// trust is whose certificates are accepted.
+type trust struct {
+	roots   *x509.CertPool
+	revoked []*x509.Certificate
+}
+
+// verify checks a peer's chain as of a time. A certificate is revoked by its key, since a
+// holder can alter a signature and keep it valid.
+func (t *trust) verify(presented []*x509.Certificate, at time.Time) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, cert := range presented[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	chains, err := presented[0].Verify(options)
+	if err == nil && slices.ContainsFunc(slices.Concat(chains...), t.isRevoked) {
+		err = errRevoked
+	}
+	return chains, err
+}
+
+func (t *trust) isRevoked(cert *x509.Certificate) bool {
+	return slices.ContainsFunc(t.revoked, func(r *x509.Certificate) bool {
+		return slices.Equal(r.RawSubjectPublicKeyInfo, cert.RawSubjectPublicKeyInfo)
+	})
+}
+
+// A watcher is an open connection.
+type watcher struct {
+	presented []*x509.Certificate
+	since     time.Time
+	drop      func()
+}
+
+// Trusts reports whether the certificate of an open connection would be accepted now.
+func (s *Source) Trusts(state *tls.ConnectionState) bool {
+	_, t := s.current()
+	_, err := t.verify(state.PeerCertificates, time.Now())
+	return err == nil
+}
+
+// Watch calls drop once an open connection's certificate is revoked, or its authority removed. Expiry
+// ends no connection. With no state, drop is called at any such change. It must not wait.
+func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
+	w := &watcher{since: time.Now(), drop: drop}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if state != nil {
+		// The files may have changed since the handshake.
+		if w.presented = state.PeerCertificates; !s.trust.keeps(w) {
+			drop()
+		}
+	}
+	s.watchers[w] = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.watchers, w)
+	}
+}
+
+func (t *trust) keeps(w *watcher) bool {
+	if w.presented == nil {
+		return false
+	}
+	_, err := t.verify(w.presented, w.since)
+	return err == nil
+}
+
+// dropDistrusted follows a change of trust. The caller holds mu.
+func (s *Source) dropDistrusted() {
+	for w := range s.watchers {
+		if !s.trust.keeps(w) {
+			delete(s.watchers, w)
+			w.drop()
+		}
+	}
+}

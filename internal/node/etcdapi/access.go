@@ -1,0 +1,64 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+// guard holds a caller to its certificate. The node's own client, which does the work, may do anything.
+func guard(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := permit(ctx, req); err != nil {
+		return nil, err
+	}
+	return handler(ctx, req)
+}
+
+func permit(ctx context.Context, req any) error {
+	if g := certs.GrantIn(ctx); !g.Unlimited() {
+		if err := allows(g, req); err != nil {
+			return status.Error(codes.PermissionDenied, "seam: "+err.Error())
+		}
+	}
+	return nil
+}
+
+// allows looks at both branches of a transaction, as etcd does.
+func allows(g *certs.Grant, req any) (err error) {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		return g.Allows(keys.Span(spanOf(r.GetKey(), r.GetRangeEnd())), false)
+	case *pb.PutRequest:
+		return g.Allows(keys.Only(r.GetKey()), true)
+	case *pb.DeleteRangeRequest:
+		return g.Allows(keys.Span(spanOf(r.GetKey(), r.GetRangeEnd())), true)
+	case *pb.TxnRequest:
+		for _, c := range r.GetCompare() {
+			err = cmp.Or(err, g.Allows(keys.Span(spanOf(c.GetKey(), c.GetRangeEnd())), false))
+		}
+		for _, op := range slices.Concat(r.GetSuccess(), r.GetFailure()) {
+			err = cmp.Or(err, allows(g, requestOf(op)))
+		}
+	}
+	return err
+}
+
+func requestOf(op *pb.RequestOp) any {
+	switch r := op.GetRequest().(type) {
+	case *pb.RequestOp_RequestRange:
+		return r.RequestRange
+	case *pb.RequestOp_RequestPut:
+		return r.RequestPut
+	case *pb.RequestOp_RequestDeleteRange:
+		return r.RequestDeleteRange
+	}
+	return op.GetRequestTxn()
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"path"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+var (
+	errNotAdmin  = status.Error(codes.PermissionDenied, "this needs an admin certificate")
+	errLimited   = status.Error(codes.PermissionDenied, "this needs a certificate that is not limited to some keys")
+	errRangeOp   = errors.New("changing a range needs an admin certificate")
+	errAmbiguous = errors.New("a request holds exactly one of a write, a read and a range's operation")
+)
+
+// permit returns an error unless a request is within a grant.
+func permit(g *certs.Grant, req *seampb.Request) error {
+	switch op := req.RangeOp; {
+	case changesRange(op) && g.Role != certs.Admin:
+		return errRangeOp
+	case g.Unlimited():
+		return nil
+	case op != nil && (req.Read != nil || req.Write != nil), req.Read != nil && req.Write != nil:
+		return errAmbiguous
+	case op.GetKind() == seampb.RangeOp_HOLDS:
+		return g.Allows(keys.Span{Start: op.Key, End: op.Boundary}, false)
+	case req.Write != nil:
+		return permitWrite(g, req.Write)
+	case req.Read.GetShape() != seampb.Read_GET:
+		return g.Allows(keys.Span{Start: req.Read.Key, End: req.Read.End}, false)
+	}
+	return g.Allows(keys.Only(req.Key()), false)
+}
+
+func changesRange(op *seampb.RangeOp) bool {
+	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_HOLDS
+}
+
+// permitWrite counts all of a transaction's legs as written, since each leaves a hold.
+func permitWrite(g *certs.Grant, w *seampb.Write) error {
+	err := g.Allows(keys.Only(w.Key), true)
+	for m := w.Mutation; m != nil && err == nil; m = m.Otherwise {
+		if m.Kind == seampb.Mutation_DELETE_SPAN {
+			err = g.Allows(keys.Span{Start: w.Key, End: m.End}, true)
+		}
+	}
+	if home := w.Txn.GetHome(); home != nil && err == nil {
+		err = g.Allows(keys.Only(home), true)
+	}
+	for _, legs := range [][]*seampb.Leg{w.Txn.GetLegs(), w.Txn.GetHeld()} {
+		for _, leg := range legs {
+			span := keys.Only(leg.Key)
+			if leg.End != nil {
+				span.End = leg.End
+			}
+			if err == nil {
+				err = g.Allows(span, true)
+			}
+		}
+	}
+	return err
+}
+
+// guardAdmin lets only an admin change the cluster, and logs each attempt with who made it.
+func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (resp any, err error) {
+	g := certs.GrantIn(ctx)
+	switch req.(type) {
+	case *seampb.StatusRequest, *seampb.InspectRequest:
+		if !g.SeesAll() {
+			return nil, errLimited
+		}
+		return handler(ctx, req)
+	}
+	if err = errNotAdmin; g.Role == certs.Admin {
+		resp, err = handler(ctx, req)
+	}
+	s.logAction(ctx, path.Base(info.FullMethod), req.(proto.Message), err)
+	return resp, err
+}
+
+// maxLogged bounds what the log shows of a request. A recovery's may name thousands of ranges.
+const maxLogged = 500
+
+func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
+	attrs := []any{"action", action, "request", summary(req), "by", certs.GrantIn(ctx).Name, "from", ctx.Value(fromKey{})}
+	if err != nil {
+		attrs = append(attrs, "err", status.Convert(err).Message())
+	}
+	s.cfg.Logger.Info("admin action", attrs...)
+}
+
+func summary(req proto.Message) string {
+	text := prototext.MarshalOptions{}.Format(req)
+	return text[:min(len(text), maxLogged)]
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
+	g := &certs.Grant{Role: certs.Client, Prefixes: [][]byte{[]byte("a/")}}
+	own := []byte("a/1")
+	txn := func(c *seampb.TxnCommand) *seampb.Request {
+		return &seampb.Request{Write: &seampb.Write{Key: own, Txn: c}}
+	}
+	for name, request := range map[string]func(key []byte) *seampb.Request{
+		"a get": func(key []byte) *seampb.Request { return &seampb.Request{Read: &seampb.Read{Key: key}} },
+		"a scan's end": func(key []byte) *seampb.Request {
+			return &seampb.Request{Read: &seampb.Read{Key: own, End: key, Shape: seampb.Read_COUNT}}
+		},
+		"a span delete in a later branch": func(key []byte) *seampb.Request {
+			later := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: key}
+			return &seampb.Request{Write: &seampb.Write{Key: own, Mutation: &seampb.Mutation{Otherwise: later}}}
+		},
+		"the holds of a span": func(key []byte) *seampb.Request {
+			return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: own, Boundary: key}}
+		},
+		"a leg": func(key []byte) *seampb.Request {
+			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own}, {Key: key}}})
+		},
+		"a leg's end": func(key []byte) *seampb.Request {
+			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own, End: key}}})
+		},
+		"a held leg": func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Held: []*seampb.Leg{{Key: key}}}) },
+		"a home":     func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Home: key}) },
+	} {
+		if err := permit(g, request([]byte("a/2"))); err != nil {
+			t.Errorf("%s within the prefix: %v", name, err)
+		}
+		for _, key := range []string{"b", ""} {
+			if permit(g, request([]byte(key))) == nil {
+				t.Errorf("%s at %q is allowed", name, key)
+			}
+		}
+	}
+	if permit(g, &seampb.Request{Write: &seampb.Write{Key: own}, Read: &seampb.Read{Key: []byte("b")}}) == nil {
+		t.Error("a read can hide behind a write")
+	}
+}
