@@ -1016,9 +1016,17 @@ type InspectResponse struct {
 	StagedBytes int64     `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	Activity    *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
 	// The stores that the node knows to be gone, or about to be declared so.
-	WrittenOff    []uint64 `protobuf:"varint,30,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
-	Draining      bool     `protobuf:"varint,31,opt,name=draining,proto3" json:"draining,omitempty"`
-	Leaving       bool     `protobuf:"varint,32,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	WrittenOff []uint64 `protobuf:"varint,30,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	Draining   bool     `protobuf:"varint,31,opt,name=draining,proto3" json:"draining,omitempty"`
+	Leaving    bool     `protobuf:"varint,32,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	DiskBytes  int64    `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes  int64    `protobuf:"varint,41,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// What a sync of the log has lately taken, or 0 if there was none.
+	SyncSeconds float64 `protobuf:"fixed64,42,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	// How far the machine's clock is ahead of the cluster's.
+	ClockOffsetSeconds float64 `protobuf:"fixed64,43,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
+	// The keys that the node was lately asked for most, estimated from a sample.
+	HotKeys       []*HotKey `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1124,348 @@ func (x *InspectResponse) GetLeaving() bool {
 	return false
 }
 
+func (x *InspectResponse) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetSyncSeconds() float64 {
+	if x != nil {
+		return x.SyncSeconds
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetClockOffsetSeconds() float64 {
+	if x != nil {
+		return x.ClockOffsetSeconds
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+type HotKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Requests a second.
+	Rate          float64 `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+type HistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+}
+
+// Both lists are oldest first. Times are the machine's, in Unix nanoseconds.
+type HistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Samples       []*Sample              `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	Events        []*Event               `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HistoryResponse) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// Sample describes the half minute up to its time.
+type Sample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	// These are in a second.
+	Reads  float32 `protobuf:"fixed32,2,opt,name=reads,proto3" json:"reads,omitempty"`
+	Writes float32 `protobuf:"fixed32,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	Errors float32 `protobuf:"fixed32,4,opt,name=errors,proto3" json:"errors,omitempty"`
+	// These are in seconds.
+	ReadP99  float32 `protobuf:"fixed32,5,opt,name=read_p99,json=readP99,proto3" json:"read_p99,omitempty"`
+	WriteP99 float32 `protobuf:"fixed32,6,opt,name=write_p99,json=writeP99,proto3" json:"write_p99,omitempty"`
+	// The most ranges of the cluster that the node saw unable to serve.
+	Unavailable   uint32 `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Sample) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Sample) GetReads() float32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *Sample) GetWrites() float32 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Sample) GetErrors() float32 {
+	if x != nil {
+		return x.Errors
+	}
+	return 0
+}
+
+func (x *Sample) GetReadP99() float32 {
+	if x != nil {
+		return x.ReadP99
+	}
+	return 0
+}
+
+func (x *Sample) GetWriteP99() float32 {
+	if x != nil {
+		return x.WriteP99
+	}
+	return 0
+}
+
+func (x *Sample) GetUnavailable() uint32 {
+	if x != nil {
+		return x.Unavailable
+	}
+	return 0
+}
+
+// Event is a line of a node's log.
+type Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	Level         string                 `protobuf:"bytes,2,opt,name=level,proto3" json:"level,omitempty"`
+	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Event) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Event) GetLevel() string {
+	if x != nil {
+		return x.Level
+	}
+	return ""
+}
+
+func (x *Event) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Event) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // Activity counts what a node has done since it started, as its metrics do.
 type Activity struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,13 +1478,15 @@ type Activity struct {
 	ReplicasSubsumed uint64                 `protobuf:"varint,7,opt,name=replicas_subsumed,json=replicasSubsumed,proto3" json:"replicas_subsumed,omitempty"`
 	ReadSeconds      *Histogram             `protobuf:"bytes,8,opt,name=read_seconds,json=readSeconds,proto3" json:"read_seconds,omitempty"`
 	WriteSeconds     *Histogram             `protobuf:"bytes,9,opt,name=write_seconds,json=writeSeconds,proto3" json:"write_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Requests that were refused for overload or for want of a majority, or whose outcome is unknown.
+	Errors        uint64 `protobuf:"varint,10,opt,name=errors,proto3" json:"errors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1498,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1511,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -1225,6 +1577,13 @@ func (x *Activity) GetWriteSeconds() *Histogram {
 	return nil
 }
 
+func (x *Activity) GetErrors() uint64 {
+	if x != nil {
+		return x.Errors
+	}
+	return 0
+}
+
 // Histogram counts samples that are at most each bound, and above the one
 // before. One more count is of those above the last bound.
 type Histogram struct {
@@ -1237,7 +1596,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1608,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1621,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1289,7 +1648,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1660,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1673,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1334,7 +1693,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1705,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1718,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -1390,7 +1749,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1761,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1774,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -1461,7 +1820,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1832,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1845,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 // RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
@@ -1510,7 +1869,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1881,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1894,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverRequest) GetStore() uint64 {
@@ -1599,7 +1958,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1970,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1983,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rebuild) GetRange() *Descriptor {
@@ -1649,7 +2008,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +2020,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +2033,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
@@ -1773,7 +2132,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05brief\"\xb2\x02\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05brief\"\xf1\x03\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -1784,7 +2143,34 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwritten_off\x18\x1e \x03(\x04R\n" +
 	"writtenOff\x12\x1a\n" +
 	"\bdraining\x18\x1f \x01(\bR\bdraining\x12\x18\n" +
-	"\aleaving\x18  \x01(\bR\aleaving\"\xd9\x02\n" +
+	"\aleaving\x18  \x01(\bR\aleaving\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18) \x01(\x03R\tfreeBytes\x12!\n" +
+	"\fsync_seconds\x18* \x01(\x01R\vsyncSeconds\x120\n" +
+	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
+	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\".\n" +
+	"\x06HotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\x10\n" +
+	"\x0eHistoryRequest\"d\n" +
+	"\x0fHistoryResponse\x12)\n" +
+	"\asamples\x18\x01 \x03(\v2\x0f.seam.v1.SampleR\asamples\x12&\n" +
+	"\x06events\x18\x02 \x03(\v2\x0e.seam.v1.EventR\x06events\"\xbc\x01\n" +
+	"\x06Sample\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
+	"\x05reads\x18\x02 \x01(\x02R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\x02R\x06writes\x12\x16\n" +
+	"\x06errors\x18\x04 \x01(\x02R\x06errors\x12\x19\n" +
+	"\bread_p99\x18\x05 \x01(\x02R\areadP99\x12\x1b\n" +
+	"\twrite_p99\x18\x06 \x01(\x02R\bwriteP99\x12 \n" +
+	"\vunavailable\x18\a \x01(\rR\vunavailable\"c\n" +
+	"\x05Event\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\tR\x05level\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf1\x02\n" +
 	"\bActivity\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12%\n" +
 	"\x0efollower_reads\x18\x02 \x01(\x04R\rfollowerReads\x12\x16\n" +
@@ -1794,7 +2180,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x11snapshots_applied\x18\x06 \x01(\x04R\x10snapshotsApplied\x12+\n" +
 	"\x11replicas_subsumed\x18\a \x01(\x04R\x10replicasSubsumed\x125\n" +
 	"\fread_seconds\x18\b \x01(\v2\x12.seam.v1.HistogramR\vreadSeconds\x127\n" +
-	"\rwrite_seconds\x18\t \x01(\v2\x12.seam.v1.HistogramR\fwriteSeconds\";\n" +
+	"\rwrite_seconds\x18\t \x01(\v2\x12.seam.v1.HistogramR\fwriteSeconds\x12\x16\n" +
+	"\x06errors\x18\n" +
+	" \x01(\x04R\x06errors\";\n" +
 	"\tHistogram\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"&\n" +
@@ -1820,11 +2208,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aRebuild\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\"\x11\n" +
-	"\x0fRecoverResponse2\xe6\x02\n" +
+	"\x0fRecoverResponse2\xa4\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
-	"\aInspect\x12\x17.seam.v1.InspectRequest\x1a\x18.seam.v1.InspectResponse\x126\n" +
+	"\aInspect\x12\x17.seam.v1.InspectRequest\x1a\x18.seam.v1.InspectResponse\x12<\n" +
+	"\aHistory\x12\x17.seam.v1.HistoryRequest\x1a\x18.seam.v1.HistoryResponse\x126\n" +
 	"\x05Drain\x12\x15.seam.v1.DrainRequest\x1a\x16.seam.v1.DrainResponse\x129\n" +
 	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponse\x12<\n" +
 	"\aRecover\x12\x17.seam.v1.RecoverRequest\x1a\x18.seam.v1.RecoverResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
@@ -1842,7 +2231,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
@@ -1858,17 +2247,22 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*Slowness)(nil),        // 11: seam.v1.Slowness
 	(*InspectRequest)(nil),  // 12: seam.v1.InspectRequest
 	(*InspectResponse)(nil), // 13: seam.v1.InspectResponse
-	(*Activity)(nil),        // 14: seam.v1.Activity
-	(*Histogram)(nil),       // 15: seam.v1.Histogram
-	(*DrainRequest)(nil),    // 16: seam.v1.DrainRequest
-	(*DrainResponse)(nil),   // 17: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),   // 18: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),  // 19: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),  // 20: seam.v1.RecoverRequest
-	(*Rebuild)(nil),         // 21: seam.v1.Rebuild
-	(*RecoverResponse)(nil), // 22: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),     // 23: seam.v1.ReplicaInfo
-	(*Descriptor)(nil),      // 24: seam.v1.Descriptor
+	(*HotKey)(nil),          // 14: seam.v1.HotKey
+	(*HistoryRequest)(nil),  // 15: seam.v1.HistoryRequest
+	(*HistoryResponse)(nil), // 16: seam.v1.HistoryResponse
+	(*Sample)(nil),          // 17: seam.v1.Sample
+	(*Event)(nil),           // 18: seam.v1.Event
+	(*Activity)(nil),        // 19: seam.v1.Activity
+	(*Histogram)(nil),       // 20: seam.v1.Histogram
+	(*DrainRequest)(nil),    // 21: seam.v1.DrainRequest
+	(*DrainResponse)(nil),   // 22: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),   // 23: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),  // 24: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),  // 25: seam.v1.RecoverRequest
+	(*Rebuild)(nil),         // 26: seam.v1.Rebuild
+	(*RecoverResponse)(nil), // 27: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),     // 28: seam.v1.ReplicaInfo
+	(*Descriptor)(nil),      // 29: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -1879,30 +2273,35 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	11, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	23, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	14, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	15, // 10: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	15, // 11: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	21, // 12: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	24, // 13: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	24, // 14: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	4,  // 15: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	6,  // 16: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	12, // 17: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	16, // 18: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	18, // 19: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	20, // 20: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	5,  // 21: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	7,  // 22: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	13, // 23: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	17, // 24: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	19, // 25: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	22, // 26: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	28, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	19, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	14, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	17, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	18, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	20, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	20, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	26, // 15: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	29, // 16: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	29, // 17: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	4,  // 18: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 19: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 20: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	15, // 21: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	21, // 22: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	23, // 23: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	25, // 24: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	5,  // 25: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 26: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 27: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	16, // 28: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	22, // 29: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	24, // 30: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	27, // 31: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -1917,7 +2316,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Admin_Init_FullMethodName    = "/seam.v1.Admin/Init"
 	Admin_Status_FullMethodName  = "/seam.v1.Admin/Status"
 	Admin_Inspect_FullMethodName = "/seam.v1.Admin/Inspect"
+	Admin_History_FullMethodName = "/seam.v1.Admin/History"
 	Admin_Drain_FullMethodName   = "/seam.v1.Admin/Drain"
 	Admin_Remove_FullMethodName  = "/seam.v1.Admin/Remove"
 	Admin_Recover_FullMethodName = "/seam.v1.Admin/Recover"
@@ -43,6 +44,8 @@ type AdminClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Inspect describes the node's own replicas.
 	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*InspectResponse, error)
+	// History returns what the node remembers of the last hours.
+	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Drain moves leaders off the node that is called, and keeps new ones away
 	// until it restarts. It waits a few seconds at most, and is safe to repeat.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
@@ -92,6 +95,16 @@ func (c *adminClient) Inspect(ctx context.Context, in *InspectRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HistoryResponse)
+	err := c.cc.Invoke(ctx, Admin_History_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DrainResponse)
@@ -135,6 +148,8 @@ type AdminServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Inspect describes the node's own replicas.
 	Inspect(context.Context, *InspectRequest) (*InspectResponse, error)
+	// History returns what the node remembers of the last hours.
+	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Drain moves leaders off the node that is called, and keeps new ones away
 	// until it restarts. It waits a few seconds at most, and is safe to repeat.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
@@ -162,6 +177,9 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) Inspect(context.Context, *InspectRequest) (*InspectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
+}
+func (UnimplementedAdminServer) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method History not implemented")
 }
 func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
@@ -247,6 +265,24 @@ func _Admin_Inspect_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_History_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).History(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_History_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).History(ctx, req.(*HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Drain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DrainRequest)
 	if err := dec(in); err != nil {
@@ -319,6 +355,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Inspect",
 			Handler:    _Admin_Inspect_Handler,
+		},
+		{
+			MethodName: "History",
+			Handler:    _Admin_History_Handler,
 		},
 		{
 			MethodName: "Drain",

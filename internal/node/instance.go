@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -203,7 +204,7 @@ func (s served) Leaders() int { return s.Stats().Leaders }
 func (s served) Inspect(audit bool) (resp *seampb.InspectResponse, err error) {
 	stats := s.Stats()
 	resp = &seampb.InspectResponse{
-		Store: s.ID(), Replicas: s.Replicas(), StagedBytes: stats.StagedBytes,
+		Store: s.ID(), Replicas: s.Replicas(), StagedBytes: stats.StagedBytes, SyncSeconds: stats.Pace.Waits[peers.Disk].Seconds(),
 		Activity: &seampb.Activity{
 			Reads: stats.Reads, FollowerReads: stats.FollowerReads, Writes: stats.Writes,
 			Splits: stats.Splits, Merges: stats.Merges,

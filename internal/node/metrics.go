@@ -3,8 +3,8 @@ package node
 import (
 	"net/http"
 	"strings"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -21,7 +21,6 @@ import (
 func (n *Node) metricsHandler() http.Handler {
 	c := &collector{n: n}
 	c.engine.take = n.engineMetrics
-	c.disk.take = n.diskUsage
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(c, collectors.NewGoCollector(), newProcessCollector())
 	// A scrape is some tens of kilobytes, and comes when the node is overloaded too.
@@ -40,7 +39,6 @@ func (n *Node) engineMetrics() (m mvcc.Metrics) {
 type collector struct {
 	n      *Node
 	engine reading[mvcc.Metrics]
-	disk   reading[vfs.DiskUsage]
 }
 
 func (*collector) Describe(chan<- *prometheus.Desc) {}
@@ -58,7 +56,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 		}
 		in.inUse.RUnlock()
 	}
-	s, usage := scrape(out), c.disk.get()
+	s, usage := scrape(out), c.n.disk.get()
 	full := usage.AvailBytes < storeenv.Reserve(usage.TotalBytes)
 	if running {
 		full = in.store.Space() != storeenv.Ample
@@ -76,6 +74,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	if usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 	}
+	s.gauge("clock_offset_seconds", "How far the machine's clock is ahead of the cluster's.", time.Since(time.Unix(0, c.n.server.Now())).Seconds())
 	s.store(stats)
 	s.engine(c.engine.get())
 	s.server(c.n.server)

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
@@ -25,6 +27,7 @@ import (
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -45,6 +48,8 @@ type Node struct {
 	lock      io.Closer
 	port      *transport.Port
 	directory *directory.Table
+	history   *history.History
+	disk      reading[vfs.DiskUsage]
 	server    *server.Server
 	client    *client.Client // behind the etcd API, relayed reads and the recovery of transactions
 	surveyor  *admin.Client  // behind the console
@@ -76,7 +81,8 @@ func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, directory: directory.New(), orders: make(chan rebuildOrder), failed: make(chan error, 1)}
+	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), orders: make(chan rebuildOrder), failed: make(chan error, 1)}
+	n.cfg.Logger, n.disk.take = n.history.Logger(cfg.Logger), n.diskUsage
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	for _, step := range []func() error{n.takeFolder, n.listen, n.makeClient, n.openUnlessFull, n.serveClients, n.serveHTTP} {
@@ -86,10 +92,11 @@ func Start(cfg Config) (*Node, error) {
 		}
 	}
 	n.wg.Go(n.supervise)
+	n.wg.Go(n.keepHistory)
 	if n.certs != nil {
 		n.wg.Go(n.watchCertificate)
 	}
-	cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
+	n.cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
 	return n, nil
 }
 
@@ -121,7 +128,11 @@ func (n *Node) listen() (err error) {
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Memory: plan,
-		Certs: n.certs, Logger: n.cfg.Logger, Relay: n.relay, Rebuild: n.rebuild,
+		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay, Rebuild: n.rebuild,
+		Disk: func() (total, free int64) {
+			usage := n.disk.get()
+			return int64(usage.TotalBytes), int64(usage.AvailBytes)
+		},
 	})
 	return nil
 }

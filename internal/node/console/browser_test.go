@@ -167,3 +167,16 @@ func TestBrowserOutage(t *testing.T) {
 	p.shows("#health", "Degraded")
 	p.until(`document.querySelector("#error").hidden`)
 }
+
+func TestBrowserShowsWhatIsWrongAndWhatWas(t *testing.T) {
+	t.Parallel()
+	p := open(t, serve(t, newFleet(5, 100))) // the ranges that its last node leads have no leader
+	p.shows("#ranges tbody tr:nth-child(2)", "unavailable")
+	p.shows("#detail .heading", "unavailable")
+	p.marks("unavailable")
+	p.shows("#nodes", "5 GiB, 5%")
+	p.shows("#nodes", "−2 s")
+	p.shows("#hot", "400")
+	p.shows("#earlier-health strong", "17")
+	p.shows("#events", "some ranges are unavailable")
+}

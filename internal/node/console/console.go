@@ -1,8 +1,8 @@
 // Package console serves a read-only view of the cluster to a browser.
 //
-// The node keeps no history and runs nothing in the background. It surveys the
-// cluster when a page asks, at most once in an interval however many pages do,
-// and each page remembers what it has been shown.
+// It runs nothing in the background. The node surveys the cluster when a page asks, at most
+// once in an interval however many pages do, and each page remembers what it has been
+// shown. What happened before the page was opened comes from the nodes' own histories.
 package console
 
 import (
@@ -32,11 +32,13 @@ const (
 // A Surveyor examines the cluster, as admin.Client does.
 type Surveyor interface {
 	Survey(ctx context.Context) (*admin.Survey, error)
+	History(ctx context.Context) (*admin.History, error)
 	MergeStatus(ctx context.Context, s *admin.Survey, ranges []*admin.Range) []string
 }
 
 type console struct {
 	cluster Surveyor
+	past    recollection
 
 	mu     sync.Mutex // held during a survey, so that pages share it
 	last   *sighting
@@ -57,6 +59,7 @@ func New(cluster Surveyor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /api/cluster", c.serveCluster)
+	mux.HandleFunc("GET /api/history", c.serveHistory)
 	mux.HandleFunc("GET /api/ranges/{id}", c.serveRange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -55,6 +56,22 @@ func (f *fleet) MergeStatus(context.Context, *admin.Survey, []*admin.Range) []st
 	return []string{"it is too large"}
 }
 
+// History has three hours, in which some ranges were once unavailable.
+func (f *fleet) History(context.Context) (*admin.History, error) {
+	h := &admin.History{Period: 30 * time.Second}
+	for i := range 360 {
+		at := time.Now().Truncate(h.Period).Add(time.Duration(i-360) * h.Period).UnixNano()
+		h.Samples = append(h.Samples, &seampb.Sample{Time: at, Reads: 2000, Writes: 1000, WriteP99: 0.002})
+		if i == 240 {
+			h.Samples[i].Unavailable, h.Samples[i].Errors = 17, 500
+			h.Events = append(h.Events, &admin.Event{
+				Event: &seampb.Event{Time: at, Level: "warn", Message: "some ranges are unavailable", Detail: "ranges=17"}, Nodes: []string{"a", "b"},
+			})
+		}
+	}
+	return h, nil
+}
+
 func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -74,7 +91,8 @@ func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 		nodes = append(nodes, &admin.Node{
 			NodeStatus: &seampb.NodeStatus{Store: uint64(i + 1), Addr: fmt.Sprintf("db%03d:7400", i+1), Zone: fmt.Sprint("zone", i%3+1)},
 			Report: &seampb.InspectResponse{Activity: &seampb.Activity{Reads: 2 * n, FollowerReads: n / 2, Writes: n,
-				ReadSeconds: latency, WriteSeconds: latency}},
+				ReadSeconds: latency, WriteSeconds: latency},
+				DiskBytes: 100 << 30, FreeBytes: 5 << 30, ClockOffsetSeconds: -2, HotKeys: []*seampb.HotKey{{Key: []byte("house"), Rate: 100}}},
 		})
 	}
 	for i, d := range f.ranges {

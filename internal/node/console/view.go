@@ -24,6 +24,12 @@ type clusterView struct {
 	Findings        []findingView `json:"findings"`
 	Nodes           []nodeView    `json:"nodes"`
 	Ranges          []rangeView   `json:"ranges"`
+	HotKeys         []hotKeyView  `json:"hotKeys"`
+}
+
+type hotKeyView struct {
+	Key  string  `json:"key"`
+	Rate float64 `json:"rate"`
 }
 
 type findingView struct {
@@ -42,6 +48,11 @@ type nodeView struct {
 	Staged   int64            `json:"staged"`
 	Activity *seampb.Activity `json:"activity,omitempty"`
 	Avoided  string           `json:"avoided,omitempty"`
+	// These are missing if the node did not answer.
+	DiskBytes   int64   `json:"diskBytes,omitempty"`
+	FreeBytes   int64   `json:"freeBytes,omitempty"`
+	Sync        float64 `json:"sync,omitempty"`
+	ClockOffset float64 `json:"clockOffset,omitempty"`
 }
 
 // A rangeView ends where the next one starts.
@@ -51,6 +62,8 @@ type rangeView struct {
 	Leader string  `json:"leader"`
 	Load   float64 `json:"load"`
 	Bytes  int64   `json:"bytes"`
+	// Problem is empty for a range that is well.
+	Problem string `json:"problem,omitempty"`
 	// Snapshots counts those installed, by store.
 	Snapshots map[uint64]uint32 `json:"snapshots,omitempty"`
 }
@@ -71,7 +84,7 @@ type replicaView struct {
 
 func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	v := clusterView{Time: at.UnixMilli(), Interval: interval(s).Milliseconds(), Cluster: s.Status.Cluster, Via: s.Addr(s.Status.Store),
-		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}}
+		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}, HotKeys: hottest(s)}
 	for _, f := range s.Status.Findings {
 		v.Findings = append(v.Findings, findingView{admin.Effect(f), f.Reason, f.Count})
 	}
@@ -82,11 +95,15 @@ func viewCluster(s *admin.Survey, at time.Time) clusterView {
 		} else if state == "live" && n.Slowness != nil {
 			state = "slow"
 		}
-		v.Nodes = append(v.Nodes, nodeView{n.Store, s.Addr(n.Store), n.Zone, state, n.Replicas, n.Leaders,
-			n.Report.GetStagedBytes(), n.Report.GetActivity(), n.Slowness.Reason()})
+		report := n.Report
+		v.Nodes = append(v.Nodes, nodeView{
+			ID: n.Store, Addr: s.Addr(n.Store), Zone: n.Zone, State: state, Replicas: n.Replicas, Leaders: n.Leaders,
+			Staged: report.GetStagedBytes(), Activity: report.GetActivity(), Avoided: n.Slowness.Reason(),
+			DiskBytes: report.GetDiskBytes(), FreeBytes: report.GetFreeBytes(), Sync: report.GetSyncSeconds(), ClockOffset: report.GetClockOffsetSeconds(),
+		})
 	}
 	for _, r := range s.Ranges {
-		rv := rangeView{ID: r.Id, Start: keys.Escape(r.Start), Leader: s.Addr(r.Leader),
+		rv := rangeView{ID: r.Id, Start: keys.Escape(r.Start), Leader: s.Addr(r.Leader), Problem: problemOf(r),
 			Load: math.Round(10*r.Info.GetLoad()) / 10, Bytes: r.Info.GetLiveBytes(), Snapshots: map[uint64]uint32{}}
 		for store, info := range r.Replicas {
 			if info.Snapshots > 0 {
@@ -96,6 +113,46 @@ func viewCluster(s *admin.Survey, at time.Time) clusterView {
 		v.Ranges = append(v.Ranges, rv)
 	}
 	return v
+}
+
+// problemOf judges a range by the answers in a survey, which are fresher than gossip.
+func problemOf(r *admin.Range) string {
+	voters, working := 0, 0
+	for _, m := range r.Members {
+		if info := r.Replicas[m.Store]; !m.Learner {
+			if voters++; info != nil && info.Halted == "" && !info.Diverged {
+				working++
+			}
+		}
+	}
+	switch {
+	case r.Leader == 0 || 2*working <= voters:
+		return "unavailable"
+	case r.Info.Disputed:
+		return "disputed"
+	case r.Info.Full:
+		return "full"
+	case working < voters || slices.ContainsFunc(r.Members, func(m *seampb.Member) bool { return !m.Learner && slices.Contains(r.Info.Behind, m.Store) }):
+		return "degraded"
+	}
+	return ""
+}
+
+// hottest adds up what the nodes were asked for most, since followers answer reads too.
+func hottest(s *admin.Survey) []hotKeyView {
+	const most = 20
+	rates := map[string]float64{}
+	for _, n := range s.Nodes {
+		for _, hot := range n.Report.GetHotKeys() {
+			rates[keys.Escape(hot.Key)] += hot.Rate
+		}
+	}
+	all := []hotKeyView{}
+	for key, rate := range rates {
+		all = append(all, hotKeyView{key, rate})
+	}
+	slices.SortFunc(all, func(a, b hotKeyView) int { return cmp.Compare(b.Rate, a.Rate) })
+	return all[:min(len(all), most)]
 }
 
 func viewReplicas(s *admin.Survey, r *admin.Range, mergeStatus string) replicasView {

@@ -75,7 +75,7 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (resp any, err error) {
 	g := certs.GrantIn(ctx)
 	switch req.(type) {
-	case *seampb.StatusRequest, *seampb.InspectRequest:
+	case *seampb.StatusRequest, *seampb.InspectRequest, *seampb.HistoryRequest:
 		if !g.SeesAll() {
 			return nil, errLimited
 		}

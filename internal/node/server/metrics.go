@@ -13,7 +13,9 @@ type Metrics struct {
 	Reads, Writes Latencies
 	// Overloaded counts requests that were refused before they reached the store.
 	Overloaded atomic.Uint64
-	Streams    atomic.Int64
+	// Failed counts those that the store could not serve. A redirection is no failure.
+	Failed  atomic.Uint64
+	Streams atomic.Int64
 	// Connections is how many clients have, and TurnedAway counts those that were one too many.
 	Connections atomic.Int64
 	TurnedAway  atomic.Uint64
@@ -21,6 +23,12 @@ type Metrics struct {
 
 // Metrics returns the server's counters.
 func (s *Server) Metrics() *Metrics { return &s.metrics }
+
+// Activity has the counts that the server keeps itself, and so outlast a store.
+func (s *Server) Activity() *seampb.Activity {
+	m := &s.metrics
+	return &seampb.Activity{ReadSeconds: m.Reads.Histogram(), WriteSeconds: m.Writes.Histogram(), Errors: m.Overloaded.Load() + m.Failed.Load()}
+}
 
 const ms = time.Millisecond
 

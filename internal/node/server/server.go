@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
+	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/membership"
 )
 
@@ -57,6 +58,10 @@ type Config struct {
 	// Certs is nil on an insecure node, where everyone is an admin.
 	Certs  *certs.Source
 	Logger *slog.Logger
+	// History is the node's.
+	History *history.History
+	// Disk returns the size and the free space of the data folder's disk.
+	Disk func() (total, free int64)
 	// Rebuild restarts the store, which carries out the request as it opens.
 	Rebuild func(context.Context, *seampb.RecoverRequest) error
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
@@ -74,6 +79,7 @@ type Server struct {
 	budget  budget
 	pool    *memory.Pool
 	metrics Metrics
+	hot     hotKeys
 	readers chan func()
 
 	// mu is held for reading during every call to the store.

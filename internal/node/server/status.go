@@ -103,7 +103,10 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 		resp.Replicas = nil
 	}
 	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
-	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds = s.metrics.Reads.Histogram(), s.metrics.Writes.Histogram()
+	own := s.Activity()
+	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
+	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
+	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), time.Since(time.Unix(0, s.Now())).Seconds()
 	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
 	for _, m := range s.members.Load().View().Members {
 		if m.Status == placement.Gone {
@@ -112,4 +115,9 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
 	}
 	return resp, nil
+}
+
+// History returns what the node remembers of the last hours.
+func (s *Server) History(context.Context, *seampb.HistoryRequest) (*seampb.HistoryResponse, error) {
+	return s.cfg.History.Read(), nil
 }

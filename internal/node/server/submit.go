@@ -71,11 +71,15 @@ func (t *ticket) Respond(resp *seampb.Response) {
 		latency = &t.s.metrics.Writes
 	}
 	latency.observe(time.Since(t.s.epoch) - t.arrived)
+	if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
+		t.s.metrics.Failed.Add(1)
+	}
 	t.to.Respond(resp)
 }
 
 // submit keeps for this goroutine the last group of reads, and any that no other is free for.
 func (t *ticket) submit(reqs []*seampb.Request) {
+	t.s.hot.note(reqs, t.arrived)
 	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
 		group := slices.Clone(reqs[:readGroup])
 		select {

@@ -2,6 +2,7 @@
 // only while someone can see it.
 
 import { drawChart } from "./chart.js";
+import { renderEarlier } from "./earlier.js";
 import { $, bytes, count, element, lastWhere, plural, rate, rawKey, seconds } from "./format.js";
 import { History } from "./history.js";
 import { KeyMap } from "./map.js";
@@ -10,13 +11,27 @@ import { Table } from "./table.js";
 const past = new History();
 const map = new KeyMap(past, pick);
 let paused = false;
+let earlier = null; // what the nodes remember
+let recalledAt = -Infinity;
 // A key is picked, not a range, so that the choice survives splits and merges.
 let pickedKey = new URLSearchParams(location.hash.slice(1)).get("key");
 
-const tones = { live: "good", silent: "bad", unusable: "bad", dead: "bad", gone: "bad", "no answer": "bad" };
+const tones = { live: "good", silent: "bad", unusable: "bad", dead: "bad", gone: "bad", "no answer": "bad", unavailable: "bad" };
 const tone = (state) => tones[state.toLowerCase()] ?? "warn";
 const pill = (state) => element("span", `pill ${tone(state)}`, state.toLowerCase());
 const keyText = (label) => element("span", "key", label || "(start)");
+
+const flagged = (wrong, text) => element("span", wrong && "flagged", text);
+
+function diskSpace({ diskBytes, freeBytes = 0 }) {
+  return diskBytes ? flagged(freeBytes < diskBytes / 10, `${bytes(freeBytes)}, ${Math.round((100 * freeBytes) / diskBytes)}%`) : "–";
+}
+
+function clockOffset({ clockOffset: offset, activity }) {
+  const size = Math.abs(offset ?? 0);
+  if (!activity) return "–";
+  return size < 1e-3 ? "0 ms" : flagged(size > 0.5, `${offset < 0 ? "−" : "+"}${seconds(size)}`);
+}
 
 const nodes = new Table($("#nodes .rows"), [
   { title: "Address", by: (n) => n.addr },
@@ -26,16 +41,27 @@ const nodes = new Table($("#nodes .rows"), [
   { title: "Leaders", width: "62px", number: true, by: (n) => n.leaders, show: (n) => count(n.leaders) },
   { title: "Req/s", width: "58px", number: true, by: (n) => n.rate || 0, show: (n) => rate(n.rate) },
   { title: "Write p99", width: "74px", number: true, by: (n) => n.writeP99 || 0, show: (n) => seconds(n.writeP99) },
+  { title: "Errors/s", width: "66px", number: true, by: (n) => n.errors || 0, show: (n) => flagged(n.errors >= 1, rate(n.errors)) },
+  { title: "Disk free", width: "120px", number: true, by: (n) => n.freeBytes / n.diskBytes || 0, show: diskSpace },
+  { title: "Sync", width: "66px", number: true, by: (n) => n.sync ?? 0, show: (n) => seconds(n.sync) },
+  { title: "Clock", width: "76px", number: true, by: (n) => Math.abs(n.clockOffset ?? 0), show: clockOffset },
   { title: "Staged", width: "68px", number: true, by: (n) => n.staged, show: (n) => bytes(n.staged) },
 ], 1);
 
 const ranges = new Table($("#ranges .rows"), [
   { title: "ID", width: "72px", by: (r) => r.id },
+  // Ranges that are well come last, in the order of their keys.
+  { title: "State", width: "120px", by: (r) => (r.problem === "unavailable" ? 0 : r.problem ? 1 : 2), show: (r) => (r.problem ? pill(r.problem) : "") },
   { title: "Start", by: (r) => rawKey(r.start), show: (r) => keyText(r.start) },
   { title: "Leader", width: "150px", by: (r) => r.leader, show: (r) => r.leader || pill("none") },
   { title: "Size", width: "78px", number: true, by: (r) => r.bytes, show: (r) => bytes(r.bytes) },
   { title: "Req/s", width: "64px", number: true, by: (r) => r.load, show: (r) => rate(r.load) },
 ], 1, (r) => pick(r.start));
+
+const hotKeys = new Table($("#hot .rows"), [
+  { title: "Key", by: (k) => rawKey(k.key), show: (k) => keyText(k.key) },
+  { title: "Req/s", width: "64px", number: true, by: (k) => k.rate, show: (k) => rate(k.rate) },
+], 1, (k) => pick(k.key));
 
 function pick(key) {
   pickedKey = key;
@@ -50,9 +76,11 @@ function render() {
   renderHealth(view);
   renderCharts();
   renderNodes(view);
+  hotKeys.show(view.hotKeys);
+  if (earlier) renderEarlier(earlier);
   if (view.ranges.length === 0) return;
-  const hottest = view.ranges.reduce((a, b) => (b.load > a.load ? b : a));
-  const key = rawKey(pickedKey ?? hottest.start);
+  const worst = view.ranges.find((r) => r.problem === "unavailable") ?? view.ranges.reduce((a, b) => (b.load > a.load ? b : a));
+  const key = rawKey(pickedKey ?? worst.start);
   map.picked = lastWhere(past.frames.at(-1).starts, (b) => b.key <= key);
   map.draw();
   ranges.show(view.ranges, view.ranges[map.picked]);
@@ -85,6 +113,7 @@ function renderCharts() {
     { name: "writes", color: "first", of: (f) => f.writes },
     { name: "reads", color: "second", of: (f) => f.reads },
     { name: "of them by followers", color: "third", of: (f) => f.follower_reads },
+    { name: "errors", color: "bad", of: (f) => f.errors },
   ] });
   drawChart($("#latency"), past, { format: seconds, floor: 1e-4, headline: (f) => f.writeP99, series: [
     { name: "write p99", color: "first", of: (f) => f.writeP99 },
@@ -127,7 +156,7 @@ async function renderRange(view, index) {
     r.waitingFor && `waits for ${r.waitingFor.join(", ")}`,
   ].filter(Boolean).join(" · ")));
   $("#detail").replaceChildren(
-    element("div", "heading", element("h2", "", `Range ${range.id}`), element("span", "faint", pickedKey === null ? "the busiest" : "")),
+    element("div", "heading", element("h2", "", `Range ${range.id}`), range.problem ? pill(range.problem) : element("span", "faint", pickedKey === null ? "the busiest" : "")),
     element("div", "", element("h3", "", "From"), element("p", "key", range.start || "(start)")),
     element("div", "", element("h3", "", "Up to"), element("p", "key", view.ranges[index + 1]?.start ?? "(end)")),
     element("dl", "",
@@ -135,7 +164,7 @@ async function renderRange(view, index) {
       ...fact("Load", `${rate(range.load)} req/s`),
       ...fact("Generation", count(detail.generation))),
     element("div", "", element("h3", "", "Replicas"), ...detail.replicas.map(replica)),
-    element("div", "", element("h3", "", "Merging with its right neighbor"), element("p", "", detail.mergeStatus)));
+    element("div", "", element("h3", "", "Why it has not merged with its right neighbor"), element("p", "", detail.mergeStatus)));
 }
 
 async function get(path) {
@@ -155,6 +184,10 @@ async function refresh() {
     return;
   }
   $("#error").hidden = true;
+  if (performance.now() - recalledAt >= (earlier?.interval ?? 0)) {
+    recalledAt = performance.now();
+    get("api/history").then((view) => renderEarlier((earlier = view)), () => {}); // the next survey says what is wrong
+  }
   render();
 }
 

@@ -4,7 +4,7 @@ import { rawKey } from "./format.js";
 
 const maxFrames = 300;
 const minFrames = 15;
-const counters = ["reads", "follower_reads", "writes", "splits", "merges", "snapshots_applied"];
+const counters = ["reads", "follower_reads", "writes", "splits", "merges", "snapshots_applied", "errors"];
 
 export class History {
   frames = [];
@@ -30,6 +30,7 @@ export class History {
       ids: Float64Array.from(view.ranges, (r) => r.id),
       load: Float32Array.from(view.ranges, (r) => r.load),
       bytes: Float32Array.from(view.ranges, (r) => r.bytes),
+      unavailable: Uint8Array.from(view.ranges, (r) => r.problem === "unavailable"),
       ...this.#activity(view, previous),
     };
     frame.marks = this.#marks(view, frame, previous);
@@ -103,6 +104,7 @@ export class History {
       reads.add(now.read_seconds, then.read_seconds);
       writes.add(now.write_seconds, then.write_seconds);
       node.rate = (gain("reads") + gain("writes")) / elapsed;
+      node.errors = gain("errors") / elapsed;
       node.writeP99 = new Histogram().add(now.write_seconds, then.write_seconds).quantile(0.99);
     }
     return { ...rates, readP99: reads.quantile(0.99), writeP99: writes.quantile(0.99), writeP50: writes.quantile(0.5) };

@@ -1,6 +1,7 @@
 // KeyMap draws the keyspace downwards and time across. Colors have a fixed
 // meaning, so that a quiet cluster never looks hot, and a pixel that covers
-// several ranges shows the hottest.
+// several ranges shows the hottest. A range that cannot serve is striped, and
+// so never looks like an idle one.
 
 import { $, bytes, clock, color, element, lastWhere, rate, surface } from "./format.js";
 
@@ -22,6 +23,8 @@ const shapes = {
   merge: [[0, -4], [4, 0], [0, 4], [-4, 0]],
   snapshot: Array.from({ length: 12 }, (_, i) => [3 * Math.cos((i * Math.PI) / 6), 3 * Math.sin((i * Math.PI) / 6)]),
 };
+
+const stripes = [[255, 45, 45], [255, 255, 255]];
 
 const gutter = 150; // for keys
 const labelLength = 21;
@@ -133,12 +136,12 @@ export class KeyMap {
       for (let i = 0; i < values.length; i++) {
         const top = Math.floor(view.y(frame.starts[i]) * devicePixelRatio);
         const bottom = Math.max(top + 1, Math.floor(view.y(frame.starts[i + 1]) * devicePixelRatio));
-        for (let y = Math.max(0, top); y < Math.min(pixels, bottom); y++) column[y] = Math.max(column[y], values[i]);
+        for (let y = Math.max(0, top); y < Math.min(pixels, bottom); y++) column[y] = Math.max(column[y], frame.unavailable[i] ? Infinity : values[i]);
         if (view.height / view.rows >= 3) edge[top] = 1;
       }
       column.forEach((value, y) => {
         const heat = Math.log(Math.max(low, value) / low) / Math.log(high / low);
-        const rgb = palette[Math.min(255, Math.floor(heat * 256))];
+        const rgb = value === Infinity ? stripes[Math.floor(y / 3 / devicePixelRatio) % 2] : palette[Math.min(255, Math.floor(heat * 256))];
         const at = 4 * (y * frames.length + x);
         for (let c = 0; c < 3; c++) image.data[at + c] = edge[y] ? 0.72 * rgb[c] + 20 : rgb[c];
         image.data[at + 3] = 255;
@@ -219,7 +222,7 @@ export class KeyMap {
       element("b", "", `Range ${frame.ids[i]}`), element("span", "faint", ` at ${clock(frame.time)}`),
       element("div", "key", frame.starts[i].label || "(start)"),
       element("div", "key", frame.starts[i + 1]?.label ?? "(end)"),
-      element("div", "", [`${rate(frame.load[i])} req/s`, bytes(frame.bytes[i]), ...new Set(near.map((m) => m.kind))].join(" · ")));
+      element("div", "", [frame.unavailable[i] ? "unavailable" : `${rate(frame.load[i])} req/s`, bytes(frame.bytes[i]), ...new Set(near.map((m) => m.kind))].join(" · ")));
     tip.style.left = `${x > gutter + view.width / 2 ? x - tip.offsetWidth - 14 : x + 14}px`;
     tip.style.top = `${Math.min(y + 14, view.height - tip.offsetHeight)}px`;
   }
