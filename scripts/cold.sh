@@ -8,6 +8,7 @@
 # It reads DATA into the page cache, and waits for the traffic. For WARM seconds it does
 # nothing. For the next COLD it keeps the page cache to about CACHE-MIB, by filling memory with
 # a file. COMMAND, such as lag.sh, starts with the traffic. Every 10 s it prints a line of figures.
+# WARM_MIB is the memory left at first, for the server and all of its data: 7000 by default.
 set -u
 data=$1 http=$2 cache=$3 warm=$4 cold=$5
 shift 5
@@ -44,9 +45,8 @@ report() { # The counters are totals.
 		"$(awk '$1 == "cpu" { print ($2 + $3 + $4 + $7 + $8) / 100, $9 / 100 }' /proc/stat)"
 }
 
-# Half of the memory is taken beforehand, so that the change is quick. The data must fit in the rest.
-half=$(awk '/^MemTotal/ { printf "%d", $2 / 2048 }' /proc/meminfo)
-for _ in {1..16}; do leave "$half"; done
+# Filling memory is work, so most is done beforehand.
+for _ in {1..32}; do leave "${WARM_MIB:-7000}"; done
 scrape
 before=$(metric seam_follower_reads_total)
 while scrape || true; (($(metric seam_follower_reads_total) < before + 500)); do
