@@ -14,8 +14,10 @@ import (
 const (
 	minScanSlots       = 8
 	scanSlotsPerWorker = 2
-	maxWaitingScans    = 4 << 10
-	scanTimeout        = 3 * time.Second
+	// Scans that wait for the disk use no processor, and should not hold up those that need not.
+	coldScanFactor  = 4
+	maxWaitingScans = 4 << 10
+	scanTimeout     = 3 * time.Second
 )
 
 type scanQueue struct {
@@ -29,11 +31,19 @@ type waitingScan struct {
 	since time.Duration
 }
 
+func (s *Store) scanSlots() int {
+	slots := max(minScanSlots, scanSlotsPerWorker*len(s.workers))
+	if s.env.Engine.Cold() {
+		return coldScanFactor * slots
+	}
+	return slots
+}
+
 func (s *Store) scan(reading replica.Reading) {
 	q, scan := &s.scans, waitingScan{reading, s.runtime.Mono()}
 	q.mu.Lock()
 	switch {
-	case q.running < max(minScanSlots, scanSlotsPerWorker*len(s.workers)):
+	case q.running < s.scanSlots():
 		q.running++
 		q.mu.Unlock()
 		s.runScan(reading)
