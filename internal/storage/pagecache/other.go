@@ -2,6 +2,8 @@
 
 package pagecache
 
+func absent(uintptr, int64, int) bool { return false }
+
 func readCached(uintptr, []byte, int64) (n int, known bool) { return 0, false }
 
 func readUncached(uintptr, []byte, int64) int { return 0 }

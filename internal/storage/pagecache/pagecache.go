@@ -8,6 +8,9 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // it had not, p is filled only if wait is set. Where the kernel cannot be asked,
 // everything counts as being in memory.
 func Read(f vfs.File, p []byte, offset int64, wait bool) (cached bool, err error) {
+	if !wait && absent(f.Fd(), offset, len(p)) {
+		return false, nil
+	}
 	n, known := readCached(f.Fd(), p, offset)
 	if known && (n == len(p) || !wait) {
 		return n == len(p), nil

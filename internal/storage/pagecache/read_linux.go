@@ -7,6 +7,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// absent reports whether the kernel lacks some of a file's pages, which Linux tells since 6.5. A read
+// would tell too, but would also start the disk on them, which takes its thread some 40 µs.
+func absent(fd uintptr, offset int64, length int) bool {
+	var stat unix.Cachestat_t
+	page := int64(unix.Getpagesize())
+	pages := (offset+int64(length)+page-1)/page - offset/page
+	return fd != vfs.InvalidFd && length > 0 &&
+		unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0) == nil && int64(stat.Cache) < pages
+}
+
 // readCached reads as much as the kernel has in memory. Any error but the want of
 // that is left for an ordinary read to meet, since those are watched for damage.
 func readCached(fd uintptr, p []byte, offset int64) (n int, known bool) {
