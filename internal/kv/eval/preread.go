@@ -38,19 +38,33 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 
 // prereadLegs also reads for the Resolve that will follow a Prepare.
 func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, legs []*seampb.Leg) (err error) {
-	for _, l := range legs {
-		if l.IsSpan() || !bounds.Contains(l.Key) {
-			continue
+	for i := 0; i < len(legs) && err == nil; i++ {
+		switch l := legs[i]; {
+		case l.IsSpan():
+			err = prereadSpan(b, tombstones, l.Clip(bounds))
+		case bounds.Contains(l.Key):
+			if l.Name != nil {
+				_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
+			}
+			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
+				_, err = b.Get(l.Key, math.MaxInt64, tombstones)
+			}
 		}
-		if l.Name != nil {
-			_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
-		}
-		if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
-			_, err = b.Get(l.Key, math.MaxInt64, tombstones)
-		}
-		if err != nil {
-			break
-		}
+	}
+	return err
+}
+
+// prereadSpan reads the first megabyte of a leg that is checked. The leg may be nil.
+func prereadSpan(b *mvcc.Batch, tombstones mvcc.Tombstones, l *seampb.Leg) (err error) {
+	span, room := keys.Span{Start: l.GetKey(), End: l.GetEnd()}, maxScanBytes
+	switch {
+	case len(l.GetChecks()) > 0:
+		err = b.Scan(span, tombstones, func(key []byte, v mvcc.Version) bool {
+			room -= len(key) + len(v.Value) + itemOverhead
+			return room > 0
+		})
+	case len(l.GetWrites()) > 0:
+		_, _, err = b.LiveKeys(span, tombstones, maxPointDeletes)
 	}
 	return err
 }

@@ -218,7 +218,7 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 // false. What it is given is valid only during the call.
 func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, v Version) (more bool)) error {
 	lower, upper := storedSpan(span)
-	it, err := b.e.iterateOften(lower, upper, &b.changes)
+	it, err := b.iterateOften(lower, upper)
 	if err != nil {
 		return err
 	}
