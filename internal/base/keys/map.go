@@ -30,41 +30,6 @@ type Piece[V any] struct {
 	Value V
 }
 
-// packedKeys is a sorted list of keys.
-type packedKeys struct {
-	bytes   []byte
-	offsets []uint32 // one more than there are keys
-}
-
-func pack(n int, key func(int) []byte) packedKeys {
-	p := packedKeys{offsets: make([]uint32, n+1)}
-	for i := range n {
-		p.offsets[i+1] = p.offsets[i] + uint32(len(key(i)))
-	}
-	p.bytes = make([]byte, p.offsets[n])
-	for i := range n {
-		copy(p.at(i), key(i))
-	}
-	return p
-}
-
-func (p *packedKeys) at(i int) []byte { return p.bytes[p.offsets[i]:p.offsets[i+1]] }
-
-// floor finds the last key that is at most key, or before it if strict. The
-// first key must be one.
-func (p *packedKeys) floor(key []byte, strict bool) int {
-	lo, hi := 0, len(p.offsets)-1
-	for hi-lo > 1 {
-		mid := (lo + hi) / 2
-		if order := bytes.Compare(p.at(mid), key); order < 0 || order == 0 && !strict {
-			lo = mid
-		} else {
-			hi = mid
-		}
-	}
-	return lo
-}
-
 // NewMap returns a map of one piece, whose value is zero.
 func NewMap[V any]() *Map[V] { return mapOf(leavesOf([]Piece[V]{{}})) }
 
