@@ -57,7 +57,7 @@ func (e *Engine) recentSublevels() int {
 // compactions. One that needs a table forces a flush, and so adds up to two
 // sublevels: a few such a second would make the engine Overloaded.
 func (e *Engine) Backlogged(importBytes int64) bool {
-	return importBytes > e.smallImportBytes() && e.sublevels() >= stallSublevels/4
+	return importBytes > e.smallImportBytes() && e.sublevels() >= behindSublevels
 }
 
 func (e *Engine) sublevels() int { return len(e.db.DebugCurrentVersion().L0SublevelFiles) }

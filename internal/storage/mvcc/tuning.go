@@ -19,6 +19,8 @@ const (
 	// Writes stall at these counts of L0 sublevels and of memtables.
 	stallSublevels = 64
 	stallMemTables = 4
+	// At this many sublevels, compactions are behind.
+	behindSublevels = stallSublevels / 4
 )
 
 func (o Options) withDefaults() Options {
@@ -61,7 +63,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		MaxOpenFiles:                10_000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, compactionsAtOnce(int(e.lastSublevels.Load())) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				e.fs.Backoff.Begin()
@@ -90,6 +92,12 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	o.Experimental.LevelMultiplier = 5
 	o.EnsureDefaults()
 	return o
+}
+
+// compactionsAtOnce is one until level 0 shows that one is not enough. Pebble would run several as soon as
+// level 0 is due, and the Raft log's syncs would wait behind each such burst.
+func compactionsAtOnce(sublevels int) int {
+	return max(1, min(2+(sublevels-behindSublevels)>>1, runtime.GOMAXPROCS(0)/2, 4))
 }
 
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
