@@ -9,7 +9,7 @@ import "testing"
 // read is the caller's side of it.
 type read struct {
 	begun bool
-	// floor is what each range had committed when the read began, and merged says whether L then held both keys.
+	// floor is what each range had committed when the read began, and merged says whether L had absorbed R by then.
 	floor  [2]uint8
 	merged bool
 	claim  claim
@@ -43,7 +43,8 @@ func (m *model) stepRead(s *state, mv move) bool {
 	rd, r := &s.read, &s.node[mv.n].replica[mv.rng]
 	switch mv.op {
 	case opBeginRead:
-		rd.begun, rd.floor, rd.merged = true, [2]uint8{s.committed[left].last, s.committed[right].last}, m.latest(s, left).wide
+		rd.begun, rd.floor = true, [2]uint8{s.committed[left].last, s.committed[right].last}
+		rd.merged = m.latest(s, left).wide && s.origin[right].members != 0
 		return rd.floor != [2]uint8{}
 	case opClaim:
 		if rd.claim = m.claim(s, mv.n, mv.rng); rd.claim.witnesses == 0 || !m.answersStale(s, mv.n, mv.rng) {
