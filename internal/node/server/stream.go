@@ -20,6 +20,8 @@ const (
 	// is a few hundred microseconds of work, enough to be worth another core.
 	writeGroup = 512
 	readGroup  = 64
+	// The reader itself sends the answers to a batch of up to smallBatch requests.
+	smallBatch = 16
 
 	// responseBatchBytes ends a message, which may exceed it by one response.
 	responseBatchBytes = 1 << 20
@@ -50,6 +52,12 @@ type stream struct {
 	pinged   bool
 	ending   error // why no more requests are taken
 	ended    bool  // responses have nowhere to go
+	holding  bool  // the reader will see to the queue, so the sender need not wake
+
+	// sending guards the rest, and is held while responses are written.
+	sending sync.Mutex
+	taken   []sizedResponse
+	batch   seampb.ResponseBatch
 }
 
 type sizedResponse struct {
@@ -85,7 +93,7 @@ func (s *Server) serveStream(conn batches) error {
 func (st *stream) end(err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.ending == nil {
+	if st.holding = false; st.ending == nil {
 		st.ending = err
 	}
 	signal(st.wake)
@@ -109,12 +117,11 @@ func (st *stream) receive(conn batches) error {
 		if err != nil {
 			return err
 		}
-		if pinged {
-			st.mu.Lock()
-			st.pinged = true
-			st.mu.Unlock()
-			signal(st.wake)
-		}
+		_, framed := conn.(*framed)
+		holding := framed && len(batch.Requests) <= smallBatch
+		st.mu.Lock()
+		st.holding, st.pinged = holding, st.pinged || pinged
+		st.mu.Unlock()
 		if err := st.witness(conn.Context(), batch.Questions); err != nil {
 			return err
 		}
@@ -128,8 +135,8 @@ func (st *stream) receive(conn batches) error {
 			clear(reads)
 			clear(writes)
 		}
-		if len(batch.Questions) > 0 {
-			signal(st.wake) // only now, so that words and responses share a packet
+		if err := st.answer(conn); err != nil {
+			return err
 		}
 	}
 }
@@ -232,61 +239,9 @@ func (o *outlet) Respond(resp *seampb.Response) {
 		st.account.Charge(size)
 	}
 	st.backlog += size
-	if st.queue = append(st.queue, sizedResponse{resp, size}); len(st.queue) == 1 {
+	if st.queue = append(st.queue, sizedResponse{resp, size}); len(st.queue) == 1 && !st.holding {
 		signal(st.wake)
 	}
-}
-
-func (st *stream) send(conn batches) error {
-	var taken []sizedResponse
-	var batch seampb.ResponseBatch
-	for {
-		select {
-		case <-st.wake:
-		case <-conn.Context().Done():
-			return conn.Context().Err()
-		}
-		if st.s.hung() {
-			return errHung // the client then sends elsewhere what the store is sitting on
-		}
-		st.mu.Lock()
-		taken, st.queue = st.queue, taken[:0]
-		batch.Words, st.words = st.words, batch.Words[:0]
-		pinged, ending, answered := st.pinged, st.ending, st.inFlight == 0
-		st.pinged = false
-		st.mu.Unlock()
-
-		for rest := taken; len(rest)+len(batch.Words) > 0 || pinged; pinged = false {
-			size := int64(len(batch.Words)) * wordSize
-			for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
-				batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
-			}
-			lagging, slow := st.s.behind()
-			batch.Now, batch.Avoid, batch.Slow = st.s.Now(), st.s.Draining() || lagging, slow
-			if batch.Cluster = ""; pinged {
-				batch.Cluster = st.s.clusterID()
-			}
-			if err := conn.Send(&batch); err != nil {
-				return err
-			}
-			clear(batch.Responses)
-			clear(batch.Words)
-			batch.Words = batch.Words[:0]
-			st.sent(size)
-		}
-		clear(taken)
-		if ending != nil && answered {
-			return ending
-		}
-	}
-}
-
-func (st *stream) sent(size int64) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	st.backlog -= size
-	st.account.Release(size)
-	signal(st.room)
 }
 
 func signal(c chan struct{}) {
