@@ -2,10 +2,18 @@
 
 package socket
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // directWriter leaves everything to the goroutine.
 type directWriter struct{}
 
 func (directWriter) attach(syscall.RawConn) {}
 func (directWriter) write([]byte) int       { return 0 }
+
+type directReader struct{}
+
+func (directReader) attach(syscall.RawConn)                    {}
+func (directReader) read(conn net.Conn, p []byte) (int, error) { return conn.Read(p) }

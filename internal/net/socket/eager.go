@@ -10,11 +10,14 @@ import (
 // Conn is a connection that can be made eager: its Write then never waits. What the
 // kernel does not take at once is kept, and sent by a goroutine that lasts as long.
 // So whoever has something to say writes it, and no other thread must wake first.
+//
+// One goroutine at a time may read.
 type Conn struct {
 	net.Conn
 	eager atomic.Bool
 	// unsent counts the backlog, and the part of it that is being written.
 	unsent atomic.Int64
+	reader directReader
 
 	mu      sync.Mutex
 	direct  directWriter
@@ -23,31 +26,40 @@ type Conn struct {
 }
 
 // Wrap returns a connection that behaves as conn does, until MakeEager.
-func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+func Wrap(conn net.Conn) *Conn {
+	c := &Conn{Conn: conn}
+	if s, ok := conn.(syscall.Conn); ok {
+		if raw, err := s.SyscallConn(); err == nil {
+			c.reader.attach(raw)
+			c.direct.attach(raw)
+		}
+	}
+	return c
+}
 
 // NetConn returns the connection that was wrapped.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 // MakeEager must not be called during a Write. The caller must bound Unsent from
 // then on, and Close discards it.
-func (c *Conn) MakeEager() {
-	if s, ok := c.Conn.(syscall.Conn); ok {
-		if raw, err := s.SyscallConn(); err == nil {
-			c.direct.attach(raw)
-		}
-	}
-	c.eager.Store(true)
-}
+func (c *Conn) MakeEager() { c.eager.Store(true) }
 
 // Unsent is how many written bytes the kernel has not taken yet.
 func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
 
+func (c *Conn) Read(p []byte) (int, error) { return c.reader.read(c.Conn, p) }
+
 func (c *Conn) Write(p []byte) (int, error) {
-	if !c.eager.Load() {
-		return c.Conn.Write(p)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.eager.Load() {
+		n := c.direct.write(p)
+		if n == len(p) {
+			return n, nil
+		}
+		more, err := c.Conn.Write(p[n:])
+		return n + more, err
+	}
 	if c.err != nil {
 		return 0, c.err
 	}
