@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -173,14 +171,8 @@ func (cn *conn) handshake() error {
 	return nil
 }
 
-// gather is the least time between two batches on a connection.
-var gather, _ = time.ParseDuration(os.Getenv("SEAM_GATHER"))
-
 func (cn *conn) write() {
 	var batch []byte
-	var last time.Duration
-	alarm := sleep.NewAlarm()
-	defer alarm.Close()
 	for {
 		select {
 		case <-cn.work:
@@ -189,10 +181,6 @@ func (cn *conn) write() {
 		}
 		// Callers that are ready to run add to the batch first.
 		runtime.Gosched()
-		if wait := last + gather - cn.n.c.mono(); wait > 0 {
-			alarm.Sleep(wait)
-		}
-		last = cn.n.c.mono()
 		cn.mu.Lock()
 		full, ping := cn.full, cn.watch.takePing()
 		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0

@@ -27,7 +27,6 @@ func TuneRuntime(s settings.Settings) {
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
 		runtime.GOMAXPROCS(cores + spareProcessors)
 	}
-	beFrugal()
 	info, _ := debug.ReadBuildInfo()
 	limit := memory.HeapLimit(s.NodeMemory, info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}))
 	if os.Getenv("GOMEMLIMIT") == "" {
