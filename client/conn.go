@@ -157,10 +157,13 @@ func (cn *conn) handshake() error {
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
 		err = errNoGreeting
 	}
+	roundTrip := c.mono() - sent
+	if err == nil {
+		err = c.checkAdmitted(cn.ctx, pong.Process)
+	}
 	if err != nil {
 		return err
 	}
-	roundTrip := c.mono() - sent
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.link, cn.open = link, true

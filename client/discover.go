@@ -38,8 +38,9 @@ type addressBook struct {
 }
 
 type store struct {
-	node *node
-	zone string
+	node        *node
+	zone        string
+	incarnation uint64
 }
 
 func (b *addressBook) init(c *Client) {
@@ -81,7 +82,7 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 			if a.GetAddr() == "" {
 				continue
 			}
-			if s := (store{b.at(a.Addr), a.Zone}); (*old)[a.Store] != s {
+			if s := (store{b.at(a.Addr), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
 				if next == nil {
 					next = maps.Clone(*old)
 				}

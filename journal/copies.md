@@ -43,6 +43,12 @@ once it is durable. The version of a store's facts would have needed no help fro
 
 The check for addresses went, and so did three special cases of holding a folder. The simulator runs the vetting too, as if no original ever answered.
 
+## Clients
+
+The fifth review started a recovered backup at its dead original's address. The cluster kept it out, but a client went there, took its routes for newer, and read old values.
+To have a recovery draw a new history would have covered that case alone, and would have left clients no way to follow a real recovery. A client now asks a node that it is
+connected to whether the process that it has just met was admitted. That covers every fork, and costs a round trip only where a node has restarted since the client last heard of it.
+
 ## Wrong guesses
 
 - The simulator first let originals refute their copies. A refuted copy then ran for ever, since the simulator does not model its exit, and one seed in fifty never settled.

@@ -429,7 +429,9 @@ type StatusResponse struct {
 	// The reasons behind those counts, the gravest first.
 	Findings []*Finding `protobuf:"bytes,32,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The nodes that were left out.
-	Departed      []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
+	Departed []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
+	// The cluster's version, which says what formats its nodes may use.
+	Version       uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (x *StatusResponse) GetDeparted() []*NodeStatus {
 		return x.Departed
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Finding is some ranges that fall short in the same way, for the same reason.
@@ -695,6 +704,8 @@ type NodeStatus struct {
 	// The first few stores that it has set aside and copies of diverged replicas, and the size of all.
 	Kept      []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	KeptBytes int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The newest version that it can run at.
+	NewestVersion uint32 `protobuf:"varint,62,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// Set while it is avoided for being slower than its peers.
 	Slowness      *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -860,6 +871,13 @@ func (x *NodeStatus) GetKept() []string {
 func (x *NodeStatus) GetKeptBytes() int64 {
 	if x != nil {
 		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -2048,7 +2066,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\"\x0f\n" +
-	"\rStatusRequest\"\xe6\x02\n" +
+	"\rStatusRequest\"\x80\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
@@ -2059,7 +2077,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fbadly_spread\x18\x1e \x01(\rR\vbadlySpread\x12\x12\n" +
 	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12/\n" +
-	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\"\xcd\x01\n" +
+	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
+	"\aversion\x18\" \x01(\rR\aversion\"\xcd\x01\n" +
 	"\aFinding\x12/\n" +
 	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2087,7 +2106,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
-	"\bDISPUTED\x10\b\"\xe3\x04\n" +
+	"\bDISPUTED\x10\b\"\x8a\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2111,7 +2130,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bstranded\x18\x1f \x01(\rR\bstranded\x12\x12\n" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12-\n" +
+	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12%\n" +
+	"\x0enewest_version\x18> \x01(\rR\rnewestVersion\x12-\n" +
 	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +

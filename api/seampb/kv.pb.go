@@ -471,6 +471,8 @@ type ResponseBatch struct {
 	// The ID of the node's cluster, or empty if it is in none yet. It is set only
 	// in the answer to a ping, which a client should check before it sends more.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The node itself. It comes with cluster.
+	Process *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	// The answers to questions, in the order in which they were asked.
 	Words         []*Word `protobuf:"bytes,30,rep,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -540,6 +542,13 @@ func (x *ResponseBatch) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *ResponseBatch) GetProcess() *Process {
+	if x != nil {
+		return x.Process
+	}
+	return nil
 }
 
 func (x *ResponseBatch) GetWords() []*Word {
@@ -2116,7 +2125,9 @@ type RoutesRequest struct {
 	// Empty means the end of the keyspace.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The most routes to return; 0 is no limit.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Asks whether the node has admitted this one.
+	Vouch         *Process `protobuf:"bytes,4,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2172,6 +2183,66 @@ func (x *RoutesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *RoutesRequest) GetVouch() *Process {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
+// Process is a store in one incarnation. A copy of its folder runs in another.
+type Process struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Process) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Process) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type RoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order. There may be gaps and overlaps while news is travelling.
@@ -2180,14 +2251,16 @@ type RoutesResponse struct {
 	Addresses []*Address `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Now       int64      `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
 	// The ID of the cluster that these routes are of.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The answer to vouch. A node that is cut off from its cluster gives none.
+	Admitted      *bool `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2272,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2285,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2243,19 +2316,27 @@ func (x *RoutesResponse) GetCluster() string {
 	return ""
 }
 
+func (x *RoutesResponse) GetAdmitted() bool {
+	if x != nil && x.Admitted != nil {
+		return *x.Admitted
+	}
+	return false
+}
+
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Live          bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2348,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2361,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2311,6 +2392,13 @@ func (x *Address) GetLive() bool {
 	return false
 }
 
+func (x *Address) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
@@ -2319,13 +2407,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
-	"\tquestions\x18\x1e \x03(\v2\x11.seam.v1.QuestionR\tquestions\"\xbb\x01\n" +
+	"\tquestions\x18\x1e \x03(\v2\x11.seam.v1.QuestionR\tquestions\"\xe7\x01\n" +
 	"\rResponseBatch\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.seam.v1.ResponseR\tresponses\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
 	"\x04slow\x18P \x01(\bR\x04slow\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\x12#\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12*\n" +
+	"\aprocess\x18Z \x01(\v2\x10.seam.v1.ProcessR\aprocess\x12#\n" +
 	"\x05words\x18\x1e \x03(\v2\r.seam.v1.WordR\x05words\"2\n" +
 	"\bQuestion\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
@@ -2515,21 +2604,28 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tlast_term\x18= \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
-	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\"M\n" +
+	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\"u\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x94\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
+	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\"A\n" +
+	"\aProcess\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xc2\x01\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
 	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"[\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
+	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01B\v\n" +
+	"\t_admitted\"}\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04live\x18\x04 \x01(\bR\x04live2|\n" +
+	"\x04live\x18\x04 \x01(\bR\x04live\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation2|\n" +
 	"\x02KV\x12;\n" +
 	"\x06Stream\x12\x15.seam.v1.RequestBatch\x1a\x16.seam.v1.ResponseBatch(\x010\x01\x129\n" +
 	"\x06Routes\x12\x16.seam.v1.RoutesRequest\x1a\x17.seam.v1.RoutesResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
@@ -2547,7 +2643,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),     // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),         // 1: seam.v1.Read.Mode
@@ -2573,55 +2669,58 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Route)(nil),          // 21: seam.v1.Route
 	(*ReplicaInfo)(nil),    // 22: seam.v1.ReplicaInfo
 	(*RoutesRequest)(nil),  // 23: seam.v1.RoutesRequest
-	(*RoutesResponse)(nil), // 24: seam.v1.RoutesResponse
-	(*Address)(nil),        // 25: seam.v1.Address
-	(*TxnCommand)(nil),     // 26: seam.v1.TxnCommand
-	(*Condition)(nil),      // 27: seam.v1.Condition
-	(*Item)(nil),           // 28: seam.v1.Item
-	(*TxnReply)(nil),       // 29: seam.v1.TxnReply
-	(*Hold)(nil),           // 30: seam.v1.Hold
+	(*Process)(nil),        // 24: seam.v1.Process
+	(*RoutesResponse)(nil), // 25: seam.v1.RoutesResponse
+	(*Address)(nil),        // 26: seam.v1.Address
+	(*TxnCommand)(nil),     // 27: seam.v1.TxnCommand
+	(*Condition)(nil),      // 28: seam.v1.Condition
+	(*Item)(nil),           // 29: seam.v1.Item
+	(*TxnReply)(nil),       // 30: seam.v1.TxnReply
+	(*Hold)(nil),           // 31: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	11, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
 	8,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
 	17, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	9,  // 3: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
-	12, // 4: seam.v1.Request.write:type_name -> seam.v1.Write
-	14, // 5: seam.v1.Request.read:type_name -> seam.v1.Read
-	16, // 6: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	13, // 7: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	26, // 8: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	0,  // 9: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	27, // 10: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	13, // 11: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 12: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 13: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	15, // 14: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 15: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 16: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	18, // 17: seam.v1.Response.error:type_name -> seam.v1.Error
-	28, // 18: seam.v1.Response.item:type_name -> seam.v1.Item
-	28, // 19: seam.v1.Response.items:type_name -> seam.v1.Item
-	22, // 20: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	10, // 21: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	29, // 22: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	30, // 23: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	5,  // 24: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	21, // 25: seam.v1.Error.route:type_name -> seam.v1.Route
-	20, // 26: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	19, // 27: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	21, // 28: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	21, // 29: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	25, // 30: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	6,  // 31: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	23, // 32: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 33: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	24, // 34: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	33, // [33:35] is the sub-list for method output_type
-	31, // [31:33] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	9,  // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
+	12, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
+	14, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	16, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	13, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	27, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	0,  // 10: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	28, // 11: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	13, // 12: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 13: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 14: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	15, // 15: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 16: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 17: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	18, // 18: seam.v1.Response.error:type_name -> seam.v1.Error
+	29, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
+	29, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
+	22, // 21: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	10, // 22: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	30, // 23: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	31, // 24: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	5,  // 25: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	21, // 26: seam.v1.Error.route:type_name -> seam.v1.Route
+	20, // 27: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	19, // 28: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	21, // 29: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	24, // 30: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	21, // 31: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	26, // 32: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	6,  // 33: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	23, // 34: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 35: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	25, // 36: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	35, // [35:37] is the sub-list for method output_type
+	33, // [33:35] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -2632,13 +2731,14 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ import (
 
 type statusJSON struct {
 	Cluster         string        `json:"cluster"`
+	Version         uint32        `json:"version"`
 	Nodes           []nodeJSON    `json:"nodes"`
 	Ranges          uint32        `json:"ranges"`
 	UnderReplicated uint32        `json:"under_replicated"`
@@ -64,6 +65,8 @@ type nodeJSON struct {
 	Replicas uint32  `json:"replicas"`
 	Leaders  uint32  `json:"leaders"`
 	Load     float64 `json:"load"`
+	// NewestVersion is the newest that it can run at.
+	NewestVersion uint32 `json:"newest_version"`
 	// Waiting replicas take no part until the nodes in WaitingFor answer.
 	Waiting    uint32   `json:"waiting,omitempty"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
@@ -77,11 +80,11 @@ type nodeJSON struct {
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting,
-		Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason()}
+		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason()}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
-	status := statusJSON{r.Cluster, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil}
+	status := statusJSON{r.Cluster, r.Version, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil}
 	for _, n := range r.Departed {
 		if n.State != seampb.NodeStatus_GONE {
 			status.Missing = append(status.Missing, fmt.Sprint(n.Store))
@@ -141,6 +144,7 @@ func (c statusJSON) write(w io.Writer) error {
 	if len(c.Findings) > shown {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
 	}
+	c.writeUpgrade(t)
 	waiting := len(c.Missing) > 0
 	for _, store := range c.Missing {
 		fmt.Fprintf(t, "Store %s was wiped or never arrived. It holds no replica, but a recovery would wait for it.\n", store)
@@ -224,4 +228,17 @@ func describeAudit(r *audit.Report) string {
 		lines = append(lines, fmt.Sprintf("There are %d more, which --json lists.", len(r.Problems)-shown))
 	}
 	return strings.Join(lines, "\n")
+}
+
+// writeUpgrade says how far an upgrade has come, if one has begun.
+func (c statusJSON) writeUpgrade(w io.Writer) {
+	var behind []string
+	for _, n := range c.Nodes {
+		if n.NewestVersion <= c.Version && n.State != "gone" {
+			behind = append(behind, n.Addr)
+		}
+	}
+	if len(behind) > 0 && slices.ContainsFunc(c.Nodes, func(n nodeJSON) bool { return n.NewestVersion > max(c.Version, 1) }) {
+		fmt.Fprintf(w, "The cluster is at version %d, and stays there until %s can run at a newer one, among them %s.\n", c.Version, plural(len(behind), "more node"), behind[0])
+	}
 }

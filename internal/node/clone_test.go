@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -224,6 +225,29 @@ func TestRecoveredBackupIsKeptOutThoughItsOriginalIsDown(t *testing.T) {
 	b.killOnceHeard(0)
 	b.openDoors()
 	b.expectOriginals()
+}
+
+func TestClientsKeepAwayFromARecoveredBackupAtItsOriginalsAddress(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	addr, lost := b.Node(0).Addr(), slices.Clone(b.stores[1:])
+	copied := b.startCopy(0, "127.0.0.1:0")
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	must(t, operator.Recover(t.Context(), lost, nil))
+	copied.Close()
+	known := connect(t, b.Endpoints()[1:], nil)
+	b.killOnceHeard(0)
+	b.startCopy(0, addr)
+	for _, c := range []*client.Client{known, connect(t, b.Endpoints()[1:], nil)} {
+		for i := range 200 { // follower reads go to every replica, and a failure makes a client ask around
+			option := []client.ReadOption{{}, client.Recent()}[i%2]
+			if got, err := c.Get(t.Context(), []byte("k"), option); err != nil || string(got.Value) != "new" {
+				t.Fatalf("read %d: got %q, %v", i, got.Value, err)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
 }
 
 func TestNodeThatJoinedSinceTheCopyJoinsNoClustersTogether(t *testing.T) {

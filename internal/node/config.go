@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/storage/pacedelete"
 )
 
@@ -52,6 +55,8 @@ type Config struct {
 	Version string
 	// FS holds Dir. It defaults to the real disk.
 	FS vfs.FS
+	// NewestVersion defaults to this build's. Tests raise it, to play a later build.
+	NewestVersion version.Version
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -183,4 +188,13 @@ func reachableAt(listen string, bound net.Addr, ownHost func() string) string {
 	}
 	_, port, _ := net.SplitHostPort(bound.String())
 	return net.JoinHostPort(host, port)
+}
+
+// versions are those that the node offers to run at.
+func (c *Config) versions() membership.Versions {
+	v := membership.Versions{Oldest: version.Oldest, Newest: cmp.Or(c.NewestVersion, version.Newest)}
+	if most := c.Settings.NodeMaxVersion; most > 0 {
+		v.Newest = max(v.Oldest, version.Version(min(int64(most), int64(v.Newest))))
+	}
+	return v
 }

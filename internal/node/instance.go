@@ -61,6 +61,10 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg := &n.cfg
+	if err := saved.CheckVersion(cfg.versions()); err != nil {
+		return nil, err
+	}
 	in := &instance{n: n}
 	in.ctx, in.cancel = context.WithCancel(context.Background())
 	in.stop = sync.OnceValue(in.shutDown)
@@ -69,7 +73,6 @@ func (n *Node) startInstance() (_ *instance, err error) {
 			in.stop()
 		}
 	}()
-	cfg := &n.cfg
 	if id := saved.Identity(); id != nil && cfg.Cluster != "" && id.Cluster != cfg.Cluster {
 		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
 	}
@@ -92,7 +95,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
-		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Seeds: cfg.Join, Cluster: cfg.Cluster},
+		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Seeds: cfg.Join, Cluster: cfg.Cluster, Versions: cfg.versions()},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {

@@ -83,6 +83,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("peers_relayed", "Stores that this one reaches only through a third.", float64(stats.Relayed))
 	status, _ := c.n.server.Status(c.n.ctx, nil)
 	s.cluster(status)
+	s.gauge("cluster_version", "The version that says which formats the nodes may use.", float64(status.GetVersion()))
 }
 
 type scrape chan<- prometheus.Metric

@@ -19,6 +19,7 @@ type Settings struct {
 	RequestMaxBytes int64         // request.max-bytes
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeSlowFactor  int64         // node.slow-factor; 0 is never
+	NodeMaxVersion  int64         // node.max-version
 	NodeMemory      int64         // node.memory
 	SnapshotBudget  int64         // snapshot.max-staged-bytes
 	SnapshotRate    int64         // snapshot.rate, bytes a second sent by one store

@@ -71,6 +71,9 @@ func (s *Saved) Identity() *Identity { return s.identity }
 // Store returns the one that the folder last ran, or 0.
 func (s *Saved) Store() uint64 { return s.records.Store }
 
+// CheckVersion fails unless a process can run at the version that the folder was last used at.
+func (s *Saved) CheckVersion(v Versions) error { return v.check(s.records.Version) }
+
 // Affiliation is what the folder's store must belong to.
 func (s *Saved) Affiliation() store.Affiliation {
 	a := store.Affiliation{Cluster: s.identity.GetCluster()}

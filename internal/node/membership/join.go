@@ -99,6 +99,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	peer, w := peerOf(c.Peer), new(Welcome)
 	m.checkOldCopy(peer)
+	m.checkVersion(peer)
 	m.mu.Lock()
 	m.protocol.Address(g, peer, addr)
 	m.mu.Unlock()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -177,8 +178,13 @@ func (m *Membership) View() *View { return m.view.Load() }
 // ClusterID names the cluster, or is "" while the node is in none.
 func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() }
 
+// Process names this one to clients.
+func (m *Membership) Process() *seampb.Process {
+	return &seampb.Process{Store: m.self.store, Incarnation: m.cfg.Self.Incarnation}
+}
+
 // Fenced delivers the reason if this store turns out to be gone, ousted or an old copy. Its
-// ranges may have gone on without it, so it must never take part again. It also delivers ErrCopy.
+// ranges may have gone on without it, so it must never take part again. It also delivers ErrCopy and ErrVersion.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.

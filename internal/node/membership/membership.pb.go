@@ -169,16 +169,19 @@ type Facts struct {
 	Version int64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Addr    string `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	// The store began at another address, so it has not replaced whoever was here.
-	Moved         bool   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
-	Http          string `protobuf:"bytes,4,opt,name=http,proto3" json:"http,omitempty"`
-	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
-	Machine       string `protobuf:"bytes,6,opt,name=machine,proto3" json:"machine,omitempty"`
-	Incarnation   uint64 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Draining      bool   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	Full          bool   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
-	Usage         *Usage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moved       bool   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	Http        string `protobuf:"bytes,4,opt,name=http,proto3" json:"http,omitempty"`
+	Zone        string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	Machine     string `protobuf:"bytes,6,opt,name=machine,proto3" json:"machine,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Draining    bool   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	Full        bool   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
+	Usage       *Usage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The newest version that the store can run at, and the cluster's as far as it knows.
+	NewestVersion  uint32 `protobuf:"varint,11,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -279,6 +282,20 @@ func (x *Facts) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Facts) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Facts) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Usage is the facts that change often, and so travel at leisure.
@@ -678,9 +695,11 @@ func (x *Ended) GetSyncs() uint64 {
 
 // Credentials are in every hello.
 type Credentials struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Tenure  *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	History        uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Tenure         *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	NewestVersion  uint32                 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// From a process in no cluster.
 	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -729,6 +748,20 @@ func (x *Credentials) GetTenure() *Tenure {
 		return x.Tenure
 	}
 	return nil
+}
+
+func (x *Credentials) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Credentials) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *Credentials) GetTerms() *Terms {
@@ -876,8 +909,10 @@ type Records struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The cluster that they are in, and the store that the folder last ran.
-	Cluster       string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Store         uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store   uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	// The cluster's version. The store may hold what only a build that can run at it can read.
+	Version       uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +964,13 @@ func (x *Records) GetCluster() string {
 func (x *Records) GetStore() uint64 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *Records) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -1289,7 +1331,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
-	"\afounder\x18\x05 \x01(\x04R\afounder\"\x90\x02\n" +
+	"\afounder\x18\x05 \x01(\x04R\afounder\"\xe0\x02\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1301,7 +1343,9 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12/\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\"\x85\x04\n" +
+	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
+	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\x85\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1346,10 +1390,12 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x8c\x01\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xdc\x01\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
-	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12/\n" +
+	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12/\n" +
 	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\"S\n" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
@@ -1359,11 +1405,12 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
 	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
-	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"o\n" +
+	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\x89\x01\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\x04R\x05store\"\x8e\x02\n" +
+	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\"\x8e\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
 )
 
@@ -31,8 +32,9 @@ type Self struct {
 	Syncs uint64
 	Addr  string
 	// Seeds is the --join list. Cluster, if set, is the only one that it may join.
-	Seeds   []string
-	Cluster string
+	Seeds    []string
+	Cluster  string
+	Versions Versions
 }
 
 // Peer is another process, as it introduces itself.
@@ -54,6 +56,8 @@ type Protocol struct {
 	tenure   *Tenure
 	lobby    lobby
 	fenced   error
+	// agreed is the cluster's version. The roster has it once it is on disk.
+	agreed version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
 	vital uint64
 }
@@ -77,7 +81,7 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
 		s.tenure.descend(s.saved.record(s.self.Store).GetTenure(), s.self.Syncs)
 		s.Hear(s.saved.recordsFor(s.self.Store)...)
-		s.roster.saved = s.roster.position
+		s.roster.saved, s.roster.version, s.agreed = s.roster.position, s.saved.records.Version, s.saved.records.Version
 	}
 	if s.tenure.Epoch == 0 && s.fenced == nil {
 		s.succeed(nil)
@@ -101,7 +105,8 @@ func (s *Protocol) Fenced() error { return s.fenced }
 
 // Peer is how the process introduces itself.
 func (s *Protocol) Peer() Peer {
-	credentials := &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure, Terms: s.terms()}
+	credentials := &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure, Terms: s.terms(),
+		NewestVersion: s.self.Versions.Newest, ClusterVersion: s.agreed}
 	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), credentials}
 }
 
@@ -147,8 +152,9 @@ func (s *Protocol) HearOfSelf(p Peer, own *Record) {
 	s.hear(own)
 }
 
-// locate fills in where the store is.
+// locate fills in where the store is, and its versions.
 func (s *Protocol) locate(facts *Facts) {
+	facts.NewestVersion, facts.ClusterVersion = s.self.Versions.Newest, s.agreed
 	last := s.record(s.self.Store).Facts
 	facts.Addr, facts.Moved = s.self.Addr, last != nil && (last.Moved || last.Addr != s.self.Addr)
 }
@@ -211,6 +217,8 @@ func (s *Protocol) Check(p Peer) error {
 		return s.fenced
 	case !s.kin(p):
 		return fmt.Errorf("%s and %s are in different clusters, or different histories of one", s.self.Addr, p.Addr)
+	case p.Credentials.GetNewestVersion() < s.agreed || p.Credentials.GetClusterVersion() > s.self.Versions.Newest:
+		return fmt.Errorf("%s and %s cannot run at one version", s.self.Addr, p.Addr)
 	case known.gone():
 		return fmt.Errorf("store %d was declared gone", p.Store)
 	case p.Store == s.self.Store, known.Tenure.GetBoot() != tenure.GetBoot() && known.Tenure.supersedes(tenure):
@@ -256,8 +264,9 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	if s.identity == nil {
 		return nil, nil
 	}
-	position := s.roster.position
-	return &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store}, func() { s.roster.saved = position }
+	position, agreed := s.roster.position, s.agreed
+	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed}
+	return records, func() { s.roster.saved, s.roster.version = position, agreed }
 }
 
 // News returns the records that have changed since a position. A store that is fenced has

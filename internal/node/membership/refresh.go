@@ -65,6 +65,10 @@ func (m *Membership) Refresh() {
 	}
 	view := m.roster.view(now)
 	m.view.Store(view)
+	if m.protocol.Upgrade(view) {
+		m.cfg.Logger.Info("the cluster is at a new version", "version", m.protocol.agreed)
+		signal(m.unsaved)
+	}
 	m.pending, m.spreadAt = unchanged, now
 	m.spreadRecords()
 	m.keepNeighbors()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 
@@ -23,6 +24,8 @@ type roster struct {
 	position uint64
 	// saved is the position up to which they are on disk.
 	saved uint64
+	// version is the cluster's, as the folder has it.
+	version version.Version
 	// rival is the highest version of any facts about our store or our address.
 	rival int64
 }
@@ -120,7 +123,8 @@ func (r *roster) merge(heard *Record) urgency {
 
 func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
-		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full
+		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full &&
+		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion
 }
 
 func (m *Mark) overrides(old *Mark) bool {
@@ -154,6 +158,8 @@ type Member struct {
 	Facts   *Facts
 	Status  placement.Status
 	Leaving bool
+	// Excluded is set if it was declared gone. One that has retired is Gone too, but may go on running.
+	Excluded bool
 	// Unusable is set if the failure detector hears the store, and its peers miss it.
 	Unusable bool
 	// Displaced is a hint that the store was wiped: a new one has its address.
@@ -162,7 +168,7 @@ type Member struct {
 
 // Address says where clients find the store.
 func (m Member) Address() *seampb.Address {
-	return &seampb.Address{Store: m.Store, Addr: m.Facts.GetAddr(), Zone: m.Facts.GetZone(), Live: m.Status == placement.Live}
+	return &seampb.Address{Store: m.Store, Addr: m.Facts.GetAddr(), Zone: m.Facts.GetZone(), Live: m.Status == placement.Live, Incarnation: m.Facts.GetIncarnation()}
 }
 
 // View is an immutable picture of the cluster.
@@ -170,6 +176,8 @@ type View struct {
 	// Members are in order of ID.
 	Members []Member
 	Cluster *placement.Cluster
+	// Version says which formats this node may use.
+	Version version.Version
 	// expires is when time alone will next change it, or zero.
 	expires time.Time
 }
@@ -241,10 +249,10 @@ func (r *roster) view(now time.Time) *View {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
-	v := &View{Members: make([]Member, 0, len(r.entries))}
+	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version}
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
-		m := Member{Store: e.Store, Facts: e.Facts, Leaving: e.Mark.GetKind() == Mark_LEAVING}
+		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}
 		m.Unusable = r.live(e) && missed[e.Store]
 		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}

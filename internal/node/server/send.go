@@ -61,8 +61,8 @@ func (st *stream) flush(conn batches) (ending, err error) {
 		}
 		lagging, slow := st.s.behind()
 		batch.Now, batch.Avoid, batch.Slow = st.s.Now(), st.s.Draining() || lagging, slow
-		if batch.Cluster = ""; pinged {
-			batch.Cluster = st.s.clusterID()
+		if batch.Cluster, batch.Process = "", nil; pinged {
+			batch.Cluster, batch.Process = st.s.introduce()
 		}
 		if err := conn.Send(batch); err != nil {
 			return nil, err

@@ -200,11 +200,12 @@ func (s *Server) cluster() (*membership.Membership, error) {
 	}
 }
 
-func (s *Server) clusterID() string {
+// introduce returns the node's cluster, and who it is there.
+func (s *Server) introduce() (cluster string, _ *seampb.Process) {
 	if m := s.members.Load(); m != nil {
-		return m.ClusterID()
+		return m.ClusterID(), m.Process()
 	}
-	return ""
+	return "", nil
 }
 
 // Ready says why the node should get no new clients, or returns nil.

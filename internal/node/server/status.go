@@ -34,6 +34,7 @@ func describe(m membership.Member) *health.Node {
 	node := &health.Node{Troubles: u.GetTroubles(), Stalled: u.GetStalled(), NodeStatus: &seampb.NodeStatus{
 		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
 		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
+		NewestVersion: f.GetNewestVersion(),
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
@@ -82,7 +83,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 		return nil, err
 	}
 	resp := s.judge(members.View())
-	resp.Cluster = members.ClusterID()
+	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too
 	}

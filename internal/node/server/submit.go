@@ -180,6 +180,10 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 		Cluster: members.ClusterID(),
 	}
 	view, named := members.View(), map[uint64]bool{}
+	if p := req.Vouch; p != nil && s.serving(members, members.Process().Store) == nil {
+		m, _ := view.Member(p.Store)
+		resp.Admitted = new(m.Facts.GetIncarnation() == p.Incarnation && !m.Excluded)
+	}
 	for _, route := range resp.Routes {
 		for _, replica := range route.Range.Members {
 			if named[replica.Store] {

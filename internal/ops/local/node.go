@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type Node struct {
 	Addr, Listen, HTTP, Dir string
 	// Log is the file that gathers the output of all its processes.
 	Log string
+	// Binary, if set, is what its next process runs in place of the cluster's program.
+	Binary string
 
 	cluster        *Cluster
 	ports          ports
@@ -88,7 +91,7 @@ func (n *Node) Command() *exec.Cmd {
 	for _, s := range cfg.Settings {
 		args = append(args, "--set", s)
 	}
-	cmd := exec.Command(cfg.Binary, args...)
+	cmd := exec.Command(cmp.Or(n.Binary, cfg.Binary), args...)
 	if cfg.Prepare != nil {
 		cfg.Prepare(n, cmd)
 	}

@@ -46,6 +46,7 @@ var Scenarios = []Scenario{
 	{"failover", Quick, failoverScript, "the time for writes to resume after an unannounced death"},
 	{"sleepers", Manual, oneSize(sleepersScript()), "4,000 quiescent ranges fail over with one election each, and a return disturbs none"},
 	{"rolling", System, oneSize(rollingScript()), "a rolling restart by SIGTERM fails no request"},
+	{"upgrade", System, oneSize(upgradeScript()), "nodes of an earlier commit are upgraded in turn, under load (needs Go and the history)"},
 	{"reboot-in-turn", Quick, rebootInTurnScript, "machines are rebooted in turn, each once the last is ready, and no range stops"},
 	{"one-way", Manual, oneSize(oneWayScript()), "a node that is cut off in one direction loses its leaders"},
 	{"zone", Manual, oneSize(zoneScript()), "a zone is cut off and healed, and no range with a majority is called unavailable"},

@@ -1,0 +1,72 @@
+package node_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+func TestClusterVersionRisesOnlyWhenAllCan(t *testing.T) {
+	t.Parallel()
+	const now, next = version.Newest, version.Newest + 1
+	var builds [3]version.Version
+	held := true
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
+		if cfg.NewestVersion = builds[i]; i == 2 && held {
+			cfg.Settings.NodeMaxVersion = 1
+		}
+	}})
+	check := write(t, c)
+	restart := func(i int, build version.Version) {
+		c.Stop(i)
+		builds[i] = build
+		c.Restart(i)
+		c.WaitHealthy()
+	}
+	expect := func(want version.Version) {
+		t.Helper()
+		time.Sleep(time.Second) // in which it would have risen too far
+		c.WaitStatus("the version", func(s *seampb.StatusResponse) bool { return s.Version == want })
+	}
+	restart(0, next)
+	expect(now)
+	restart(0, now) // it can still be taken back
+	for i := range builds {
+		restart(i, next)
+	}
+	expect(now)
+	held = false
+	restart(2, next)
+	expect(next)
+	check()
+
+	older := func(dir string) (*node.Node, error) {
+		return node.Start(node.Config{Dir: dir, Listen: "127.0.0.1:0", Join: c.Endpoints()[:2], Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	}
+	expect(next)
+	c.Stop(2)
+	before, _ := os.Stat(filepath.Join(c.Dir(2), "store", "state"))
+	_, err := older(c.Dir(2))
+	if after, _ := os.Stat(filepath.Join(c.Dir(2), "store", "state")); !errors.Is(err, membership.ErrVersion) || !after.ModTime().Equal(before.ModTime()) {
+		t.Errorf("an older build on a newer folder: %v", err)
+	}
+	joining, err := older(t.TempDir())
+	must(t, err)
+	defer joining.Close()
+	select {
+	case err = <-joining.Failed():
+	case <-time.After(30 * time.Second):
+	}
+	if !errors.Is(err, membership.ErrVersion) {
+		t.Errorf("an older build that joins: %v", err)
+	}
+}
