@@ -19,7 +19,7 @@ const (
 
 // chooseCongestionControl takes a new socket off BBR, if that is the machine's default. BBR
 // paces a burst of requests at the rate that it has seen so far, and every ten seconds keeps only
-// four packets in flight for 200 ms; see journal/sixty-million.md. Whether a process may
+// four packets in flight for 200 ms; see journal/many-ranges.md. Whether a process may
 // choose CUBIC is up to the machine, and Reno is open to all.
 func chooseCongestionControl(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
