@@ -59,13 +59,13 @@ func (p Plan) heap() int64 {
 	return p.Unapplied + p.Reads + Overdraft*(p.Requests+p.Clients) + int64(p.Connections)*ConnectionBytes
 }
 
-// HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions is
+// HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions, up to a third, is
 // outside it. With cgo so are Pebble's cache and memtables, which makes nearly half, and what malloc keeps.
 func HeapLimit(total int64, cgo bool) int64 {
 	if cgo {
 		return max(total/2-program, total/4)
 	}
-	return total * 3 / 4
+	return total * 2 / 3
 }
 
 // SpanDeletes is the most that one range's span deletes may take while they await collection.

@@ -19,7 +19,7 @@ import (
 var (
 	ledgerScale = flag.Int("ledger.scale", 5, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
-	ledgerTight = flag.Int("ledger.tight", 1, "or divide its caches by this as well")
+	ledgerTight = flag.Int("ledger.tight", 1, "or divide its memory by this as well")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
 	ledgerScans = flag.Int("ledger.scans", 100, "it scans 10 to 100 keys once in this many rounds")
 	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
@@ -45,12 +45,13 @@ const (
 // the label "part".
 func BenchmarkLedger(b *testing.B) {
 	share := int64(*ledgerScale)
+	share *= int64(*ledgerTight)
 	if *ledgerRoomy {
 		share = 1
 	}
 	var background sync.WaitGroup
 	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{
-		CacheBytes: ledgerCache / share / int64(*ledgerTight), MemTableBytes: ledgerMemTable / share,
+		CacheBytes: ledgerCache / share, MemTableBytes: ledgerMemTable / share,
 		Go: func(work func()) { background.Go(labeled(b, "drain", work)) },
 	})
 	check(b, err)

@@ -13,7 +13,7 @@ import (
 )
 
 // transferBytes is how much of a table is written, or read in sequence, at a time.
-const transferBytes = 128 << 10
+const transferBytes = 256 << 10
 
 // bufferedFS spares flushes and compactions a system call for each block.
 type bufferedFS struct{ vfs.FS }
@@ -32,7 +32,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	w := tableWriters.Get().(*bufio.Writer)
 	w.Reset(f)
-	return &tableWriter{f, w}, nil
+	return &tableWriter{File: f, w: w}, nil
 }
 
 // Open buffers the files that Pebble opens for one iterator that goes straight ahead. The kernel
@@ -55,18 +55,23 @@ var (
 
 type tableWriter struct {
 	vfs.File
-	w *bufio.Writer
+	w    *bufio.Writer
+	size int64
 }
 
-func (f *tableWriter) Write(p []byte) (int, error) { return f.w.Write(p) }
-func (f *tableWriter) Sync() error                 { return f.afterFlush(f.File.Sync) }
-func (f *tableWriter) SyncData() error             { return f.afterFlush(f.File.SyncData) }
+func (f *tableWriter) Write(p []byte) (int, error) {
+	f.size += int64(len(p))
+	return f.w.Write(p)
+}
 
-func (f *tableWriter) SyncTo(length int64) (bool, error) {
-	if err := f.w.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+func (f *tableWriter) Sync() error     { return f.afterFlush(f.File.Sync) }
+func (f *tableWriter) SyncData() error { return f.afterFlush(f.File.SyncData) }
+
+// SyncTo only starts writing back. It leaves the buffer alone, so that writes stay aligned,
+// and the kernel can keep the table in large pages.
+func (f *tableWriter) SyncTo(length int64) (fullSync bool, err error) {
+	_, err = f.File.SyncTo(min(length, f.size-int64(f.w.Buffered())))
+	return false, err
 }
 
 func (f *tableWriter) afterFlush(sync func() error) error {

@@ -131,8 +131,6 @@ func (v *View) Tally() Tally {
 	return t
 }
 
-// visit reads the value only of a live version. Pebble keeps the others' values
-// in blocks of their own, which garbage collection then need not load.
 func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
 	lazy := it.LazyValue()
 	stored, size := it.Key(), lazy.Len()

@@ -1,11 +1,12 @@
 package mvcc
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/pointread"
@@ -23,8 +24,35 @@ func blocksFor(t *testing.T, e *Engine, n int, lookUp func(i int)) float64 {
 	return float64(after.BlockReads-before.BlockReads) / float64(n)
 }
 
-// A node gives the filters and indexes a quarter of its memory, and here has 50 times that memory in data.
-// That leaves four or five bits for a key, and these levels are too alike in size to share them well.
+// starve leaves the filters and indexes the quarter of a node's memory that is their most, as
+// if the data were 50 times that memory. That is four or five bits for a key.
+func starve(t *testing.T, e *Engine) {
+	budget := e.Metrics().TableBytes / 50 / 4
+	e.tables.Close()
+	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget})
+	e.Tidy()
+	e.Tidy()
+	equal(t, e.Metrics().SummaryBytes <= budget, true)
+}
+
+func TestFiltersAreWidestWhereTheyAreAsked(t *testing.T) {
+	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 2 << 10, MemTableBytes: 8 << 20}))
+	defer e.Close()
+	fill(t, e, "k", 200_000, 1)
+	uncached{t, e}.settle()
+	lower, upper := storedSpan(everything)
+	check(t, e.db.Compact(t.Context(), lower, upper, false))
+	starve(t, e)
+	insert := func(i int) { must(e.Get(fmt.Append(numbered("k", i%10_000), "/", i), never, Tombstones{})) }
+	before := blocksFor(t, e, 50_000, insert)
+	e.tables.Reshaped()
+	e.Tidy()
+	if after := blocksFor(t, e, 50_000, insert); after > before/8 {
+		t.Errorf("a new key in the busy span cost %.4f blocks, and now costs %.4f", before, after)
+	}
+}
+
+// These levels are too alike in size to share them well.
 func TestLookupsStayCheapWithFarMoreDataThanMemory(t *testing.T) {
 	const accounts = 60_000
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 2 << 10, MemTableBytes: 8 << 20}))
@@ -45,12 +73,7 @@ func TestLookupsStayCheapWithFarMoreDataThanMemory(t *testing.T) {
 			check(t, e.db.Compact(t.Context(), lower, upper, false))
 		}
 	}
-	budget := e.Metrics().TableBytes / 50 / 4
-	e.tables.Close()
-	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget})
-	e.Tidy()
-	e.Tidy()
-	equal(t, e.Metrics().SummaryBytes <= budget, true)
+	starve(t, e)
 
 	for name, c := range map[string]struct {
 		most   float64
@@ -78,6 +101,20 @@ func TestLookupsStayCheapWithFarMoreDataThanMemory(t *testing.T) {
 			t.Errorf("%s costs %.3f blocks, want at most %v", name, blocks, c.most)
 		}
 	}
+}
+
+func TestDamagedFilterFailsTheEngine(t *testing.T) {
+	fs := vfs.NewMem()
+	e := must(Open(fs, "db", Options{}))
+	defer e.Close()
+	fill(t, e, "k", 1000, 1)
+	check(t, flush(e))
+	path := e.pathOf(must(e.db.SSTables())[0][0])
+	r := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(fs.Open(path)))), e.tuning.MakeReaderOptions()))
+	defer r.Close()
+	must(fs.UnsafeGetFileDataBuffer(path))[must(r.Layout()).Filter[0].Offset] ^= 1
+	e.Tidy()
+	equal(t, pebble.IsCorruptionError(e.Sync()), true)
 }
 
 // A compaction may cut between two versions of a key, and move only the newer one down.
@@ -150,31 +187,6 @@ func TestDirectScanDoesNotOvertakeADeletion(t *testing.T) {
 	defer u.tables.Deleting()()
 	check(t, u.db.Delete(appendVersionKey(nil, numbered("k", 0), 2), nil))
 	equal(t, contents(t, u.Engine, span("k", "l")), "[]")
-}
-
-// The table with the old entries is rewritten, and so leaves the listing, while the one that
-// replaces or deletes them stays.
-func TestDirectScanIsNotMisledByAnUnlistedLowerTable(t *testing.T) {
-	for _, value := range []string{"new", ""} {
-		u := openUncached(t)
-		compact := func() { check(t, u.db.Compact(t.Context(), []byte("da"), []byte("db"), false)) }
-		fill(t, u.Engine, "a", 1, 2)
-		fill(t, u.Engine, "k", 1, 2)
-		check(t, flush(u.Engine))
-		compact()
-		b, want := u.NewBatch(), "[]"
-		if check(t, b.Clear(span("k", "l"))); value != "" {
-			b.Put(numbered("k", 0), Version{Timestamp: 2, Created: 2, Count: 1, Value: []byte(value)})
-			want = `["k000000"="new"@2/2/1]`
-		}
-		check(t, b.Commit())
-		u.settle()
-		table, path := must(u.createTable("extra")), "extra"
-		check(t, errors.Join(table.Set(appendVersionKey(nil, numbered("a", 1), 3), make([]byte, nonceSize)), table.Close()))
-		check(t, u.db.Ingest(t.Context(), []string{path}))
-		compact()
-		equal(t, contents(t, u.Engine, span("k", "l")), want)
-	}
 }
 
 // Many small tables, versions that fill blocks, installs that leave parts of tables, and a

@@ -22,7 +22,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	e.tuning = e.pebbleOptions()
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.tables = pointread.NewTables(pointread.TablesConfig{
-		FS: disk, Dir: dir, Options: e.tuning, TimestampOf: timestampOf,
+		FS: disk, Dir: dir, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
 		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
 	})
 	err := enginefs.SyncRecoverable(disk, dir)

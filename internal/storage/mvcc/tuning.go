@@ -83,7 +83,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = max(memTable/4, 256<<10)
+		// Levels count from the highest in use. Only a store of many times its memory has the
+		// last two, and their larger tables keep its open files few.
+		o.TargetFileSizes[level] = max(memTable/4, 256<<10) << max(level-4, 0)
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs

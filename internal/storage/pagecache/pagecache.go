@@ -20,3 +20,13 @@ func Read(f vfs.File, p []byte, offset int64, wait bool) (cached bool, err error
 	}
 	return !known, err
 }
+
+// ReadOrBegin reports whether it has filled p. If the kernel lacks some of it in memory, it
+// begins to fetch that, and a later read has less long to wait.
+func ReadOrBegin(f vfs.File, p []byte, offset int64) (filled bool) {
+	n, known := readCached(f.Fd(), p, offset)
+	if !known {
+		n, _ = f.ReadAt(p, offset) // that read will meet the error again
+	}
+	return n == len(p)
+}

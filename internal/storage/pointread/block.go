@@ -26,6 +26,8 @@ type blockBuffer struct {
 	stored, plain []byte
 	// noWait makes a read fail rather than wait for the disk. Either way it sets cold.
 	noWait, cold bool
+	// onlyBegin does likewise, but leaves the block on its way.
+	onlyBegin bool
 	// streak is how many blocks in a row have been read before this one.
 	streak int
 	ahead  readAhead
@@ -59,6 +61,12 @@ func (b *blockBuffer) fill(t *tableFile, offset int64) error {
 		return b.ahead.read(t, b.stored, offset, b.streak)
 	}
 	b.ahead.held = b.ahead.held[:0]
+	if b.onlyBegin {
+		if !pagecache.ReadOrBegin(t.file, b.stored, offset) {
+			return errWouldWait
+		}
+		return nil
+	}
 	cached, err := pagecache.Read(t.file, b.stored, offset, !b.noWait)
 	if b.cold = b.cold || !cached; !cached && b.noWait {
 		return errWouldWait

@@ -127,7 +127,7 @@ func fileName(info pebble.SSTableInfo) string { return info.BackingSSTNum.String
 // anew if its filter must be narrower, or can be much wider.
 func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile {
 	old, files := s.listing.Load().files, map[string]*tableFile{}
-	widths := planWidths(levels, old, s.config.SummaryBytes, s.config.Options.MemTableSize)
+	widths := s.planWidths(levels, old)
 	room, toOpen := s.config.SummaryBytes, int64(openedPerRefresh)
 	for i, info := range slices.Concat(levels...) {
 		name := fileName(info)
@@ -139,7 +139,7 @@ func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile 
 		case toOpen <= 0:
 			s.Reshaped()
 		default:
-			file, toOpen = cmp.Or(openTable(&s.config, name, widths[i]), file), toOpen-int64(info.Size)
+			file, toOpen = cmp.Or(openTable(&s.config, name, widths[i], file), file), toOpen-int64(info.Size)
 		}
 		if file != nil {
 			files[name], room = file, room-file.bytes()

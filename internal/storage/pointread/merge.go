@@ -154,15 +154,23 @@ func (m *Merge) begin() error {
 	if m.stretch = m.listing.stretchOf(m.from) + 1; m.stretch > 0 {
 		tables = m.listing.stretches[m.stretch-1].tables
 	}
+	var cold []*table // the levels wait for the disk together
 	for _, t := range tables {
-		if err := m.open(t); err != nil {
+		if err := m.open(t, true); errors.Is(err, errWouldWait) {
+			cold = append(cold, t)
+		} else if err != nil {
 			return err
 		}
 	}
-	return m.open(nil)
+	for _, t := range cold {
+		if err := m.open(t, false); err != nil {
+			return err
+		}
+	}
+	return m.open(nil, false)
 }
 
-func (m *Merge) open(t *table) error {
+func (m *Merge) open(t *table, onlyBegin bool) error {
 	switch {
 	case t == nil:
 	case t.endsBefore(m.from):
@@ -175,9 +183,11 @@ func (m *Merge) open(t *table) error {
 	}
 	c := m.spare[len(m.spare)-1]
 	m.spare = m.spare[:len(m.spare)-1]
-	c.table, c.deletion, c.inBlock = t, false, false
+	c.table, c.deletion, c.inBlock, c.onlyBegin = t, false, false, onlyBegin
 	m.cursors = slices.Insert(m.cursors, 0, c)
-	return m.seek(0)
+	err := m.seek(0)
+	c.onlyBegin = false
+	return err
 }
 
 // seek and next move one cursor.
@@ -242,7 +252,7 @@ func (m *Merge) settle(err error) bool {
 		switch {
 		case m.stretch < len(stretches) && bytes.Compare(stretches[m.stretch].start, reached) <= 0:
 			m.stretch++
-			err = m.open(stretches[m.stretch-1].first)
+			err = m.open(stretches[m.stretch-1].first, false)
 		case len(m.cursors) == 0:
 			return false
 		case len(m.cursors) > 1 && bytes.Equal(reached, m.cursors[1].key):

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
@@ -32,6 +34,7 @@ type tableFile struct {
 	cleared []keys.Span
 	// memory holds the summary, off the Go heap.
 	memory block.Value
+	demand *demand
 
 	// The rest is for refreshes.
 	size, groups int64
@@ -39,14 +42,20 @@ type tableFile struct {
 }
 
 // openTable keeps width columns of the filter. It returns nil for a table that cannot be
-// read. If that is because of damage, Pebble will say so when it is asked instead.
-func openTable(c *TablesConfig, name string, width int) *tableFile {
+// read, which leaves it to Pebble. Damage is reported here, since Pebble reads no filter.
+func openTable(c *TablesConfig, name string, width int, replaced *tableFile) *tableFile {
 	f, err := c.FS.Open(c.FS.PathJoin(c.Dir, name), vfs.RandomReadsOption)
 	if err != nil {
 		return nil
 	}
-	t := &tableFile{file: f}
+	t := &tableFile{file: f, demand: new(demand)}
+	if replaced != nil {
+		t.demand = replaced.demand
+	}
 	if err := t.load(c, width); err != nil {
+		if pebble.IsCorruptionError(err) {
+			c.Damaged(fmt.Errorf("%s: %w", name, err))
+		}
 		_ = f.Close() // it was only read
 		return nil
 	}

@@ -35,6 +35,7 @@ type Tables struct {
 	listing atomic.Pointer[listing]
 
 	summaryBytes, blockReads atomic.Int64
+	sampled                  atomic.Int64 // lookups, since the last listing
 
 	refreshMu sync.Mutex
 	// due counts the refreshes that must list the tables again.
@@ -52,6 +53,8 @@ type TablesConfig struct {
 	Options *pebble.Options
 	// TimestampOf returns a stored key's timestamp, which is positive.
 	TimestampOf func(stored []byte) int64
+	// Damaged is told of a table whose filter, index or footer is.
+	Damaged func(error)
 	// SummaryBytes is the most memory for the tables' filters and indexes, and
 	// ChangedBytes is the size of the record of changed keys.
 	SummaryBytes, ChangedBytes int64
@@ -137,6 +140,9 @@ func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 	if at < 0 {
 		return 0, true
 	}
+	if hash%askedSample == 0 {
+		s.sample(l.stretches[at].tables)
+	}
 	f.cursor.noWait = f.NoWait
 	defer s.account(f)
 	f.from = append(f.from[:0], f.Target...)
@@ -174,6 +180,15 @@ func (s *Tables) latest(f *Lookup, tables []*table, prefix []byte) (ts int64, de
 		}
 	}
 	return ts, deleted, nil
+}
+
+func (s *Tables) sample(tables []*table) {
+	s.sampled.Add(1)
+	for _, t := range tables {
+		if t.file != nil {
+			t.file.demand.asked.Add(1)
+		}
+	}
 }
 
 func (s *Tables) account(f *Lookup) {

@@ -1,0 +1,47 @@
+package pointread
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compaction that rewrites a lower table takes it out of the listing, while the upper one,
+// which replaces or deletes its entry, stays.
+func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
+	for want, change := range map[string]func(*pebble.DB) error{
+		"new": func(db *pebble.DB) error { return db.Set([]byte("k"), []byte("new"), nil) },
+		"":    func(db *pebble.DB) error { return db.Delete([]byte("k"), nil) },
+	} {
+		o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6, DisableAutomaticCompactions: true}
+		Prepare(o, func([]byte) int64 { return 1 })
+		o.EnsureDefaults()
+		db, err := pebble.Open("db", o)
+		equal(t, err, nil)
+		s := NewTables(TablesConfig{FS: o.FS, Dir: "db", Options: o, SummaryBytes: 1 << 20})
+		equal(t, errors.Join(db.Set([]byte("k"), []byte("old"), nil), db.Flush()), nil)
+		s.Refresh(db)
+		lower := s.listing.Load().byID
+		equal(t, errors.Join(change(db), db.Flush()), nil)
+		s.Refresh(db)
+		for id := range lower {
+			delete(s.listing.Load().byID, id)
+		}
+
+		m := s.NewMerge()
+		it, err := db.NewIter(&pebble.IterOptions{PointKeyFilters: m.Filters()})
+		equal(t, err, nil)
+		m.Start(it, span("a", "z"), []byte("a"), []byte("z"))
+		var got []byte
+		if m.SeekGE([]byte("a")) {
+			got, _ = m.ValueAndErr()
+		}
+		equal(t, string(got), want)
+		equal(t, it.Close(), nil)
+		m.Close()
+		s.Close()
+		equal(t, db.Close(), nil)
+	}
+}
