@@ -56,22 +56,27 @@ func (s *Store) scan(reading replica.Reading) {
 	}
 }
 
-// runScan takes a slot, and passes it on to the next scan.
+// runScan takes a slot, and keeps it for as long as scans are waiting. A new goroutine for
+// each would spend a tenth of its time in growing its stack.
 func (s *Store) runScan(reading replica.Reading) {
 	s.runtime.Go(TaskRead, func() {
-		if err := reading.Finish(); err != nil {
-			s.failCall(reading.Call, err)
-		} else {
-			s.confirmer.Confirm(s.conclude(reading, nil))
-		}
+		s.finishScan(reading)
 		for next, ok := s.scans.next(); ok; next, ok = s.scans.next() {
 			if s.runtime.Mono() < next.since+scanTimeout && !s.stopped.Load() {
-				s.runScan(next.Reading)
-				return
+				s.finishScan(next.Reading)
+			} else {
+				s.shed(next.Reading)
 			}
-			s.shed(next.Reading)
 		}
 	})
+}
+
+func (s *Store) finishScan(reading replica.Reading) {
+	if err := reading.Finish(); err != nil {
+		s.failCall(reading.Call, err)
+	} else {
+		s.confirmer.Confirm(s.conclude(reading, nil))
+	}
 }
 
 // next gives up the caller's slot if no scan is waiting.
