@@ -46,6 +46,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |
+| [table-summaries](table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |
+| [direct-scans](direct-scans.md) | Why does a scan read Pebble's tables itself? |
 | [value-separation](value-separation.md) | Can the engine write less, with values apart from their keys? |
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |

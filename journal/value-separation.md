@@ -72,3 +72,29 @@ Blob files are the only design found that reaches the target, and for large valu
 - I expected blob files to make scans several times slower. Through Pebble's own reader they did (2,900 µs against 1,100, at a smaller scale and
   without the direct table reader). With blocks of 2 KiB, read directly, they did not.
 - Pebble counts a flushed blob file both as flushed and as compacted, so a first batch of figures was too high.
+
+## A second search for a cheaper shape
+
+Pebble 2.1.7 is still the latest. So the tree's shape was searched again, in 54 single runs on six machines of 4 cores, counting everything that flushes and compactions wrote.
+The load leaves some compaction owed, which these figures include.
+
+| bytes a write | 6 million accounts, 400 s | 30 million, 300 s |
+| --- | --- | --- |
+| as it is | 1,386 | 1,505 |
+| the same, before [the tables' summaries](table-summaries.md) | 1,430 | 1,433 |
+| L0 twice as deep, with a base level of 12 memtables | 1,151 to 1,234 | 1,369 |
+| memtables twice as large, levels 10 times apart, L0 threshold 16 | 1,055 to 1,363 | 1,591 to 1,787 |
+| the same, with L0 thresholds of 24 and 32, and much more compaction owed | 1,051 to 1,353 | 1,342 to 1,554 |
+| memtables four times as large | 1,103 | 1,515 |
+| L0 compacted straight into the last level | 2,698 | |
+
+Smaller blocks, no compression, and turning off the compactions that reads and dense deletions trigger moved nothing by more than the noise. What looked like a gain of a fifth at the smaller
+size was gone at the larger, so **the shape stays as it was, and the target is still missed**. A deeper L0 also costs each scan a read for each table.
+
+A flush writes about 180 bytes for a write, and each level below it then writes 200 to 400. Most of that is the cold accounts between which new keys land, and not history or
+deletions, so dropping expired versions in compactions could save little. Neither would doing without Pebble's log, which is not counted here. Those two were not built.
+
+One design was worked out and not built: values in blob files on the upper levels only, and back in the tables on the last, where a cold account is. That would keep one read for most accounts.
+But Pebble moves tables down without rewriting them, so blob files would still have to be rewritten, which is what panics.
+
+I guessed that Pebble's limit of 100 MB on a compaction out of L0 was why the larger size did worse. Tables a quarter as large in L0 did not help.
