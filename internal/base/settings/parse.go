@@ -35,7 +35,7 @@ func (s *Settings) Definitions() []Definition {
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
 		{"request.max-bytes", "room for one key's request IDs; past it dated ones are forgotten early, and others refused", size{&s.RequestMaxBytes, 1 << 10}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
-		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", count{&s.NodeSlowFactor, 0}},
+		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version, so that an upgrade can be taken back; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
@@ -169,6 +169,20 @@ func (v count) set(text string) error {
 }
 
 func (v count) String() string { return strconv.FormatInt(*v.to, 10) }
+
+// A factor is at least 1, or 0 for none.
+type factor struct{ to *float64 }
+
+func (v factor) set(text string) error {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || f != 0 && !(1 <= f && f <= 1000) {
+		return fmt.Errorf("%q is neither 0 nor a number from 1 to 1000", text)
+	}
+	*v.to = f
+	return nil
+}
+
+func (v factor) String() string { return strconv.FormatFloat(*v.to, 'f', -1, 64) }
 
 type duration struct {
 	to    *time.Duration

@@ -18,7 +18,7 @@ type Settings struct {
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
 	RequestMaxBytes int64         // request.max-bytes
 	NodeDeadAfter   time.Duration // node.dead-after
-	NodeSlowFactor  int64         // node.slow-factor; 0 is never
+	NodeSlowFactor  float64       // node.slow-factor; 0 is never
 	NodeMaxVersion  int64         // node.max-version
 	NodeMemory      int64         // node.memory
 	SnapshotBudget  int64         // snapshot.max-staged-bytes
@@ -40,7 +40,7 @@ func Default() Settings {
 		RequestKeep:     24 * time.Hour,
 		RequestMaxBytes: 256 << 20,
 		NodeDeadAfter:   5 * time.Minute,
-		NodeSlowFactor:  2,
+		NodeSlowFactor:  1.5,
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,
 		SnapshotRate:    128 << 20,

@@ -14,7 +14,7 @@ import (
 const (
 	// A window is slow if one of the waits is node.slow-factor times the peers', and a margin more.
 	// Links that carry only heartbeats give few samples, and so prove less.
-	busyMargin, quietMargin = 1500 * time.Microsecond, 12 * time.Millisecond
+	busyMargin, quietMargin = time.Millisecond, 12 * time.Millisecond
 	// Peers whose own work waits longer than roomyWait have little room for more leaders, and in a
 	// cluster at its peak the queue gathers at any store. The factor then grows with their wait.
 	roomyWait = 2500 * time.Microsecond
@@ -131,10 +131,10 @@ func usualWaits(peers []*peer) (usual Waits) {
 }
 
 // AvoidWhenSlower sets how many times slower than its peers this store may be. Until then, or with 0, it is never avoided.
-func (t *Table) AvoidWhenSlower(factor int64) {
+func (t *Table) AvoidWhenSlower(factor float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.verdict.factor = float64(factor)
+	t.verdict.factor = factor
 }
 
 // Pace returns what a store, which may be this one, last said of its speed.
