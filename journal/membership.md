@@ -66,6 +66,9 @@ The zone's stores had missed everybody else, and came back as many witnesses wit
 each refuted within 0.25 s. The same view steers placement and clients, so this was more than a wrong number. The price is that a dead store that nobody
 was talking to shows as silent 2 s later; `node.dead-after` counts from the same moment as before. It has not been tried again at 300 servers.
 
+A third cause showed once leaders went back to an idle node more quickly. A node that had been cut off led a range again before its gossip had caught up,
+and that still said that it got nothing committed there. So one or two ranges were called unavailable for a moment, in about every other run. That trouble now names its term.
+
 **One report was true.** In another run one range stayed unavailable for the whole cut, and a write to it took 2.8 s. A move within a zone has four voters for about 5 ms, two of
 them in that zone, and the cut fell there. The 3 ranges that were unavailable at 300 servers were probably the same. Raft's joint consensus would close that gap, but R8, R12 and R19 all count a plain majority.
 

@@ -93,6 +93,21 @@ func TestOnlyLastingSymptomsAreTroubles(t *testing.T) {
 	}
 }
 
+func TestAStallEndsWithItsTerm(t *testing.T) {
+	var w Watch
+	stalled := []*seampb.ReplicaInfo{{Route: &seampb.Route{Range: descriptor("A"), Leader: 'A', Term: 3}, Proposed: 9}}
+	w.Look(0, 'A', stalled)
+	troubles := w.Look(gracePeriod, 'A', stalled)
+	for term, want := range map[uint64]uint32{3: 1, 5: 0} {
+		table := directory.New()
+		table.Learn(&seampb.Route{Range: descriptor("A"), Leader: 'A', Term: term})
+		nodes := []*Node{{NodeStatus: &seampb.NodeStatus{Store: 'A', Addr: "A"}, Troubles: troubles}}
+		if got := Judge(nodes, table, placement.NewCluster([]placement.Store{{ID: 'A'}})).Unavailable; got != want {
+			t.Errorf("in term %d, %d ranges are unavailable", term, got)
+		}
+	}
+}
+
 // A third of 1,000 nodes are down, among 8,000 ranges.
 func BenchmarkJudge(b *testing.B) {
 	table, facts := directory.New(), make([]placement.Store, 1000)

@@ -47,6 +47,17 @@ func (n *Node) has(kind seampb.Trouble_Kind, rangeID uint64) bool {
 	return len(n.others(kind, rangeID)) > 0
 }
 
+// stalledIn reports whether the store gets nothing committed in the route's term.
+func (n *Node) stalledIn(route *seampb.Route) bool {
+	return slices.ContainsFunc(n.Troubles, func(t *seampb.Trouble) bool {
+		if t.Kind != seampb.Trouble_STALLED || t.Term < route.Term {
+			return false
+		}
+		_, found := slices.BinarySearch(t.Ranges, route.Range.Id)
+		return found
+	})
+}
+
 type judge struct {
 	*seampb.StatusResponse
 	nodes   map[uint64]*Node
@@ -156,7 +167,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 
 	switch {
 	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
-	case leader.has(seampb.Trouble_STALLED, d.Id):
+	case leader.stalledIn(route):
 		faults = append(faults, "the leader gets nothing committed and applied")
 	case leader.has(seampb.Trouble_FROZEN, d.Id):
 		faults = append(faults, "frozen for a merge that does not end")

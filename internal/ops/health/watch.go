@@ -25,6 +25,7 @@ type Watch struct {
 type symptom struct {
 	kind           seampb.Trouble_Kind
 	other, rangeID uint64
+	term           uint64
 	// stage changes when the range gets somewhere, which starts the clock again.
 	stage uint64
 }
@@ -36,7 +37,10 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 	var lasting []symptom
 	for _, info := range replicas {
 		note := func(kind seampb.Trouble_Kind, other, stage uint64, wait time.Duration) {
-			s := symptom{kind, other, info.Route.GetRange().GetId(), stage}
+			s := symptom{kind: kind, other: other, rangeID: info.Route.GetRange().GetId(), stage: stage}
+			if kind == seampb.Trouble_STALLED {
+				s.term = info.Route.Term
+			}
 			since, known := w.since[s]
 			if !known {
 				since = now
@@ -74,11 +78,11 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 	w.since = seen
 
 	slices.SortFunc(lasting, func(a, b symptom) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.other, b.other), cmp.Compare(a.rangeID, b.rangeID))
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.other, b.other), cmp.Compare(a.term, b.term), cmp.Compare(a.rangeID, b.rangeID))
 	})
 	for i, s := range lasting {
-		if i == 0 || s.kind != lasting[i-1].kind || s.other != lasting[i-1].other {
-			troubles = append(troubles, &seampb.Trouble{Kind: s.kind, Other: s.other})
+		if i == 0 || s.kind != lasting[i-1].kind || s.other != lasting[i-1].other || s.term != lasting[i-1].term {
+			troubles = append(troubles, &seampb.Trouble{Kind: s.kind, Other: s.other, Term: s.term})
 		}
 		last := troubles[len(troubles)-1]
 		last.Ranges = append(last.Ranges, s.rangeID)
