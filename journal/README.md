@@ -69,6 +69,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |
 | [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? |
 | [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
+| [slow-machines](slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
+| [new-load](new-load.md) | How does a new load get from three servers to all of them? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 
 ## Knowing that it works

@@ -76,5 +76,5 @@ The third was a moving target. A current read of an idle range first has `last` 
 was too old again by the time it applied. The read now judges it as of its own arrival, and waits for that entry as long as a write would.
 
 With only slow nodes as the ordeal, 2 of 198 still failed: a read took longer than the simulated caller's 2 s, because a node a second away from all the others kept
-its leaders. A store whose nearest peer is late now adds that to the delay that it gossips, and placement moves leaders off it as it does off a slow disk.
+its leaders. A store whose nearest peer is late now adds that to the delay that it gossips, and placement moves leaders off it as it does off a slow disk ([since replaced](slow-machines.md)).
 The same seeds and 100 more then passed, with 254 such ordeals.

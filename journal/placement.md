@@ -249,9 +249,7 @@ has its own slots for snapshots. A learner is counted by a lease of 2 s that its
 so that no path on which a leader ends has to remember to give it back.
 
 ## Slow stores
-Each store gossips how long it keeps a write waiting, for a worker and for its log's sync, as a
-mean over about 10 s. One with four times the median, and over 20 ms, gives up its leaders and
-keeps its replicas. [scale.md](scale.md) has the measurement.
+A store that is much slower than its peers gives up its leaders and keeps its replicas. [slow-machines.md](slow-machines.md) says how it finds out.
 
 ## Leaders that are due elsewhere
 The drill `sleepers` failed at 0366b07: in the 5 s after a frozen node resumed, the other two won 90 elections, where 85 are allowed. Nobody had given up

@@ -619,7 +619,9 @@ type Trouble struct {
 	Kind  Trouble_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.Trouble_Kind" json:"kind,omitempty"`
 	Other uint64                 `protobuf:"varint,2,opt,name=other,proto3" json:"other,omitempty"`
 	// In order.
-	Ranges        []uint64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []uint64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// STALLED: in which term. The store may lead again before the end of its trouble is gossiped.
+	Term          uint64 `protobuf:"varint,80,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Trouble) GetRanges() []uint64 {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Trouble) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -2088,11 +2097,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\xde\x01\n" +
+	"\fBADLY_SPREAD\x10\x03\"\xf2\x01\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
-	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\"z\n" +
+	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
+	"\x04term\x18P \x01(\x04R\x04term\"z\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
