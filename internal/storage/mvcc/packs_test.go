@@ -81,3 +81,13 @@ func TestFleetingMetadataIsDeletedAfterARestart(t *testing.T) {
 	}
 	equal(t, metadata(t, openEngine(t, fs), ""), "")
 }
+
+func TestFleetingMetadataIsDeletedAfterAnInstall(t *testing.T) {
+	e, key := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 64 << 10, Go: neverRuns})), []byte{Fleeting, 'k'}
+	defer e.Close()
+	installWithMeta(t, e, sender(t, sizes["large"]), string(key))
+	b := e.NewBatch()
+	b.DeleteMeta(key)
+	check(t, b.Commit())
+	equal(t, metadata(t, e, string(Fleeting)), "")
+}
