@@ -64,7 +64,7 @@ type Config struct {
 	// OverloadTimeout, if set, is how long a request is retried while it is being
 	// refused for overload, whatever its deadline.
 	OverloadTimeout time.Duration
-	// MaxPending bounds the unfinished requests; any more fail at once with
+	// MaxPending bounds the unfinished requests, and likewise the transactions; any more fail at once with
 	// ErrOverloaded. The default is 262,144.
 	MaxPending int
 	// Dial, if set, opens the connection to a node, as through a proxy.
@@ -123,6 +123,7 @@ type Client struct {
 	clockOffset atomic.Int64 // the cluster's clock minus mono
 	_           [64]byte
 	pending     atomic.Int64
+	transacting atomic.Int64 // counted apart, or those that queue would leave no room for the steps of the rest
 	_           [64]byte
 }
 

@@ -31,6 +31,11 @@ func (c *Client) Transact(ctx context.Context, txn *seampb.Txn) (result *seampb.
 
 // GoTransact is to [Client.Transact] what [Client.Go] is to [Client.Do].
 func (c *Client) GoTransact(ctx context.Context, txn *seampb.Txn, done func(*seampb.TxnResult, error)) {
+	if c.transacting.Add(1) > int64(c.config.MaxPending) {
+		c.transacting.Add(-1)
+		done(nil, errTooManyPending)
+		return
+	}
 	c.coordinator.Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
 }
 
@@ -116,4 +121,7 @@ func (t *txnCaller) Expired() error {
 	return fmt.Errorf("%w (%w)", errorOf(t.c.search.failure.Load()), reason)
 }
 
-func (t *txnCaller) Done(result *seampb.TxnResult, err error) { t.done(result, err) }
+func (t *txnCaller) Done(result *seampb.TxnResult, err error) {
+	t.c.transacting.Add(-1)
+	t.done(result, err)
+}

@@ -107,5 +107,5 @@ func (w *Write) HasUnknownFields() bool {
 			}
 		}
 	}
-	return unknown > 0
+	return unknown > 0 || w.Txn != nil && w.Txn.hasUnknownFields()
 }

@@ -129,3 +129,17 @@ func (o *Outcome) Declined() (first *Obstacle) {
 // Finishes reports whether the command only ends what another began. Nothing may keep it out
 // of the log, since others wait for it.
 func (c *TxnCommand) Finishes() bool { return c.GetKind() >= TxnCommand_RESOLVE }
+
+func (c *TxnCommand) hasUnknownFields() bool {
+	unknown := len(c.unknownFields)
+	if c.Outcome != nil {
+		unknown += len(c.Outcome.unknownFields)
+	}
+	for _, l := range c.Legs {
+		unknown += len(l.unknownFields)
+		for _, w := range l.Writes {
+			unknown += len(w.unknownFields)
+		}
+	}
+	return unknown > 0
+}

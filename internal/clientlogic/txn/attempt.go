@@ -10,11 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-const (
-	maxPause = 50 * time.Millisecond
-	// usualPatience is what a leader gives a hold that asks for no more.
-	usualPatience = 150 * time.Millisecond
-)
+const maxPause = 50 * time.Millisecond
 
 // A transaction makes one attempt at a time. It begins another only when the last can never
 // commit (R25), so at most one does.
@@ -27,9 +23,9 @@ type transaction struct {
 	since int64
 	// goodBirth is a range's word on when to be born, if its time has run ahead.
 	goodBirth int64
-	// patience is how long its holds should be left alone, if a slow attempt has shown that.
-	patience time.Duration
-	pauses   int
+	// patience is how long its holds should be left alone, if it is known to be slow.
+	patience     time.Duration
+	pauses, bars int
 	// It was let in by the window in a period, and at a time.
 	period  int
 	started time.Duration
@@ -71,7 +67,7 @@ func (t *transaction) attempt() {
 	if t.since == 0 {
 		t.since = a.born
 	}
-	a.since, a.patience, a.awaited = t.since, max(t.patience, 4*time.Duration(t.co.usual.Load())), 1
+	a.since, a.patience, a.awaited = t.since, max(t.patience, t.co.pace.patience()), 1
 	a.prepare(a.held)
 	a.answered(nil)
 }
@@ -195,8 +191,7 @@ func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err 
 	default:
 		outcome := resp.Txn.Outcome
 		if len(held) > 0 {
-			took, usual := int64(co.cluster.Mono()-a.began), co.usual.Load()
-			co.usual.Store(usual + (min(took, 2*usual+int64(usualPatience))-usual)/16)
+			co.pace.committed(co.cluster.Mono()-a.began, a.patience, a.bars)
 			co.resolve(a.id, held, a.forLegs(outcome), func(resolved bool) {
 				if resolved {
 					co.close(a.id, a.home, a.homeRange, commit.Replay)
@@ -233,8 +228,9 @@ func (a *attempt) refused(resp *seampb.Response) {
 		return
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
-	case seampb.TxnReply_BARRED: // perhaps for being slow
-		a.transaction.patience = min(2*max(a.patience, usualPatience), 2*(a.co.cluster.Mono()-a.began))
+	case seampb.TxnReply_BARRED:
+		a.bars++
+		a.transaction.patience = patienceAfter(a.bars, a.co.cluster.Mono()-a.began, a.patience)
 	}
 	a.again()
 }

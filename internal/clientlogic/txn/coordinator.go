@@ -58,8 +58,7 @@ type Coordinator struct {
 	heat       heat
 	closer     closer
 	recovering recovering
-	// usual is about how long an attempt has lately taken to commit.
-	usual atomic.Int64
+	pace       pace
 	// finishing counts the steps in flight that no caller waits for.
 	finishing atomic.Int64
 }

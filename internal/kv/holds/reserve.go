@@ -98,7 +98,7 @@ func (t *Table) TakeSettled(l *seampb.Leg, settled []Hold) []Hold {
 			through = min(through, h.Timestamp) // it commits later than that
 		}
 	}
-	t.set.points, settled = t.remove(t.set.points, first, limit, func(h Hold) bool { return !h.Undecided() && h.Timestamp <= through }, settled)
+	t.set.points, settled = t.remove(t.set.points, first, limit, func(h *Hold) bool { return !h.Undecided() && h.Timestamp <= through }, settled)
 	slices.SortFunc(settled[before:], func(a, b Hold) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	return settled
 }

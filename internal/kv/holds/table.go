@@ -34,6 +34,7 @@ type Hold struct {
 	// These are copies, so that looking through many holds follows few pointers.
 	key   []byte
 	nonce uint64
+	size  int64
 }
 
 // ID returns the hold's attempt.
@@ -154,19 +155,19 @@ func (t *Table) Bytes() int64 {
 
 // Add takes over a hold.
 func (t *Table) Add(h Hold) {
-	if h.key, h.nonce = h.Leg.Key, h.Nonce; h.Leg.IsSpan() {
+	if h.key, h.nonce, h.size = h.Leg.Key, h.Nonce, recordSize(h.SizeVT()); h.Leg.IsSpan() {
 		t.set.spans = append(t.set.spans, h)
 	} else {
 		_, limit := t.set.around(h.Leg)
 		t.set.points = slices.Insert(t.set.points, limit, h)
 	}
-	t.view, t.bytes = nil, t.bytes+recordSize(h.SizeVT())
+	t.view, t.bytes = nil, t.bytes+h.size
 	t.unsaved = append(t.unsaved, change{hold: h.Hold})
 }
 
 // Take removes an attempt's undecided holds, and appends them to a list.
 func (t *Table) Take(id ID, taken []Hold) []Hold {
-	match := func(h Hold) bool { return h.nonce == id.Nonce && h.Born == id.Born && h.Undecided() }
+	match := func(h *Hold) bool { return h.nonce == id.Nonce && h.Born == id.Born && h.Undecided() }
 	if t.Holds() != nil {
 		t.set.points, taken = t.remove(t.set.points, 0, len(t.set.points), match, taken)
 		t.set.spans, taken = t.remove(t.set.spans, 0, len(t.set.spans), match, taken)
@@ -175,18 +176,19 @@ func (t *Table) Take(id ID, taken []Hold) []Hold {
 }
 
 // remove moves the holds that match, between two positions of a list, to another.
-func (t *Table) remove(list []Hold, first, limit int, match func(Hold) bool, taken []Hold) (rest, _ []Hold) {
+func (t *Table) remove(list []Hold, first, limit int, match func(*Hold) bool, taken []Hold) (rest, _ []Hold) {
 	kept := first
-	for i, h := range list[first:limit] {
+	for i := first; i < limit; i++ {
+		h := &list[i]
 		if !match(h) {
-			if kept != first+i {
-				list[kept] = h
+			if kept != i {
+				list[kept] = *h
 			}
 			kept++
 			continue
 		}
-		taken = append(taken, h)
-		t.view, t.bytes = nil, t.bytes-recordSize(h.SizeVT())
+		taken = append(taken, *h)
+		t.view, t.bytes = nil, t.bytes-h.size
 		t.unsaved = append(t.unsaved, change{hold: h.Hold, gone: true})
 	}
 	return slices.Delete(list, kept, limit), taken
