@@ -649,3 +649,12 @@ No test failed before these changes were made to the product; each follows a cha
 - **`TestFollowerReadsLeaveALateNode`** makes the client forget the node's latency first. A hedge would otherwise answer the read before the node was found late, which is what it tests.
 - **Placement's tests** say that a store sheds its leaders, where they gave it a long delay. It must now lose them in 2 s, not 40. That a cluster which is slow as a whole
   moves nothing is tested where it is now decided: in `peers`, and in the simulator.
+## The oracle for transactions
+
+It was changed three times after it failed on its first seeds. None of the changes touches a run without transactions.
+
+- A read of bounds that asks for a replica's account of itself is no longer held to real time. It is how `seam node remove` and `seam range recover`
+  confirm a descriptor, it returns no data, and it must not wait for a hold whose home is lost.
+- A range's answer to a snapshot scan was judged as linearizable, which it used to be by accident. It now waits only for the holds that it finds on
+  arrival. It must still be no earlier than any write or transaction that was acknowledged before it began.
+- A caller could be told of a replay before any store had been heard to commit the transaction. The oracle now learns the outcome from the record of the request ID too.

@@ -154,6 +154,8 @@ const (
 	TxnReply_FORGOTTEN TxnReply_Status = 6
 	// The range has no room for another that is not dated.
 	TxnReply_NAMES_FULL TxnReply_Status = 7
+	// An add cannot be reserved, so its key had better be the home.
+	TxnReply_TIGHT TxnReply_Status = 8
 )
 
 // Enum value maps for TxnReply_Status.
@@ -167,6 +169,7 @@ var (
 		5: "REUSED",
 		6: "FORGOTTEN",
 		7: "NAMES_FULL",
+		8: "TIGHT",
 	}
 	TxnReply_Status_value = map[string]int32{
 		"DONE":       0,
@@ -177,6 +180,7 @@ var (
 		"REUSED":     5,
 		"FORGOTTEN":  6,
 		"NAMES_FULL": 7,
+		"TIGHT":      8,
 	}
 )
 
@@ -277,6 +281,8 @@ type TxnCommand struct {
 	Home []byte `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
 	// PREPARE: nanoseconds to wait for the coordinator, if it needs longer than is usual.
 	Patience int64 `protobuf:"varint,6,opt,name=patience,proto3" json:"patience,omitempty"`
+	// PREPARE: the home is settled, so an add that cannot be reserved must wait to have its key alone.
+	Insists bool `protobuf:"varint,10,opt,name=insists,proto3" json:"insists,omitempty"`
 	// COMMIT: the other legs, in order, with only their keys and ends.
 	Held []*Leg `protobuf:"bytes,7,rep,name=held,proto3" json:"held,omitempty"`
 	// CLOSE, or riding on any other step.
@@ -357,6 +363,13 @@ func (x *TxnCommand) GetPatience() int64 {
 		return x.Patience
 	}
 	return 0
+}
+
+func (x *TxnCommand) GetInsists() bool {
+	if x != nil {
+		return x.Insists
+	}
+	return false
 }
 
 func (x *TxnCommand) GetHeld() []*Leg {
@@ -982,9 +995,11 @@ func (x *Sighting) GetValueOmitted() bool {
 }
 
 type TxnReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        TxnReply_Status        `protobuf:"varint,1,opt,name=status,proto3,enum=seam.v1.TxnReply_Status" json:"status,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Status  TxnReply_Status        `protobuf:"varint,1,opt,name=status,proto3,enum=seam.v1.TxnReply_Status" json:"status,omitempty"`
+	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// With TIGHT: the index of the add's leg.
+	Leg           uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1046,13 @@ func (x *TxnReply) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *TxnReply) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
 }
 
 // Hold keeps a leg as it was when it voted, until its attempt is resolved.
@@ -1227,7 +1249,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x80\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x9a\x03\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1235,7 +1257,9 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x10R\x05since\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\fR\x04home\x12\x1a\n" +
-	"\bpatience\x18\x06 \x01(\x03R\bpatience\x12 \n" +
+	"\bpatience\x18\x06 \x01(\x03R\bpatience\x12\x18\n" +
+	"\ainsists\x18\n" +
+	" \x01(\bR\ainsists\x12 \n" +
 	"\x04held\x18\a \x03(\v2\f.seam.v1.LegR\x04held\x12(\n" +
 	"\x06closed\x18\b \x03(\v2\x10.seam.v1.AttemptR\x06closed\x12\x1e\n" +
 	"\n" +
@@ -1295,10 +1319,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xd9\x01\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xf6\x01\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\"o\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
+	"\x03leg\x18\x03 \x01(\rR\x03leg\"z\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1311,7 +1336,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06REUSED\x10\x05\x12\r\n" +
 	"\tFORGOTTEN\x10\x06\x12\x0e\n" +
 	"\n" +
-	"NAMES_FULL\x10\a\"\xae\x02\n" +
+	"NAMES_FULL\x10\a\x12\t\n" +
+	"\x05TIGHT\x10\b\"\xae\x02\n" +
 	"\x04Hold\x12&\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x12.seam.v1.Hold.ModeR\x04mode\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type transaction struct {
 	// patience is how long its holds should be left alone, if it is known to be slow.
 	patience     time.Duration
 	pauses, bars int
+	// tight is the leg, if any, that a range has asked to be the home.
+	tight *seampb.Leg
 	// It was let in by the window in a period, and at a time.
 	period  int
 	started time.Duration
@@ -39,6 +42,7 @@ type attempt struct {
 	since     int64
 	patience  time.Duration
 	home      []byte
+	insists   bool
 	homeRange uint64
 	// own are the legs in the home's range, and held the rest.
 	own, held []*seampb.Leg
@@ -93,7 +97,11 @@ func (a *attempt) chooseHome() bool {
 		if r == nil {
 			return false
 		}
-		if score := a.co.heat.score(l); score > best {
+		score := a.co.heat.score(l)
+		if l == a.tight {
+			score, a.insists = math.MaxInt, true
+		}
+		if score > best {
 			best, bounds, a.home, a.homeRange = score, r.Span(), l.Key, r.Id
 		}
 	}
@@ -115,7 +123,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		var part []*seampb.Leg
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
-		w.Txn.Legs, w.Txn.Home, w.Txn.Since = part, a.home, a.since
+		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists = part, a.home, a.since, a.insists
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)
 		}
@@ -226,6 +234,12 @@ func (a *attempt) refused(resp *seampb.Response) {
 	case seampb.TxnReply_NAMES_FULL:
 		a.done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
 		return
+	case seampb.TxnReply_TIGHT:
+		for _, l := range a.legs {
+			if l.Index == resp.Txn.Leg {
+				a.tight = l
+			}
+		}
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
 	case seampb.TxnReply_BARRED:

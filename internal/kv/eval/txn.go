@@ -37,7 +37,7 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 	}
 	if out != nil && !blocked {
 		out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, keys.Span{})
-		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome}
+		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome, Leg: reply.Leg}
 	}
 	return blocked, err
 }

@@ -21,6 +21,8 @@ type ballot struct {
 	mode seampb.Hold_Mode
 	// held is set if an earlier copy of the Prepare has its key already.
 	held bool
+	// tight is set for an add that could not be reserved.
+	tight bool
 }
 
 // poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
@@ -43,6 +45,11 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 			err = a.pollSpan(b.leg, found)
 		} else {
 			blocked, err = a.pollKey(set, b, found)
+		}
+		if c := a.w.Txn; b.tight && c.Kind == seampb.TxnCommand_PREPARE && !c.Insists {
+			// To hold a busy counter alone would stop all its adds for two commits. At the home it takes no time.
+			reply.Status, reply.Leg = seampb.TxnReply_TIGHT, b.leg.Index
+			return false, nil
 		}
 		if blocked || err != nil {
 			return blocked, err
@@ -71,7 +78,7 @@ func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blo
 			return false, nil
 		}
 		// It may not succeed. That can be told only when the key is its own.
-		if b.mode = seampb.Hold_EXCLUSIVE; set.Reserved(l) {
+		if b.mode, b.tight = seampb.Hold_EXCLUSIVE, true; set.Reserved(l) {
 			return true, nil
 		}
 	}

@@ -215,8 +215,12 @@ func (n *contention) outranked(prepare *seampb.TxnCommand) bool {
 	})
 }
 
-// wound has a hold recovered if it is younger than a call that waits for it.
+// wound has a hold recovered if it is younger than a call that waits for it. Reserved adds seldom wait
+// themselves, and come by the hundred, so they get a third of their patience first.
 func (q *requests) wound(c Call, h holds.Hold) {
+	if h.Mode == seampb.Hold_RESERVED && !q.replica.clock.Due(h.At+patienceOf(h)/3) {
+		return
+	}
 	if cmp.Or(cmp.Compare(c.waiting.since, h.Since), cmp.Compare(c.Request.Write.GetNonce(), h.Nonce)) < 0 {
 		q.recoverHold(h)
 	}
@@ -235,6 +239,10 @@ func (q *requests) recoverHold(h holds.Hold) {
 	r.clock.WakeIn(askAgain)
 	r.env.Counters.Recoveries.Add(1)
 	r.env.Recoverer.RecoverHold(h.Hold)
+}
+
+func patienceOf(h holds.Hold) time.Duration {
+	return min(max(time.Duration(h.Patience), usualPatience), maxPatience)
 }
 
 // watchHolds makes sure that sweepHolds will run in time.
@@ -258,7 +266,7 @@ func (q *requests) sweepHolds() {
 	n, now := &r.leading.contention, r.host.Now()
 	maps.DeleteFunc(n.asked, func(_ holds.ID, at time.Duration) bool { return now >= at+askAgain })
 	for h := range table.Holds().All() {
-		if h.Undecided() && r.clock.Due(h.At+min(max(time.Duration(h.Patience), usualPatience), maxPatience)) {
+		if h.Undecided() && r.clock.Due(h.At+patienceOf(h)) {
 			q.recoverHold(h)
 		}
 	}

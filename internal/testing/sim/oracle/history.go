@@ -23,7 +23,9 @@ type History struct {
 	floors []int64
 	// addFloors is the same for reserved adds, which need not follow each other in the order of timestamps.
 	addFloors []int64
+	// txns have committed, and transacts is set once any has begun.
 	txns      []*Txn
+	transacts bool
 	counts    []count
 	// now counts calls and answers, and so puts them in the order of real time.
 	now       int64
@@ -56,7 +58,7 @@ func New(keys []string) *History {
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), now: h.now}
+	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), transacts: h.transacts, now: h.now}
 	for _, p := range h.points {
 		f.points = append(f.points, slices.Clip(p))
 	}
@@ -148,12 +150,12 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	switch {
 	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
-	case r.read.Describe && len(h.txns) > 0: // it does not wait for holds, and promises nothing of the data
+	case r.read.Describe && h.transacts: // it does not wait for holds, and promises nothing of the data
 	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
 		if err := r.follows(at, limit); err != nil {
 			return err
 		}
-		if !r.Snapshot {
+		if !r.Snapshot && !(r.read.Snapshot && h.transacts) {
 			h.sightings = append(h.sightings, sighting{first, limit, at, r.began, h.tick(), from})
 		}
 	}

@@ -39,6 +39,7 @@ type Attempt struct {
 
 // BeginTxn is called before a transaction's first attempt.
 func (h *History) BeginTxn(txn *seampb.Txn) *Txn {
+	h.transacts = true
 	return &Txn{h: h, txn: txn, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), began: h.tick()}
 }
 
