@@ -285,6 +285,8 @@ type TxnCommand struct {
 	Insists bool `protobuf:"varint,10,opt,name=insists,proto3" json:"insists,omitempty"`
 	// COMMIT: the other legs, in order, with only their keys and ends.
 	Held []*Leg `protobuf:"bytes,7,rep,name=held,proto3" json:"held,omitempty"`
+	// RESOLVE: it may wait a little for an entry to ride in, while no request waits for it.
+	Lazy bool `protobuf:"varint,11,opt,name=lazy,proto3" json:"lazy,omitempty"`
 	// CLOSE, or riding on any other step.
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
@@ -377,6 +379,13 @@ func (x *TxnCommand) GetHeld() []*Leg {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *TxnCommand) GetLazy() bool {
+	if x != nil {
+		return x.Lazy
+	}
+	return false
 }
 
 func (x *TxnCommand) GetClosed() []*Attempt {
@@ -1249,7 +1258,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x9a\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xae\x03\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1260,7 +1269,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bpatience\x18\x06 \x01(\x03R\bpatience\x12\x18\n" +
 	"\ainsists\x18\n" +
 	" \x01(\bR\ainsists\x12 \n" +
-	"\x04held\x18\a \x03(\v2\f.seam.v1.LegR\x04held\x12(\n" +
+	"\x04held\x18\a \x03(\v2\f.seam.v1.LegR\x04held\x12\x12\n" +
+	"\x04lazy\x18\v \x01(\bR\x04lazy\x12(\n" +
 	"\x06closed\x18\b \x03(\v2\x10.seam.v1.AttemptR\x06closed\x12\x1e\n" +
 	"\n" +
 	"unrepeated\x18\t \x01(\bR\n" +

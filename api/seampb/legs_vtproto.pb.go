@@ -30,6 +30,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Since = m.Since
 	r.Patience = m.Patience
 	r.Insists = m.Insists
+	r.Lazy = m.Lazy
 	r.Unrepeated = m.Unrepeated
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
@@ -457,6 +458,9 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		return false
 	}
 	if this.Insists != that.Insists {
+		return false
+	}
+	if this.Lazy != that.Lazy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -942,6 +946,16 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lazy {
+		i--
+		if m.Lazy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Insists {
 		i--
@@ -1878,6 +1892,9 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Insists {
 		n += 2
 	}
+	if m.Lazy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2483,6 +2500,26 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Insists = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lazy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lazy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4721,6 +4758,26 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Insists = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lazy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lazy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

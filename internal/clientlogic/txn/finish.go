@@ -72,7 +72,7 @@ func (r *resolution) send(legs []*seampb.Leg) {
 		var part []*seampb.Leg
 		part, legs = r.co.firstRange(legs)
 		w := r.step(seampb.TxnCommand_RESOLVE, part[0].Key)
-		w.Txn.Outcome = r.outcome
+		w.Txn.Outcome, w.Txn.Lazy = r.outcome, r.outcome != nil && r.co.window.busy.Load()
 		r.awaited.Add(1)
 		r.co.finish(w, func(resp *seampb.Response, err error) {
 			if err != nil {

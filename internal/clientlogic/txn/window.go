@@ -2,6 +2,7 @@ package txn
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	queueTime = 40 * time.Millisecond
 	// The rate is taken over this many periods, and the quickest attempt is forgotten as slowly.
 	rateMemory = 8
+	// busyPeriod is how many make a period busy: some thousands a second.
+	busyPeriod = 256
 	// Once the oldest has waited this long, the newest goes first, so that some are served in time.
 	maxQueueing = time.Second
 )
@@ -33,6 +36,9 @@ type window struct {
 	// quickest is how long a transaction takes that does not queue.
 	quickest time.Duration
 
+	// busy is set while so many end that their Resolves had better share entries.
+	busy atomic.Bool
+
 	queue   []*transaction
 	ticking bool
 }
@@ -46,6 +52,7 @@ func (w *window) advance(now time.Duration) {
 	}
 	// It opens at once, and closes slowly.
 	w.usual = max(float64(w.ended), w.usual+(float64(w.ended)-w.usual)/rateMemory)
+	w.busy.Store(w.ended >= busyPeriod && now < w.periodEnd+w.length())
 	w.quickest += w.quickest / (4 * rateMemory)
 	w.period, w.periodEnd, w.open, w.ended = w.period+1, now+w.length(), [2]int{0, w.open[0]}, 0
 }

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"bytes"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -76,12 +74,10 @@ func (a *attempt) prepare(reply *seampb.TxnReply) (blocked bool, err error) {
 
 // holdOn returns a hold that shares no memory with the command.
 func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
-	c := a.w.Txn
-	kept := seampb.Leg{Key: l.Key, End: l.End, Index: l.Index, Writes: l.Writes, Name: l.Name}
-	return holds.Hold{At: a.proposed.Applied, Hold: &seampb.Hold{
-		Mode: mode, Nonce: a.w.Nonce, Born: a.w.Born, Timestamp: a.s.Closed, Leg: kept.CloneVT(),
-		Home: bytes.Clone(c.Home), Since: c.Since, Patience: c.Patience,
-	}}
+	h, c := holds.New(l, a.w.Txn.Home), a.w.Txn
+	h.Mode, h.Nonce, h.Born, h.Timestamp, h.Since, h.Patience = mode, a.w.Nonce, a.w.Born, a.s.Closed, c.Since, c.Patience
+	h.At = a.proposed.Applied
+	return h
 }
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).

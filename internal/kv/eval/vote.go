@@ -1,7 +1,6 @@
 package eval
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 
@@ -173,8 +172,9 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 	case l.IsSpan():
 		return a.deleteKeys(keys.Span{Start: l.Key, End: l.End}, ts)
 	case mode == seampb.Hold_RESERVED && a.s.Holds.Holds() != nil && a.sharesKey(l):
-		leg := &seampb.Leg{Key: bytes.Clone(l.Key), Index: l.Index, Writes: []*seampb.LegWrite{{Kind: w.Kind, Delta: w.Delta}}}
-		a.s.Holds.Add(holds.Hold{At: a.proposed.Applied, Hold: &seampb.Hold{Mode: seampb.Hold_COMMITTED, Nonce: a.w.Nonce, Born: a.w.Born, Timestamp: ts, Leg: leg}})
+		h := holds.New(l, nil)
+		h.Mode, h.Nonce, h.Born, h.Timestamp, h.At = seampb.Hold_COMMITTED, a.w.Nonce, a.w.Born, ts, a.proposed.Applied
+		a.s.Holds.Add(h)
 		return nil
 	case w.Kind == seampb.Step_ADD:
 		return a.add(l.Key, w.Delta, 1, ts)

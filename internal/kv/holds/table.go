@@ -37,6 +37,38 @@ type Hold struct {
 	size  int64
 }
 
+// New returns a hold on a copy of a leg, less its checks. It takes two allocations for the usual leg.
+func New(l *seampb.Leg, home []byte) Hold {
+	all := new(struct {
+		hold   seampb.Hold
+		leg    seampb.Leg
+		write  seampb.LegWrite
+		writes [1]*seampb.LegWrite
+		floor  int64
+	})
+	var value []byte
+	if len(l.Writes) == 1 {
+		value = l.Writes[0].Value
+	}
+	room := slices.Concat(l.Key, home, value)
+	h, leg := &all.hold, &all.leg
+	leg.Key, h.Home, value = room[:len(l.Key):len(l.Key)], room[len(l.Key):][:len(home):len(home)], room[len(l.Key)+len(home):]
+	h.Leg, leg.End, leg.Index, leg.Name, leg.Writes = leg, bytes.Clone(l.End), l.Index, l.Name.CloneVT(), all.writes[:0]
+	if len(l.Writes) != 1 {
+		for _, w := range l.Writes {
+			leg.Writes = append(leg.Writes, w.CloneVT())
+		}
+		return Hold{Hold: h}
+	}
+	from, w := l.Writes[0], &all.write
+	w.Kind, w.Value, w.Delta, w.Guard, w.Step = from.Kind, value, from.Delta, slices.Clone(from.Guard), from.Step
+	if from.Floor != nil {
+		all.floor, w.Floor = *from.Floor, &all.floor
+	}
+	leg.Writes = append(leg.Writes, w)
+	return Hold{Hold: h}
+}
+
 // ID returns the hold's attempt.
 func (h Hold) ID() ID { return ID{h.Nonce, h.Born} }
 

@@ -67,6 +67,7 @@ func (q *requests) advanceTo(to int64) {
 	if r.state != Live {
 		return
 	}
+	q.hurry() // a follower may be waiting for a Resolve
 	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
 		r.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return

@@ -29,8 +29,8 @@ const (
 	grace = 10 * time.Millisecond
 	// askAgain is how long a recovery is given before it is asked for again.
 	askAgain = 500 * time.Millisecond
-	// closeDelay is how long a Close waits for an entry to ride in.
-	closeDelay = 500 * time.Millisecond
+	// A lazy Resolve and a Close wait this long for an entry to ride in.
+	resolveDelay, closeDelay = 45 * time.Millisecond, 500 * time.Millisecond
 
 	maxWaiters = 64
 	maxHolds   = 16 << 10
@@ -105,19 +105,32 @@ func (q *requests) admitStep(c Call) bool {
 // finish takes a step that ends a transaction, however busy or full the store is.
 func (q *requests) finish(c Call) {
 	r := q.replica
-	if c.Request.Write.Txn.Kind != seampb.TxnCommand_CLOSE {
-		q.writes, q.lazyUntil = append(q.writes, c), 0
-		r.host.Schedule(r)
-		return
+	var delay time.Duration
+	switch step := c.Request.Write.Txn; {
+	case step.Kind == seampb.TxnCommand_CLOSE: // if it is lost, the leader closes the decisions itself
+		request := c.Request.CloneVT()
+		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
+		c.Request, c.To, delay = request, nobody{}, closeDelay
+	case step.Lazy && len(q.parked) == 0:
+		delay = resolveDelay
 	}
-	// It is answered at once. If it is lost, the leader closes the decisions itself.
-	request := c.Request.CloneVT()
-	c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
-	if c.Request, c.To = request, (nobody{}); len(q.writes) == 0 {
-		q.lazyUntil = r.host.Now() + closeDelay
-		r.clock.WakeAt(q.lazyUntil)
+	switch until := r.host.Now() + delay; {
+	case delay == 0:
+		q.lazyUntil = 0
+		r.host.Schedule(r)
+	case len(q.writes) == 0 || until < q.lazyUntil:
+		q.lazyUntil = until
+		r.clock.WakeAt(until)
 	}
 	q.writes = append(q.writes, c)
+}
+
+// hurry proposes the steps that were waiting for an entry to ride in.
+func (q *requests) hurry() {
+	if q.lazyUntil != 0 {
+		q.lazyUntil = 0
+		q.replica.host.Schedule(q.replica)
+	}
 }
 
 type nobody struct{}
@@ -192,7 +205,7 @@ func (q *requests) noteConflict(c *Call) {
 // contend has a call wait for some keys, and reports whether it has waited long enough to assert its age.
 func (q *requests) contend(c Call, l *seampb.Leg) bool {
 	r := q.replica
-	if r.host.Now()-c.since >= grace/4 {
+	if q.hurry(); r.host.Now()-c.since >= grace/4 {
 		r.leading.contention.add(waiter{l, c.waiting.since})
 	} else {
 		r.clock.WakeAt(c.since + grace/4)
@@ -229,6 +242,7 @@ func (q *requests) wound(c Call, h holds.Hold) {
 func (q *requests) recoverHold(h holds.Hold) {
 	r := q.replica
 	n := &r.leading.contention
+	q.hurry()
 	if at, asked := n.asked[h.ID()]; !h.Undecided() || asked && !r.clock.Due(at+askAgain) {
 		return
 	}

@@ -26,7 +26,7 @@ type requests struct {
 	writes   []Call
 	proposed []proposal
 	commits  commitTime
-	// lazyUntil is when the writes must be proposed, if they are all Closes of transactions.
+	// lazyUntil is when the writes must be proposed, if they are all steps that may wait for an entry to ride in.
 	lazyUntil time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.
 	// The log has shown the retries to have changed nothing.

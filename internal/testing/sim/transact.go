@@ -27,6 +27,8 @@ type Coordinator struct {
 	c     *Cluster
 	logic *txn.Coordinator
 	name  string
+	// busy has its Resolves wait for entries to ride in, as they would at a rate that is too high to simulate.
+	busy bool
 	// node is the process that it runs in, if it recovers for a store.
 	node *process
 	// events is how many more steps it sends or hears of before its fate, unless that is nil.
@@ -102,6 +104,7 @@ func (co *Coordinator) send(w *seampb.Write, limit time.Duration, then func(*sea
 	c := co.c
 	text := fmt.Sprintf("%s %s %s", co.name, strings.ToLower(w.Txn.Kind.String()), cmp.Or(string(w.Key), "-"))
 	if w.Txn.Kind == seampb.TxnCommand_RESOLVE {
+		w.Txn.Lazy = co.busy && w.Txn.Outcome != nil
 		c.observeResolve(w)
 	}
 	start := func() {

@@ -31,6 +31,7 @@ type transfers struct {
 
 func (w *workload) startTransfers() {
 	t := &transfers{workload: w, steady: w.c.NewCoordinator("steady"), mortality: pick(w.c, 0.02, 0.1, 0.3)}
+	t.steady.busy = w.c.config.Seed/4%2 == 1
 	w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.transact)
 }
 
