@@ -76,7 +76,10 @@ type lookahead struct {
 // ready reports whether the next entry to apply can be without waiting for the disk. If
 // not, the replica is scheduled when it may.
 func (l *lookahead) ready(r *Replica, next raftgroup.Entry) bool {
-	if r.env.Engine.Cold() && !r.raft.Serving() {
+	if !r.env.Engine.Cold() {
+		return true
+	}
+	if !r.raft.Serving() {
 		l.advance(r, next)
 	}
 	return len(l.fetching) == 0 || l.fetching[0] > next.Index

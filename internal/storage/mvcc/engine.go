@@ -57,8 +57,10 @@ type Options struct {
 
 // Engine is one store's data. It is safe for concurrent use.
 type Engine struct {
-	db      *pebble.DB
-	opts    Options
+	db   *pebble.DB
+	opts Options
+	// Every request reads cold, so it lies among fields that nobody writes.
+	cold    coldness
 	tuning  *pebble.Options
 	disk    vfs.FS
 	fs      *enginefs.FS // the disk, as Pebble sees it
@@ -76,7 +78,6 @@ type Engine struct {
 	cache                *pointread.Cache
 	tables               *pointread.Tables
 	gaps                 gaps
-	cold                 coldness
 	lookups, directReads atomic.Int64
 
 	// Upkeep.
