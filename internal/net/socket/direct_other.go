@@ -1,4 +1,4 @@
-//go:build !linux
+//go:build !linux || race
 
 package socket
 
@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 )
+
+// The race detector needs the ordinary calls too, which tell it that a read follows a write.
 
 // directWriter leaves everything to the goroutine.
 type directWriter struct{}
