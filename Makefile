@@ -52,7 +52,7 @@ SIM ?= -seeds 1000
 sim:
 	go run ./cmd/seam-sim $(SIM)
 
-# The long searches of the model of returning disks: about a quarter of an hour on three cores.
+# The long searches of the model of returning disks and witnessed reads: about 40 minutes on three cores.
 model:
 	go test -count=1 -timeout 0 -v ./internal/testing/model/recovery -long -walks 20000
 

@@ -3,7 +3,7 @@
 Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
 of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md).
 
-Older entries use older words and file names, such as witness, life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
+Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
 today's for each.
 
 With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [returning-disks](returning-disks.md) and
@@ -19,6 +19,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
+| [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? |
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
@@ -53,6 +54,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
 | [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
 | [transport](transport.md) | Frames or gRPC streams, between nodes? |
+| [round-trips](round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](client.md) | How does the Go client batch, route and wait? |
 | [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
 | [overload](overload.md) | Where is the queue when a node is offered too much? |

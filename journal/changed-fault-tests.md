@@ -658,3 +658,8 @@ It was changed three times after it failed on its first seeds. None of the chang
 - A range's answer to a snapshot scan was judged as linearizable, which it used to be by accident. It now waits only for the holds that it finds on
   arrival. It must still be no earlier than any write or transaction that was acknowledged before it began.
 - A caller could be told of a replay before any store had been heard to commit the transaction. The oracle now learns the outcome from the record of the request ID too.
+## The witnessed read
+
+- The storms' callers now send half of their current reads of one key with a witness, so every seed tells a new story. An answer that comes with a claim is judged once a word has borne it out. No limit or check changed.
+- The model's new judge of such reads [reported two answers that were not stale](witnessed-reads.md#the-model), and was mended (`cf51454`). The guard that needs the mended clause, that a frozen range answers no read, still gives a counterexample.
+- One of its new searches, of a split with a restore and two elections, was too large to finish. It is now two searches, which together are **less strict** (`73ce0a1`).

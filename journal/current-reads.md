@@ -42,3 +42,7 @@ removed in `937321b`). Alternating, three runs each at 175,000 ops/s on 3 nodes 
 So a lease saves a tenth of the CPU and a round trip. It is right only if no monotonic clock stops, and a virtual machine's
 does when it is suspended or migrated; and every failover would wait out the promise, where a killed node's now takes 0.4 to
 0.8 s. The read limit is met without it, so it is not even an option: one that is wrong once a year would get turned on.
+
+## Since then
+
+The Go client now mostly [confirms a read of one key itself](witnessed-reads.md), which saves the round trip without a lease.

@@ -140,7 +140,7 @@ the guard back in, and requires it to do no harm.
 | A snapshot subsumes only what is older (R15) | A late snapshot from before the split destroys C's R, which a power cut then needs. |
 | And only if it covers its start key (R15) | R's snapshot destroys C's wide L, which a power cut then needs. |
 
-**Six guards have no counterexample** within these bounds, and `make model` checks that this stays so. They are kept because they
+**Six guards have no counterexample** within these bounds (a seventh is [the witnessed read's](witnessed-reads.md#the-model)), and `make model` checks that this stays so. They are kept because they
 save time or cases in the code, and no promise rests on them as far as the model can tell.
 
 - No split begins in a joint configuration, and no merge does. A right half would simply inherit both halves.

@@ -45,4 +45,4 @@ would not help behind a proxy or against a paused process, whose kernel still ac
 large message on a slow link, and kill a connection that was making progress. So the receiver reports how many bytes it
 has read, 200 ms after reading any, and a sender that is owed a report for 800 ms dials again, with a fresh attempt every
 150 ms so as not to wait for a lost SYN. An idle connection costs nothing, and a busy one five small packets a second.
-These were argued, not measured against each other.
+These were argued, not measured against each other. Since connections [carry data both ways](round-trips.md#bare-acknowledgements), anything that arrives serves as a report, and no bytes are counted.
