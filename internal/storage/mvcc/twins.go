@@ -12,29 +12,16 @@ import (
 
 // A table's checksums say nothing of its name, so one that is found in another's place
 // reads as sound. Pebble compares each file's size with the manifest, which leaves the
-// twins: files of one size, as are common where values have one size.
+// twins: files of one size, as are common where values have one size. A twin may come from
+// another store, or be one that this store has deleted, so every table is looked at.
 
-// checkTwins returns ErrDamaged if a twin lacks the entry with which the manifest has its table begin.
+// checkTwins returns ErrDamaged if a file lacks the entry with which the manifest has its table begin.
 func (e *Engine) checkTwins() error {
 	levels, err := e.db.SSTables()
 	if err != nil {
 		return err
 	}
-	bySize, tables := map[uint64][]pebble.SSTableInfo{}, slices.Concat(levels...)
-	for i, t := range tables {
-		if t.Virtual { // an install has cut it, and its size is only that of its part of the file
-			info, err := e.disk.Stat(e.pathOf(t))
-			if err != nil {
-				return err
-			}
-			tables[i].Size = uint64(info.Size())
-		}
-		bySize[tables[i].Size] = append(bySize[tables[i].Size], t)
-	}
-	for _, t := range tables {
-		if !slices.ContainsFunc(bySize[t.Size], func(other pebble.SSTableInfo) bool { return other.BackingSSTNum != t.BackingSSTNum }) {
-			continue
-		}
+	for _, t := range slices.Concat(levels...) {
 		if found, err := e.holdsStart(t); err != nil {
 			return err
 		} else if !found {

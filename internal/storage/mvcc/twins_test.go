@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -34,6 +35,29 @@ func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
 	}
 	check(t, errors.Join(e.Sync(), e.Close()))
 	return disk
+}
+
+func TestTableOfAnotherStoreIsFound(t *testing.T) {
+	own, other := largeValues(t, "a", false), largeValues(t, "b", false)
+	largest := func(disk *vfs.MemFS) (name string, data []byte) {
+		for _, table := range tables(disk) {
+			if all := must(io.ReadAll(must(disk.Open("db/" + table)))); len(all) > len(data) {
+				name, data = table, all
+			}
+		}
+		return name, data
+	}
+	name, was := largest(own)
+	_, data := largest(other)
+	if len(data) != len(was) {
+		t.Fatalf("the tables have %d and %d bytes", len(was), len(data))
+	}
+	rewrite(t, own, "db/"+name, func([]byte) []byte { return data })
+	if e, err := Open(own, "db", Options{}); err == nil {
+		t.Errorf("it opened, and has %.40v", fmt.Sprint(scan(t, must(e.Pin(everything, Tombstones{})), never)))
+	} else if !errors.Is(err, ErrDamaged) {
+		t.Error(err)
+	}
 }
 
 func TestTableInAnothersPlaceIsFound(t *testing.T) {
