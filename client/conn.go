@@ -159,7 +159,7 @@ func (cn *conn) handshake() error {
 	}
 	roundTrip := c.mono() - sent
 	if err == nil {
-		err = c.checkAdmitted(cn.ctx, pong.Process)
+		err = cn.n.checkAdmitted(cn.ctx, pong.Process)
 	}
 	if err != nil {
 		return err

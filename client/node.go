@@ -32,6 +32,8 @@ type node struct {
 	// shunned is set while the node is draining, or a ping is overdue. It is too
 	// soon to give it up, but what others can answer had better go to them.
 	shunned atomic.Bool
+	// doubted is set while a new connection waits for a voucher.
+	doubted atomic.Bool
 	// slow is set while the node says that it is much slower than its peers.
 	slow    atomic.Bool
 	latency latency

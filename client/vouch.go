@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -12,10 +13,10 @@ import (
 
 // A backup that somebody has started has the cluster's ID, and may listen where its original did.
 // The cluster keeps it out, and so must the client: its answers are old, and its routes may seem newer.
-// So a process that no node has named to the client is used only if one that the client is connected
-// to vouches for it, or if none of those has a view on it, as when they have all been restarted.
+// So a process that no node has named to the client is used only if another node vouches for it,
+// or if none of those that are asked has a view on it, as when they have all been restarted.
 const (
-	vouchers    = 3
+	maxVouchers = 3
 	vouchWithin = time.Second
 )
 
@@ -25,18 +26,20 @@ var (
 )
 
 // checkAdmitted judges the process that has answered a new connection's ping.
-func (c *Client) checkAdmitted(ctx context.Context, p *seampb.Process) error {
+func (n *node) checkAdmitted(ctx context.Context, p *seampb.Process) error {
+	c := n.c
 	if c.nodes.stores()[p.GetStore()].incarnation == p.GetIncarnation() {
 		return nil
 	}
-	asked := c.nodes.connected()
+	n.doubted.Store(true)
+	defer n.doubted.Store(false)
+	asked := c.nodes.vouchers()
 	if len(asked) == 0 {
 		return nil
 	}
-	rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
 	ctx, cancel := context.WithTimeout(ctx, vouchWithin)
 	defer cancel()
-	_, failures := hedge.First(ctx, min(len(asked), vouchers), hedgeAfter, func(ctx context.Context, i int) (struct{}, error) {
+	_, failures := hedge.First(ctx, min(len(asked), maxVouchers), hedgeAfter, func(ctx context.Context, i int) (struct{}, error) {
 		resp, err := asked[i].routes(ctx, &seampb.RoutesRequest{Limit: 1, Vouch: p})
 		if err == nil && resp.Admitted == nil {
 			err = errNoView
@@ -51,16 +54,31 @@ func (c *Client) checkAdmitted(ctx context.Context, p *seampb.Process) error {
 	return nil
 }
 
-// connected lists the nodes that can be asked without a new connection.
-func (b *addressBook) connected() (nodes []*node) {
+// vouchers lists the nodes that could vouch for a process: those that the client is connected to, and
+// then those that have been named to it, since an idle client has no connection. It leaves out any
+// that is waiting for a voucher itself, so that no two wait for each other.
+func (b *addressBook) vouchers() []*node {
+	named := map[*node]bool{}
+	for _, s := range b.stores() {
+		named[s.node] = true
+	}
 	b.mu.RLock()
-	defer b.mu.RUnlock()
-	for _, n := range b.all {
-		if cn := n.conn.Load(); n.local || cn != nil && cn.isOpen() {
-			nodes = append(nodes, n)
+	all := slices.Clone(b.all)
+	b.mu.RUnlock()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	var connected, up, down []*node
+	for _, n := range all {
+		switch cn := n.conn.Load(); {
+		case n.local || cn != nil && cn.isOpen():
+			connected = append(connected, n)
+		case !named[n] || n.doubted.Load():
+		case n.down.Load():
+			down = append(down, n)
+		default:
+			up = append(up, n)
 		}
 	}
-	return nodes
+	return slices.Concat(connected, up, down)
 }
 
 func (cn *conn) isOpen() bool {
