@@ -745,3 +745,24 @@ both of the first two. It now waits for the joint configuration to end. The caus
 
 The third review left four ways, found by reading, in which a copy could have originals set aside or a kept store deleted. [copies.md](copies.md) has them, and the design that replaced the patches.
 A forced removal was also recorded on one node only, and is now recorded on up to four.
+
+## A new node joined a cluster to its fork (`TestBlankProcessTakesASideBeforeAnyVetting`)
+
+A new node knew nothing to vet by, and had nothing to show when it was vetted. If its `--join` led to a cluster and to a recovered backup of it, both could admit it before the first news
+came. It then passed on the backup's word that the originals were gone, and they were set aside. That happened in 1 of 11 runs, and in 5 of 8 with news held back for 600 ms.
+A process that knows no peer's tenure now takes one peer's whole roster first. With the same delay, 8 runs of 8 passed.
+
+## Two more recovered backups passed their vetting (`TestVet`, `TestNodeThatJoinedABackupWithNoListOfPeersIsKeptOut`)
+
+One had been restarted 22 times in new incarnations, as in a crash loop. It no longer named the one that it shared with its original, and its high tenure made it an heir. The other had no `PEERS`,
+and spoke through a node that had joined it. Both had originals set aside. The rules looked for proof that a tenure was a copy's. An heir, and whoever took an operator's word, must now be shown to follow the known tenure.
+
+## An idle client read from a backup (`TestClientsWithNoConnectionKeepAwayFromARecoveredBackup`)
+
+A client asked for a voucher only over connections that were open, and it closes them after two idle minutes. It then used a recovered backup at its dead original's address, though the other two
+nodes were up, and current reads gave the backup's value in 3 runs of 3. It now connects to the nodes that it knows.
+
+## Another store's table passed for sound (`TestTableOfAnotherStoreIsFound`)
+
+Only tables that shared their size with another of the same store were compared with the manifest. With another store's file in place, the engine opened and returned that store's keys. Every table is
+looked at now. That took 30 to 36 ms for 494 tables in the kernel's cache, and was not measured on a cold disk.

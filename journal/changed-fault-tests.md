@@ -663,3 +663,7 @@ It was changed three times after it failed on its first seeds. None of the chang
 - The storms' callers now send half of their current reads of one key with a witness, so every seed tells a new story. An answer that comes with a claim is judged once a word has borne it out. No limit or check changed.
 - The model's new judge of such reads [reported two answers that were not stale](witnessed-reads.md#the-model), and was mended (`cf51454`). The guard that needs the mended clause, that a frozen range answers no read, still gives a counterexample.
 - One of its new searches, of a split with a restore and two elections, was too large to finish. It is now two searches, which together are **less strict** (`73ce0a1`).
+## An heir after many reboots
+
+`TestVet` expected a process with a high tenure and no known predecessor to be believed when it said that a store was gone. A backup that has been restarted often looks the same, and had
+originals set aside. The case now expects a refusal, and a new one expects such processes to be admitted if nobody is newly gone.

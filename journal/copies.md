@@ -46,8 +46,8 @@ The check for addresses went, and so did three special cases of holding a folder
 ## Clients
 
 The fifth review started a recovered backup at its dead original's address. The cluster kept it out, but a client went there, took its routes for newer, and read old values.
-To have a recovery draw a new history would have covered that case alone, and would have left clients no way to follow a real recovery. A client now asks a node that it is
-connected to whether the process that it has just met was admitted. That covers every fork, and costs a round trip only where a node has restarted since the client last heard of it.
+To have a recovery draw a new history would have covered that case alone, and would have left clients no way to follow a real recovery. A client now asks another
+node whether the process that it has just met was admitted. That covers every fork, and costs a round trip only where a node has restarted since the client last heard of it.
 
 ## Wrong guesses
 
@@ -63,5 +63,7 @@ connected to whether the process that it has just met was admitted. That covers 
 - A whole cluster of four or more that is restored from backups made at different times may split in two: the node with the latest backup keeps out three that have already met. Copy all the folders while the cluster is stopped.
 - A store that was restored, or has lost `PEERS`, looks like an old copy from then on to any node with older knowledge. So a disk that is restored after each of its peers has been through that, or been replaced,
   may find no heir to believe. It logs a warning and stays out until its folder is emptied.
+- A node that has missed more than 16 reboots of every peer that it knows, and the end of some store, believes none of them. It stays out until its folder is emptied. An exception
+  for high tenures used to cover this, but a backup that is restarted often enough gets one too.
 - A damaged store whose folder has also lost `PEERS` or `CLUSTER` waits for an operator to delete it.
 - An ousted original whose peers have all been restored or replaced never believes them. It has no part in the cluster, and logs a warning or exits.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -89,6 +91,57 @@ func TestRecoveredDiskOfARemovedNodeIsKeptOut(t *testing.T) {
 	b.backups[1] = t.TempDir()
 	b.startCopy(1, "127.0.0.1:0")
 	time.Sleep(2 * time.Second)
+	b.openDoors()
+	b.expectOriginals()
+}
+
+// startNew starts a node with an empty folder.
+func (b *backedUp) startNew(dir string, join ...string) *node.Node {
+	n, err := node.Start(node.Config{Dir: dir, Listen: "127.0.0.1:0", Join: join, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	must(b.t, err)
+	b.t.Cleanup(func() { n.Close() })
+	return n
+}
+
+// A client closes connections that are idle. Here the nodes close them.
+func TestClientsWithNoConnectionKeepAwayFromARecoveredBackup(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	addr := b.Node(0).Addr()
+	b.recoverCopy().Close()
+	clients := make([]*client.Client, 20)
+	for i := range clients {
+		clients[i] = connect(t, b.Endpoints(), nil)
+		_, err := clients[i].Get(t.Context(), []byte("k"))
+		must(t, err)
+	}
+	b.killOnceHeard(0)
+	for i := 1; i < 3; i++ {
+		b.Kill(i)
+		b.Restart(i)
+	}
+	b.expectOriginals()
+	b.startCopy(0, addr)
+	for _, c := range clients {
+		for range 30 {
+			if got, err := c.Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+				t.Fatalf("got %q, %v", got.Value, err)
+			}
+		}
+	}
+}
+
+func TestNodeThatJoinedABackupWithNoListOfPeersIsKeptOut(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	must(t, os.Remove(filepath.Join(b.backups[0], "PEERS")))
+	copied := b.recoverCopy()
+	b.backups[1] = t.TempDir()
+	joined := b.startNew(b.backups[1], copied.Addr())
+	time.Sleep(2 * time.Second)
+	joined.Close()
+	copied.Close()
+	b.startCopy(1, "127.0.0.1:0")
 	b.openDoors()
 	b.expectOriginals()
 }

@@ -59,7 +59,11 @@ func (m *Membership) vet(p Peer) error {
 	} else if contested {
 		return fmt.Errorf("store %d still answers at another address than %s", p.Store, p.Addr)
 	}
-	endings, err := m.askForEndings(p)
+	var endings []*Record
+	err := m.takeSide(p)
+	if err == nil {
+		endings, err = m.askForRecords(p, &Greeting{Vet: true})
+	}
 	if err != nil {
 		return fmt.Errorf("cannot vet the new process of store %d: %w", p.Store, err)
 	}
@@ -77,7 +81,25 @@ func (m *Membership) vet(p Peer) error {
 	return err
 }
 
-func (m *Membership) askForEndings(p Peer) ([]*Record, error) {
+// takeSide has a blank process learn all that a peer knows, before it vets anybody or is vetted.
+// It would otherwise admit both sides of a fork, be admitted by both, and pass each one's news to the other.
+func (m *Membership) takeSide(p Peer) error {
+	m.mu.Lock()
+	wanted := m.protocol.blank() && m.protocol.kin(p) && p.Store != m.self.store
+	m.mu.Unlock()
+	if !wanted {
+		return nil
+	}
+	records, err := m.askForRecords(p, &Greeting{Roster: true})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err == nil && m.protocol.blank() {
+		m.hearLocked(records)
+	}
+	return err
+}
+
+func (m *Membership) askForRecords(p Peer, g *Greeting) ([]*Record, error) {
 	c, err := m.cfg.Endpoint.Dial(m.ctx, transport.Lane_GREETING, p.Store, p.Addr)
 	if err != nil {
 		return nil, err
@@ -88,8 +110,8 @@ func (m *Membership) askForEndings(p Peer) ([]*Record, error) {
 	}
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	w := new(Welcome)
-	err = errors.Join(c.Send(&Greeting{Vet: true}), c.Receive(w, maxNews))
-	return w.Endings, err
+	err = errors.Join(c.Send(g), c.Receive(w, maxNews))
+	return w.Records, err
 }
 
 // putToStores fails if a store answers that is said to have ended.

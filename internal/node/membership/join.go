@@ -120,8 +120,10 @@ func (m *Membership) welcome(c *transport.Conn) {
 	if c.Receive(g, maxGreeting) != nil {
 		return
 	}
-	if g.Locate || g.Vet {
-		c.Send(m.tell(peer, g))
+	if g.Locate || g.Vet || g.Roster {
+		if !g.Vet || m.takeSide(peer) == nil {
+			c.Send(m.tell(peer, g))
+		}
 		return
 	}
 	m.checkOldCopy(peer)
@@ -158,8 +160,11 @@ func (m *Membership) welcome(c *transport.Conn) {
 func (m *Membership) tell(p Peer, g *Greeting) *Welcome {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if g.Vet {
-		return &Welcome{Endings: m.protocol.Endings()}
+	switch {
+	case g.Vet:
+		return &Welcome{Records: m.protocol.Endings()}
+	case g.Roster:
+		return &Welcome{Records: m.protocol.News(0)}
 	}
 	return &Welcome{Yours: m.protocol.record(p.Store)}
 }

@@ -214,6 +214,10 @@ func after(old int64) int64 { return max(old+1, time.Now().UnixNano()) }
 func (m *Membership) hear(records []*Record) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.hearLocked(records)
+}
+
+func (m *Membership) hearLocked(records []*Record) {
 	for _, r := range records {
 		change := m.protocol.hear(r)
 		if change == unchanged {

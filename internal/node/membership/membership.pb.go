@@ -994,7 +994,9 @@ type Greeting struct {
 	// Only say what is known of the dialer's store, which has yet to enter its cluster.
 	Locate bool `protobuf:"varint,8,opt,name=locate,proto3" json:"locate,omitempty"`
 	// Only send the endings, by which the dialer will vet the listener.
-	Vet           bool `protobuf:"varint,9,opt,name=vet,proto3" json:"vet,omitempty"`
+	Vet bool `protobuf:"varint,9,opt,name=vet,proto3" json:"vet,omitempty"`
+	// Only send all the records, to a dialer that has none to vet by.
+	Roster        bool `protobuf:"varint,10,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,13 @@ func (x *Greeting) GetVet() bool {
 	return false
 }
 
+func (x *Greeting) GetRoster() bool {
+	if x != nil {
+		return x.Roster
+	}
+	return false
+}
+
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its key, if the dialer has one.
@@ -1105,8 +1114,8 @@ type Welcome struct {
 	SoughtBy string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	// The listener's wall clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
-	// The records of stores that are gone or have restarted, without their facts.
-	Endings       []*Record `protobuf:"bytes,7,rep,name=endings,proto3" json:"endings,omitempty"`
+	// The answer to roster, or without their facts, to vet.
+	Records       []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,9 +1192,9 @@ func (x *Welcome) GetWall() int64 {
 	return 0
 }
 
-func (x *Welcome) GetEndings() []*Record {
+func (x *Welcome) GetRecords() []*Record {
 	if x != nil {
-		return x.Endings
+		return x.Records
 	}
 	return nil
 }
@@ -1410,7 +1419,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\rR\aversion\"\x8e\x02\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\"\xa6\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
@@ -1420,7 +1429,9 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
 	"\x05yours\x18\a \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x16\n" +
 	"\x06locate\x18\b \x01(\bR\x06locate\x12\x10\n" +
-	"\x03vet\x18\t \x01(\bR\x03vet\"\x9d\x02\n" +
+	"\x03vet\x18\t \x01(\bR\x03vet\x12\x16\n" +
+	"\x06roster\x18\n" +
+	" \x01(\bR\x06roster\"\x9d\x02\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
@@ -1428,7 +1439,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
-	"\aendings\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\aendings\"L\n" +
+	"\arecords\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
@@ -1489,7 +1500,7 @@ var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	9,  // 12: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
 	1,  // 13: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
 	9,  // 14: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	9,  // 15: seam.membership.v1.Welcome.endings:type_name -> seam.membership.v1.Record
+	9,  // 15: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
 	13, // 16: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
 	17, // 17: seam.membership.v1.News.routes:type_name -> seam.v1.Route
 	9,  // 18: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record

@@ -308,6 +308,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r.Yours = m.Yours.CloneVT()
 	r.Locate = m.Locate
 	r.Vet = m.Vet
+	r.Roster = m.Roster
 	if rhs := m.Seeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -344,12 +345,12 @@ func (m *Welcome) CloneVT() *Welcome {
 		copy(tmpContainer, rhs)
 		r.Contacts = tmpContainer
 	}
-	if rhs := m.Endings; rhs != nil {
+	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Endings = tmpContainer
+		r.Records = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -882,6 +883,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 	if this.Vet != that.Vet {
 		return false
 	}
+	if this.Roster != that.Roster {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -919,11 +923,11 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.SoughtBy != that.SoughtBy {
 		return false
 	}
-	if len(this.Endings) != len(that.Endings) {
+	if len(this.Records) != len(that.Records) {
 		return false
 	}
-	for i, vx := range this.Endings {
-		vy := that.Endings[i]
+	for i, vx := range this.Records {
+		vy := that.Records[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Record{}
@@ -1905,6 +1909,16 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Roster {
+		i--
+		if m.Roster {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Vet {
 		i--
 		if m.Vet {
@@ -2031,9 +2045,9 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
-	if len(m.Endings) > 0 {
-		for iNdEx := len(m.Endings) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Endings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Records) > 0 {
+		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2602,6 +2616,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.Vet {
 		n += 2
 	}
+	if m.Roster {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2633,8 +2650,8 @@ func (m *Welcome) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Endings) > 0 {
-		for _, e := range m.Endings {
+	if len(m.Records) > 0 {
+		for _, e := range m.Records {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5061,6 +5078,26 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Vet = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Roster = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5270,7 +5307,7 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Endings", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5297,8 +5334,8 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Endings = append(m.Endings, &Record{})
-			if err := m.Endings[len(m.Endings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Records = append(m.Records, &Record{})
+			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8005,6 +8042,26 @@ func (m *Greeting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Vet = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Roster = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8222,7 +8279,7 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Endings", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8249,8 +8306,8 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Endings = append(m.Endings, &Record{})
-			if err := m.Endings[len(m.Endings)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Records = append(m.Records, &Record{})
+			if err := m.Records[len(m.Records)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -39,11 +39,6 @@ func (t *Tenure) accountsFor(other *Tenure) bool {
 	return other == nil || t.GetIncarnation() == other.Incarnation || t.ends(other)
 }
 
-// mayDescendFrom reports whether t names other, or has come so far since that the name may have dropped off.
-func (t *Tenure) mayDescendFrom(other *Tenure) bool {
-	return t.accountsFor(other) || t.GetEpoch() > other.Epoch+maxEndedIncarnations
-}
-
 // supersedes puts a successor above its predecessor, however often that one restarts.
 func (t *Tenure) supersedes(old *Tenure) bool {
 	if later := t.ends(old); later != old.ends(t) {

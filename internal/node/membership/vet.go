@@ -28,12 +28,20 @@ func (s *Protocol) Knows(p Peer) bool {
 	return known != nil && known.Incarnation == p.Credentials.GetTenure().GetIncarnation()
 }
 
-// Endings returns what the process would tell a peer of stores that are gone or have restarted.
+// blank reports whether the process knows no other store's tenure, and so has nothing to vet by.
+func (s *Protocol) blank() bool {
+	for store, e := range s.roster.entries {
+		if store != s.self.Store && e.Tenure != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Endings returns what the process would tell a peer of who is gone, and who runs each store.
 func (s *Protocol) Endings() (endings []*Record) {
 	for _, r := range s.Records() {
-		if r.gone() || len(r.Tenure.GetEnded()) > 0 {
-			endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure})
-		}
+		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure})
 	}
 	return endings
 }
@@ -60,9 +68,12 @@ func (c Claim) RefutedBy(p Peer) error {
 // An heir is a known store that has restarted with all that it was heard to have. What an operator
 // told it counts, as does its word that this process was ousted.
 func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
+	if s.blank() {
+		return nil, nil
+	}
 	peer := s.record(p.Store)
-	stray := peer.Tenure != nil && !p.Credentials.GetTenure().mayDescendFrom(peer.Tenure)
-	heir := peer.Tenure != nil && !stray && !peer.gone() && !peer.outlived(p.Credentials.GetTenure())
+	stray := peer.Tenure != nil && !peer.leadsTo(p.Credentials.GetTenure())
+	heir := peer.Tenure != nil && !stray && !peer.gone()
 	copies, rivals, gone := 0, 0, 0
 	for _, r := range endings {
 		known := s.record(r.Store)
@@ -120,9 +131,13 @@ func (s *Protocol) markedApart(endings []*Record) bool {
 		if by.gone() && theirs[by.Store].GetMark().GetKind() != Mark_GONE {
 			return unheardOf || !known.gone()
 		}
-		return unheardOf && by.outlived(theirs[by.Store].GetTenure())
+		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure())
 	})
 }
+
+// leadsTo reports whether t is shown to be the known tenure, or to follow it with all that it had.
+// One that has been through so many incarnations that it names none that is known may be a copy's.
+func (r *Record) leadsTo(t *Tenure) bool { return t.accountsFor(r.Tenure) && !r.outlived(t) }
 
 // outlived reports whether the store went on from a state that t descends from, by another line.
 func (r *Record) outlived(t *Tenure) bool {

@@ -46,7 +46,9 @@ func TestVet(t *testing.T) {
 		"a copy from before a reboot":        {endings: []*Record{sibling}, asked: []uint64{7}},
 		"that copy, recovered":               {endings: []*Record{sibling, gone(3)}, refused: true},
 		"a recovered copy with no past":      {endings: []*Record{alone(2, 1), gone(3)}, refused: true},
-		"an heir after many reboots":         {endings: []*Record{alone(2, 30), gone(3)}},
+		"a node that joined that":            {endings: []*Record{joined, alone(2, 1), goneBy(3, 2, 1002)}, refused: true},
+		"a past that is too long to name":    {endings: []*Record{alone(2, 30), alone(3, 30), alone(4, 30)}},
+		"such a one, recovered":              {endings: []*Record{alone(2, 30), gone(3)}, refused: true},
 		"a gone store, recovered":            {endings: []*Record{heir(6), goneBy(3, 6, 1006)}, refused: true},
 		"a node that joined it":              {endings: []*Record{joined, goneBy(3, 6, 6)}, refused: true},
 		"the word of one gone since":         {endings: []*Record{joined, goneBy(3, 6, 6), gone(6)}},
@@ -86,6 +88,33 @@ func TestCopyStaysOldHoweverOftenItRestarts(t *testing.T) {
 		if last = next.succeed(last).succeed(original.Tenure); !original.outlived(last) {
 			t.Fatalf("start %d passes for an heir: %v", i, last)
 		}
+	}
+}
+
+// Otherwise both sides of a fork could admit it, and it both, before the first news arrives.
+func TestBlankProcessTakesASideBeforeAnyVetting(t *testing.T) {
+	t.Parallel()
+	for name, vet := range map[string]func(blank, member *host, peer func(*host) Peer) error{
+		"it vets":      func(blank, member *host, peer func(*host) Peer) error { return blank.vet(peer(member)) },
+		"it is vetted": func(blank, member *host, peer func(*host) Peer) error { return member.vet(peer(blank)) },
+	} {
+		hosts := form(newHosts(t, 1))
+		member, blank := hosts[0], newHosts(t, 1)[0]
+		member.hear([]*Record{{Store: 99, Mark: &Mark{Kind: Mark_GONE}}})
+		blank.start()
+		if _, err := blank.adopt(member.identity.Load(), member.store); err != nil { // with no address to get news from
+			t.Fatal(err)
+		}
+		err := vet(blank, member, func(h *host) Peer {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return h.protocol.Peer()
+		})
+		blank.mu.Lock()
+		if err != nil || !blank.protocol.record(99).gone() {
+			t.Errorf("%s: it knows %v, with %v", name, blank.protocol.Records(), err)
+		}
+		blank.mu.Unlock()
 	}
 }
 
