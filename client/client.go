@@ -114,7 +114,9 @@ type Client struct {
 	nodes  addressBook
 	search search
 	stalls stalls
-	relays relays
+	// overloaded has the calls that try again after a node was too busy.
+	overloaded turns
+	relays     relays
 
 	coordinator *txn.Coordinator
 

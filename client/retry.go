@@ -65,7 +65,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		if reason := k.expired(k.c.mono()); reason != nil {
 			return false, k.giveUp(reason)
 		}
-		time.AfterFunc(overloadFactor*backoff(k.failures), k.attempt)
+		time.AfterFunc(overloadFactor*backoff(k.failures), func() { k.c.overloaded.attempt(k) })
 		return false, nil
 	}
 	if k.c.routes.Lookup(k.req.Key()) != k.route {
@@ -118,6 +118,32 @@ func (k *call) verdict(e *seampb.Error) error {
 		return errorOf(e)
 	}
 	return nil
+}
+
+// turns has calls attempted one at a time. A local node serves an attempt on its goroutine,
+// so thousands at once would each hold a value that nothing has made room for.
+type turns struct {
+	mu      sync.Mutex
+	waiting []*call
+	running bool
+}
+
+func (t *turns) attempt(k *call) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiting = append(t.waiting, k); t.running {
+		return
+	}
+	for t.running = true; len(t.waiting) > 0; {
+		due := t.waiting
+		t.waiting = nil
+		t.mu.Unlock()
+		for _, k := range due {
+			k.attempt()
+		}
+		t.mu.Lock()
+	}
+	t.running = false
 }
 
 // stalls holds the calls that wait for a range to have a reachable leader, by

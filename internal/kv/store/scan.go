@@ -75,7 +75,8 @@ func (s *Store) finishScan(reading replica.Reading) {
 	if err := reading.Finish(); err != nil {
 		s.failCall(reading.Call, err)
 	} else {
-		s.confirmer.Confirm(s.conclude(reading, nil))
+		current, _ := s.conclude(reading, nil)
+		s.confirmer.Confirm(current)
 	}
 }
 

@@ -58,7 +58,12 @@ func (s *Store) route(calls []replica.Call) {
 	queued = queued[:0]
 	var current []readindex.Read
 	now := s.Now()
+	crowded := false
 	s.eachRead(calls, func(c replica.Call, r *replica.Replica) {
+		if crowded { // one caller's large reads would each be copied only to be refused
+			s.refuseLargeRead(c)
+			return
+		}
 		switch reading, wait, err := r.Read(c, now); {
 		case err != nil:
 			s.failCall(c, err)
@@ -69,7 +74,7 @@ func (s *Store) route(calls []replica.Call) {
 		case reading.Slow():
 			s.scan(reading)
 		default:
-			current = s.conclude(reading, current)
+			current, crowded = s.conclude(reading, current)
 		}
 	})
 	s.enqueue(queued)
@@ -89,17 +94,22 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 	return r
 }
 
-// conclude answers a read, or adds it to those that must be confirmed first.
-func (s *Store) conclude(reading replica.Reading, current []readindex.Read) []readindex.Read {
+// conclude answers a read, or adds it to those that must be confirmed first, unless they have no room for it.
+func (s *Store) conclude(reading replica.Reading, current []readindex.Read) (_ []readindex.Read, crowded bool) {
 	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT || s.confirmer.Delegate(reading) {
 		reading.Call.Respond(reading.Response)
 	} else if read, ok := s.confirmer.Hold(reading); ok {
-		return append(current, read)
+		return append(current, read), false
 	} else {
-		s.env.Counters.Refused.Add(1)
-		reading.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
+		s.refuseLargeRead(reading.Call)
+		crowded = true
 	}
-	return current
+	return current, crowded
+}
+
+func (s *Store) refuseLargeRead(c replica.Call) {
+	s.env.Counters.Refused.Add(1)
+	c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 }
 
 func (s *Store) failCall(c replica.Call, err error) {

@@ -6,8 +6,8 @@ const (
 	// callBytes is what an open stream takes, and goroutineBytes what a handler adds to it.
 	callBytes      = 512
 	goroutineBytes = 8 << 10
-	// A request that is started inline takes about inlineWeight times its size until it is answered.
-	inlineWeight = 4
+	// A request that is started inline takes inlineBytes and inlineWeight times its size, until it is answered.
+	inlineBytes, inlineWeight = 2 << 10, 4
 	// settleBytes is how far the account may lag, so that most calls do not touch it.
 	settleBytes = 16 << 10
 	// fewCalls may be open even on a connection that crowds the pool, so that one stream does not stop the rest.
@@ -57,6 +57,20 @@ func (c *conn) holdNow(part *int, now int) {
 
 // crowds reports whether the connection should be given no more. It runs under mu.
 func (c *conn) crowds() bool { return c.ledger.account.CrowdedBy(c.ledger.held) }
+
+// deafen follows the loss of a response. The other calls of its method would likely lose
+// theirs too, after work that costs far more than asking for it did. It runs under mu.
+func (c *conn) deafen(m *method) {
+	if c.deaf {
+		return
+	}
+	c.deaf = true
+	for _, call := range c.calls {
+		if call.method == m && !call.answering {
+			call.finish(errNotReading)
+		}
+	}
+}
 
 // holdWhileRunning counts bytes until the call's handler ends. It runs under mu.
 func (call *Call) holdWhileRunning(n int) {

@@ -206,7 +206,8 @@ func (call *Call) Reply(response any, err error) {
 	switch {
 	case err != nil || call.closed.Load():
 	case len(*buf) > smallMessage && c.crowds():
-		st, c.deaf = errNotReading, true
+		st = errNotReading
+		c.deafen(call.method)
 	default:
 		call.sendBuffer(buf)
 	}

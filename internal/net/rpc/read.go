@@ -358,7 +358,7 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 		r.s.shedder.begin()
 	}
 	r.running++
-	call.holdWhileRunning(callBytes + len(body) + (inlineWeight-1)*min(len(body), frameSize))
+	call.holdWhileRunning(inlineBytes + len(body) + (inlineWeight-1)*min(len(body), frameSize))
 	return call, body, nil
 }
 

@@ -21,6 +21,8 @@ const (
 type step[Response any] struct {
 	op      client.Op
 	respond func(context.Context, client.Result, error) (Response, error)
+	// bytes is the size of the operation, if that may be much more than the request's.
+	bytes int
 }
 
 func (st step[Response]) run(ctx context.Context, c *client.Client) (Response, error) {
@@ -69,7 +71,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
 			break
 		}
-		if st, err := in.s.txnStep(t, r); err == nil {
+		if st, err := in.s.txnStep(t, r); err == nil && st.bytes <= inlineBytes {
 			st.start(call, in.Batch)
 			return true
 		}

@@ -88,7 +88,7 @@ func (s *kvServer) read(ctx context.Context, r *pb.RangeRequest, when []client.R
 
 func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*pb.RangeResponse] {
 	op := client.OpGet(r.Key, when...)
-	return step[*pb.RangeResponse]{op, func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
+	return step[*pb.RangeResponse]{op: op, respond: func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
 		}

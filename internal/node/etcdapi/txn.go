@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 // maxTxnOps is etcd's default limit on the compares, or the operations of one
@@ -83,6 +84,11 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	case t.key == nil:
 		return st.respond(ctx, client.Result{Timestamp: s.c.Now()}, nil)
 	}
+	held := claimFor(ctx)
+	defer held.release()
+	if err := held.resize(st.bytes); err != nil {
+		return nil, err
+	}
 	return st.run(ctx, s.c)
 }
 
@@ -103,7 +109,12 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		if err != nil {
 			return st, err
 		}
-		st.op = client.OpMutate(t.key, plan.chain(), withPrevious(t.needsValue))
+		// Outcomes share their compares, until the request is copied or encoded.
+		chain := plan.chain()
+		if st.bytes = chain.SizeVT(); st.bytes > rpc.MaxMessage {
+			return st, rpctypes.ErrGRPCRequestTooLarge
+		}
+		st.op = client.OpMutate(t.key, chain, withPrevious(t.needsValue))
 	} else {
 		serializable := !t.compares && t.ranges > 0 && t.stale == t.ranges
 		st.op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -54,7 +55,7 @@ func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 
 func (s *kvServer) putStep(r *pb.PutRequest) step[*pb.PutResponse] {
 	op := client.OpPut(r.Key, r.Value, withPrevious(r.PrevKv))
-	return step[*pb.PutResponse]{op, func(ctx context.Context, put client.Result, err error) (*pb.PutResponse, error) {
+	return step[*pb.PutResponse]{op: op, respond: func(ctx context.Context, put client.Result, err error) (*pb.PutResponse, error) {
 		if err != nil {
 			return nil, statusOf(ctx, err)
 		}
@@ -79,7 +80,7 @@ func (s *kvServer) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*
 
 func (s *kvServer) deleteStep(r *pb.DeleteRangeRequest) step[*pb.DeleteRangeResponse] {
 	op := client.OpDelete(r.Key, withPrevious(r.PrevKv))
-	return step[*pb.DeleteRangeResponse]{op, func(ctx context.Context, deleted client.Result, err error) (*pb.DeleteRangeResponse, error) {
+	return step[*pb.DeleteRangeResponse]{op: op, respond: func(ctx context.Context, deleted client.Result, err error) (*pb.DeleteRangeResponse, error) {
 		if err != nil {
 			return nil, statusOf(ctx, err)
 		}
@@ -103,7 +104,8 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 // they are found afterwards, in the history: no other write of the range has a
 // piece's timestamp, so the state just before it is exactly what was deleted.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	gone := deletions{budget: s.budget}
+	gone := deletions{budget: s.budget, held: claimFor(ctx)}
+	defer gone.held.release()
 	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.ToEnd(), client.EachPiece(func(p client.Piece) error {
 		before := client.AtConfirmed(p.Timestamp - 1)
 		if !r.PrevKv {
@@ -138,6 +140,7 @@ type deletions struct {
 	count int64
 	kvs   []*mvccpb.KeyValue
 	bytes int
+	held  claim
 }
 
 func (g *deletions) add(count int64, items []client.Item) error {
@@ -148,5 +151,5 @@ func (g *deletions) add(count int64, items []client.Item) error {
 		g.kvs = append(g.kvs, keyValueOf(item))
 		g.bytes += footprint(item.Key, item.Value)
 	}
-	return g.budget.checkResponse(g.bytes)
+	return cmp.Or(g.budget.checkResponse(g.bytes), g.held.resize(g.bytes))
 }

@@ -38,9 +38,9 @@ func (codec) Decode(data []byte, v any) error {
 }
 
 // Two bytes can encode a message that takes two hundred, and the generated decoders recurse without
-// limit. So a request is measured before it is decoded, unless it is too small to matter.
+// limit. So a request is measured before it is decoded. A small one cannot nest deeply, and only its top is.
 const (
-	unweighed = 16 << 10
+	shallow = 16 << 10
 	partBytes = 192
 	maxParts  = 128 << 10
 	maxDepth  = 1000
@@ -49,14 +49,25 @@ const (
 var errMisshapen = errors.New("the request is malformed, has too many parts, or is nested too deeply")
 
 func (codec) Weigh(data []byte, v any) (int64, error) {
-	if len(data) <= unweighed {
-		return 4 * int64(len(data)), nil
+	if len(data) <= shallow {
+		return int64(2*len(data) + countFields(data)*partBytes), nil
 	}
 	parts := 0
 	if !countParts(data, v.(proto.Message).ProtoReflect().Descriptor(), 0, &parts) {
 		return 0, errMisshapen
 	}
 	return int64(len(data) + parts*partBytes), nil
+}
+
+func countFields(data []byte) (fields int) {
+	for ; len(data) > 0; fields++ {
+		_, _, n := protowire.ConsumeField(data)
+		if n < 0 {
+			break // the decoder will say so
+		}
+		data = data[n:]
+	}
+	return fields
 }
 
 // countParts adds up the messages and the elements of lists within a message, and reports whether it is in bounds.

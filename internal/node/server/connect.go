@@ -170,8 +170,10 @@ func (f *framed) Recv() (*seampb.RequestBatch, error) {
 
 // read charges a large frame as its bytes come.
 func (f *framed) read() ([]byte, error) {
-	f.account.Release(f.held)
-	f.held = 0
+	if f.held > 0 {
+		f.account.Release(f.held)
+		f.held = 0
+	}
 	return frame.ReadGrowing(f.in, rpc.MaxMessage, func(more int) {
 		f.held += int64(more)
 		f.account.Charge(int64(more))
@@ -184,7 +186,7 @@ func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > unweighed {
+	if weight > memory.ConnectionBytes/2 { // or it is counted with the connection itself
 		f.held += weight
 		if f.account.Charge(weight); f.ctx.Err() != nil {
 			return nil, f.ctx.Err()

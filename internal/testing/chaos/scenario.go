@@ -93,6 +93,7 @@ var Scenarios = []Scenario{
 	{"dead-callers", Quick, deadCallersScript, "a caller dies after each step of a transfer; how long it holds others up"},
 
 	// Overload.
+	{"hostile", System, oneSize(hostileScript()), "one client cannot fill a node's memory, nor shut the others out"},
 	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},
 	{"overload-etcd-crowd", Manual, oneSize(crowdScript()), "8,192 callers at once, through the etcd API"},
