@@ -312,3 +312,14 @@ func TestComparesAreCurrentThoughTheRangeIsSerializable(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchIsRefusedAndThereAreNoAlarms(t *testing.T) {
+	t.Parallel()
+	c := dial(t, startCluster(t).Endpoints()[0])
+	if err := new(<-c.Watch(t.Context(), "k")).Err(); err == nil || !strings.Contains(err.Error(), "not supported") {
+		t.Errorf("a watch gave %v", err)
+	}
+	if alarms, err := c.AlarmList(t.Context()); err != nil || len(alarms.Alarms) > 0 {
+		t.Errorf("got %v, %v", alarms, err)
+	}
+}

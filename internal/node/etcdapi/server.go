@@ -45,6 +45,7 @@ func Register(s *rpc.Server, c *client.Client, node Node) {
 		return inline{kv, c.NewBatch()}
 	})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
+	pb.RegisterWatchServer(s, &watchServer{node: node})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }
 

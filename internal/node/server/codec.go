@@ -40,7 +40,7 @@ func (codec) Decode(data []byte, v any) error {
 // Two bytes can encode a message that takes two hundred, and the generated decoders recurse without
 // limit. So a request is measured before it is decoded. A small one cannot nest deeply, and only its top is.
 const (
-	shallow = 16 << 10
+	shallow   = 16 << 10
 	partBytes = 192
 	maxParts  = 128 << 10
 	maxDepth  = 1000
