@@ -26,6 +26,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
 | [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
 | [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
+| [memory](memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
+| [access](access.md) | Who may do what, and how does trust end? |
+| [upgrades](upgrades.md) | How does a cluster move to a new format? |
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
 | [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |

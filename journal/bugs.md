@@ -766,3 +766,10 @@ nodes were up, and current reads gave the backup's value in 3 runs of 3. It now 
 
 Only tables that shared their size with another of the same store were compared with the manifest. With another store's file in place, the engine opened and returned that store's keys. Every table is
 looked at now. That took 30 to 36 ms for 494 tables in the kernel's cache, and was not measured on a cold disk.
+## One client against the others (`hostile`)
+
+A client could take gigabytes of a node's memory, or shut the others out by announcing messages. [memory.md](memory.md) has the ways, and the pool that closed them.
+
+## A client followed a recovered backup (`TestClientsKeepAwayFromARecoveredBackupAtItsOriginalsAddress`)
+
+The fifth review left this one open. [copies.md](copies.md#clients) has the fix.

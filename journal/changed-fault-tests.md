@@ -667,3 +667,18 @@ It was changed three times after it failed on its first seeds. None of the chang
 
 `TestVet` expected a process with a high tenure and no known predecessor to be believed when it said that a store was gone. A backup that has been restarted often looks the same, and had
 originals set aside. The case now expects a refusal, and a new one expects such processes to be admitted if nobody is newly gone.
+
+## One pool for clients' memory
+
+The overload scenarios are unchanged. These unit tests described the budgets that the pool replaced, and changed with them.
+
+- `TestLargeFrameWaitsForRoomAndSmallOnesDoNot` and `TestUnfinishedRequestsAreBounded` required that announcements shut others out, which was the bug. `TestUnfinishedFramesShutNobodyOut`,
+  `TestAnnouncementsLimitOnlyTheirOwnConnection` and `TestHostileClientsShutNobodyOut` take their place.
+- `TestClientThatGrantsNothingIsShed` has a pool of 2 MiB where it had a budget of 1 MiB. `TestStreamsAreBoundedThoughTheyAreReset` has a pool that is large enough for its 32,768 calls.
+- `expectNothingHeld` allows 128 KiB for each stream that is still open. The `rpc` fixture no longer checks at its end that nothing is counted, since closing an account gives all back; one test checks it before closing.
+- The largest response on a node of 256 MiB is 48 MiB, and was 64.
+
+## Vetting
+
+- The simulator vets new processes, as if no original ever answered. It first let originals refute their copies, and [one seed in fifty did not settle](copies.md#wrong-guesses).
+- `TestDisownedStoreIsTheOperatorsToDelete` and `TestStoreThatWasInADisputeIsTheOperatorsToDelete` became `TestOnlyAReleasedStoreIsDeleted`, since a store is now kept unless it is released.

@@ -35,7 +35,7 @@ function clockOffset({ clockOffset: offset, activity }) {
 
 const nodes = new Table($("#nodes .rows"), [
   { title: "Address", by: (n) => n.addr },
-  { title: "State", width: "84px", by: (n) => (n.state === "live" ? "~" : n.state), show: (n) => pill(n.state) },
+  { title: "State", width: "96px", by: (n) => (n.state === "live" ? "~" : n.state), show: (n) => pill(n.state) },
   { title: "Zone", width: "72px", by: (n) => n.zone || "–" },
   { title: "Replicas", width: "66px", number: true, by: (n) => n.replicas, show: (n) => count(n.replicas) },
   { title: "Leaders", width: "62px", number: true, by: (n) => n.leaders, show: (n) => count(n.leaders) },
