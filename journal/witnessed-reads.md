@@ -96,3 +96,13 @@ Nine servers on separate machines, at 30,000 ops/s of the ledger. One run each, 
 There a leader confirms many reads with each message, and a read's time goes in queues, so a question for each read is only more work. The client therefore asks no witness
 while its connection to the leader is **crowded**: it carries over 20,000 requests a second, and they take more than four round trips on average. My first idea was to go by the size of batches,
 but those were 11 responses at saturation and 6 or 7 well below it.
+
+That rule was checked on two clusters of three separate machines, each saturated by a closed loop of 4,096 requests, in runs of 6 s against a client that never asks a witness. Of some 140,000 current reads a second, at most 2,000 were still witnessed.
+
+| thousands of ops/s | with the rule | never witnessed |
+| --- | --- | --- |
+| first series, always in that order | 365, 392, 320; 296, 319, 388 | 384, 358, 395; 308, 350, 428 |
+| second series, in mixed order | 427, 460, 313; 392, 394, 434 | 329, 398, 385; 328, 429, 392 |
+
+The means of all twelve are 375 and 374, but the noise could hide a few percent. The runs on one machine were not repeated. The round trip that the rule goes by is that of a connection's first ping,
+so a connection that was opened during an overload may go on asking witnesses.
