@@ -69,4 +69,4 @@ snapshots and timing, had been Seam's own code all along.
 ## What it may have cost
 
 At 200,000 ops/s on [one busy machine](measurements.md) the median write went from 3.3-4.3 ms to 4.0-4.4, and the p99 from 12-15 to 14-17. The empty round that followed each proposal
-may have been cutting short the worker's millisecond of gathering. A shorter wait is the thing to try, and has not been.
+may have been cutting short the worker's millisecond of gathering. A shorter wait [was tried later](many-ranges.md#how-long-a-worker-gathers), and did not lower the p99.
