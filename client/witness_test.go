@@ -121,3 +121,18 @@ func TestCrowding(t *testing.T) {
 		}
 	}
 }
+
+// A former leader may be paused before the client has heard of its successor.
+func TestOnlyAFirstReadLeavesALateLeader(t *testing.T) {
+	c := newFake(t, 3).warm(Config{})
+	read, write := c.newCall(t.Context()), c.newCall(t.Context())
+	read.setRead(key, seampb.Read_GET, readOptionsOf(nil))
+	write.setWrite(key, &seampb.Mutation{Kind: seampb.Mutation_PUT}, WriteOption{})
+	read.route, write.route = c.routes.Lookup(key), c.routes.Lookup(key)
+	if !read.target.leader || !read.isMovable() || write.isMovable() {
+		t.Errorf("a current read moves: %v; a write: %v", read.isMovable(), write.isMovable())
+	}
+	if read.failures++; read.isMovable() {
+		t.Error("a read that has failed once moves again")
+	}
+}
