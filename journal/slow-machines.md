@@ -52,7 +52,7 @@ after the fault began until it ended, 10 to 85 s later. There was one run of eac
 
 The target was 1.5 times the healthy figure within 5 s. The median second meets it, and single seconds miss it, as they do with no fault. With a zone slow, a write has
 only one quick follower, so any hiccup of that one costs the whole 25 ms. Follower reads were back within a second. Current reads never felt the slow disk: their p99
-was 4 to 5 ms in the three seconds in which that of writes was 86 to 91. A node had its share again 15 to 25 s after it was mended.
+was 4 to 5 ms in the three seconds in which that of writes was 86 to 91. A node had its share again 13 to 25 s after it was mended.
 
 Once in those eight minutes a node with no fault was avoided, for about 20 s. Whether its host was busy is not known.
 
@@ -102,6 +102,12 @@ Committing only up to the leader's own sync is one comparison, and delays no wri
   the other replicas, but above any that the client itself finds slow, so a client in a distant zone still reads locally.
 - **Giving up leaders in steps is enough to tell a busy node from a slow one.** At a cluster's peak the queue gathers at one node, which had 22 ms against its peers' 9.5, and gave up every leader.
   The factor now grows once the peers' own work waits for over 2.5 ms. On a noisy machine at the peak, a node was still avoided in two runs of three, but kept most of its leaders.
+
+## A slow learner held up a split
+
+The simulator found, in one seed of 6,000, a range that could not split for 30 s. The only store of a third zone was about a second away, and kept falling silent. Its learner got
+nowhere, a range with a learner does not split, and the 20 s after which a learner is given up on began again with the offer of a snapshot. It would then have been added again at once.
+A split that waits now has it given up on after 4 s, and goes before the next attempt. The seed's story has shifted since, so the fix is shown only by a test of placement.
 
 ## What is left
 

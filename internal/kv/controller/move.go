@@ -31,12 +31,13 @@ func (ctl *Controller) nextPlacement() placement.Step {
 	desc, now := ctl.desc(), ctl.clock.Now()
 	facts := placement.Range{
 		ID: ctl.desc().Id, Leader: ctl.env.Store, Load: ctl.meter.Load(), Failed: ctl.moves.failed,
-		Left:    boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
-		Newborn: now < ctl.meter.splitAt+3*reconcileInterval/2,
-		Settled: ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
-		Backlog: max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().LearnerStore())),
-		Held:    ctl.host.Held(),
-		Bytes:   ctl.data().DataBytes(), Dying: ctl.dying(),
+		Left:       boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
+		Newborn:    now < ctl.meter.splitAt+3*reconcileInterval/2,
+		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
+		Backlog:    max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().LearnerStore())),
+		Held:       ctl.host.Held(),
+		SplitWaits: ctl.splitKeyByHand() != nil || ctl.tooLarge() && !ctl.search.indivisible,
+		Bytes:      ctl.data().DataBytes(), Dying: ctl.dying(),
 	}
 	if len(desc.End) > 0 {
 		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())

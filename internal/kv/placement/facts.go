@@ -100,6 +100,8 @@ type Range struct {
 	Newborn bool
 	// Splitting is set if it is due to split, and has not just moved.
 	Splitting bool
+	// SplitWaits is set if it is due to split, and could once it has no learner.
+	SplitWaits bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.
 	Backlog, Held int

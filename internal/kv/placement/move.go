@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A learner that gets nowhere is given up on, and sooner if a repair waits for it.
+// A learner that gets nowhere is given up on, and sooner if a repair or a split waits for it.
 const (
 	learnerTimeout = 20 * time.Second
 	repairTimeout  = 4 * time.Second
@@ -40,7 +40,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
 		case p.doomed(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
-		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && needsRepair:
+		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && (needsRepair || p.r.SplitWaits):
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}

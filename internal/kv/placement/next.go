@@ -64,6 +64,8 @@ func (p *plan) next() Step {
 		return p.align()
 	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):
 		return p.carryOn()
+	case r.SplitWaits && len(r.Failed) > 0 && spreadOf(p.voters, nil) < p.c.restorable:
+		return Step{} // the only store that would do may be the one that failed, and hold up the split again
 	case spreadOf(p.voters, nil) < p.c.restorable:
 		return p.widen()
 	}

@@ -87,6 +87,25 @@ func TestSlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
 	}
 }
 
+// The fourth store is alone in its zone, and too slow to take a snapshot.
+func TestStalledLearnerGivesWayToASplit(t *testing.T) {
+	c, rnd := NewCluster(parseStores("a1 b2 b3 c4")), rand.New(rand.NewPCG(1, 1))
+	r := parseRange("1 2 3 4L.")
+	expect := func(want Action) {
+		t.Helper()
+		if step := Next(c, r, rnd); step.Action != want {
+			t.Errorf("the step for %+v is %+v", r, step)
+		}
+	}
+	expect(Stay)
+	r.SplitWaits = true
+	expect(Remove)
+	r.Members, r.Failed = r.Members[:3], []uint64{4}
+	expect(Stay)
+	r.SplitWaits = false
+	expect(AddLearner)
+}
+
 func TestNext(t *testing.T) {
 	for _, c := range []struct {
 		name, stores, members string
