@@ -94,3 +94,17 @@ func TestDirectReaderSeesWhatARestartRecovered(t *testing.T) {
 		check(t, e.Close())
 	}
 }
+
+// A compaction can leave such a table. Pebble gives it a filter, of no bytes.
+func TestDirectReaderOpensATableOfOnlyARangeDeletion(t *testing.T) {
+	u := openUncached(t)
+	fill(u, u.Engine, "k", 10, 5)
+	u.settle()
+	lower, upper := storedSpan(span("x", "y"))
+	check(t, u.db.DeleteRange(lower, upper, nil))
+	check(t, u.db.Flush())
+	u.Tidy()
+	if got := u.read(3, 9); got != "5" {
+		t.Errorf("read %s", got)
+	}
+}

@@ -83,7 +83,8 @@ func (t *tableFile) load(c *TablesConfig, width int) error {
 		return errNotPlain
 	}
 	t.checksum, t.id = r.BlockReader().ChecksumType(), tableID(property[1+blockPropertySize:])
-	if t.cleared, err = rangeDeletions(r); err != nil || len(layout.Filter) == 0 { // without one it has no keys
+	keyless := len(layout.Filter) == 0 || layout.Filter[0].Length == 0
+	if t.cleared, err = rangeDeletions(r); err != nil || keyless {
 		return err
 	}
 	var buffer blockBuffer
