@@ -19,8 +19,9 @@ const (
 	// Writes stall at these counts of L0 sublevels and of memtables.
 	stallSublevels = 64
 	stallMemTables = 4
-	// At this many sublevels, compactions are behind.
+	// At this many sublevels, compactions are behind: snapshots wait, and all maxCompactions run.
 	behindSublevels = stallSublevels / 4
+	maxCompactions  = 4
 )
 
 func (o Options) withDefaults() Options {
@@ -99,7 +100,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 // compactionsAtOnce is one until level 0 shows that one is not enough. Pebble would run several as soon as
 // level 0 is due, and the Raft log's syncs would wait behind each such burst.
 func compactionsAtOnce(sublevels int) int {
-	return max(1, min(2+(sublevels-behindSublevels)>>1, runtime.GOMAXPROCS(0)/2, 4))
+	return max(1, min(maxCompactions-(behindSublevels-sublevels), runtime.GOMAXPROCS(0)/2, maxCompactions))
 }
 
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
