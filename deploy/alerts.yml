@@ -143,6 +143,14 @@ groups:
           summary: "{{ $labels.instance }} is turning clients away, as it has all the connections that node.memory allows."
           action: Look for a program that leaks clients, or raise node.memory.
 
+      - alert: SeamDroppingClients
+        expr: rate(seam_client_connections_dropped_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is closing clients' connections to stay within node.memory."
+          action: Look for a program that sends much at once or does not read its answers, or raise node.memory.
+
       - alert: SeamStagedBytesStuck
         expr: min_over_time(seam_snapshot_staged_bytes[15m]) > 0 and increase(seam_snapshots_applied_total[15m]) == 0
         for: 15m

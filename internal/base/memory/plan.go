@@ -68,6 +68,10 @@ func HeapLimit(total int64, cgo bool) int64 {
 	return total * 2 / 3
 }
 
-// SpanDeletes is the most that one range's span deletes may take while they await collection.
-// It is a bound on what one range can be made to hold, and no share that is set aside.
+// These bound what one range can be made to hold. They are no shares that are set aside.
+
+// SpanDeletes is the most that a range's span deletes may take while they await collection.
 func SpanDeletes(total int64) int64 { return max(total/16, 8<<20) }
+
+// Holds is the most that transactions' holds may take in a range.
+func Holds(total int64) int64 { return max(total/64, 8<<20) }

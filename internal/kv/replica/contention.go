@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
@@ -90,7 +91,7 @@ func (q *requests) admitStep(c Call) bool {
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
 		q.finish(c)
-	case r.data.Holds.Holds().Len() >= maxHolds, r.data.Holds.Bytes() >= max(r.env.Settings.NodeMemory/64, 8<<20):
+	case r.data.Holds.Holds().Len() >= maxHolds, r.data.Holds.Bytes() >= memory.Holds(r.env.Settings.NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
 	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.outranked(step):
 		q.noteConflict(&c)
