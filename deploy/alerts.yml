@@ -88,6 +88,13 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped at a log entry that they cannot apply."
           action: The node's log says why. Upgrade it to the version that the others run, or remove it.
 
+      - alert: SeamKeyHeld
+        expr: seam_txn_oldest_hold_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction has held a key on {{ $labels.instance }} for over a minute."
+          action: Run "seam holds" to find its home, and "seam status" to see why that range does not answer.
+
       - alert: SeamReplicasWaiting
         expr: seam_replicas_waiting > 0
         for: 5m
