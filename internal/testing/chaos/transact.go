@@ -72,6 +72,8 @@ func (w *worker) transact() {
 		w.send(w.claim())
 	case n < 72:
 		w.send(w.survey())
+	case n < 76: // which takes one range's time ahead, so that a transaction commits in the future of the others
+		w.send(checker.Op{Kind: checker.Get, Key: w.transactionKey(), At: time.Now().Add(300 * time.Millisecond).UnixNano()})
 	case n < 90:
 		w.send(w.someTime(checker.Op{Kind: checker.Get, Key: w.transactionKey()}))
 	default: // from one lane's balances to the next one's
