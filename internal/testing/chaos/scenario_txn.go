@@ -23,7 +23,7 @@ func bankScript() Script {
 	demands.Successes = map[string]int{"go txn-transfer": 1000, "go txn": 100, "go txn-read": 100, "etcd txn-transfer": 20, "etcd txn": 100, "etcd txn-read": 100}
 	return Script{nodes: 4, settings: settings, demands: demands, play: func(r *run) error {
 		r.workload = &workload{run: r, known: map[string]string{}}
-		r.workload.startTransactions(4, r.cfg.Rate)
+		r.workload.startTransactions(4, max(r.cfg.Rate, 2000))
 		r.startReshaping()
 		return r.dealNamed(bankFaults, duration)
 	}}
