@@ -85,7 +85,7 @@ seam)
 	driver=("$SEAM" bench transfers --json --ranges 1000 --settle 8s)
 	;;
 postgres | postgres-batched)
-	[[ ${POSTGRES_DRIVER:-} ]] || go -C postgres build -buildvcs=false -o "${POSTGRES_DRIVER:=$dir/driver}" .
+	[[ ${POSTGRES_DRIVER:-} ]] || go -C postgres build -mod=mod -buildvcs=false -o "${POSTGRES_DRIVER:=$dir/driver}" .
 	driver=("$POSTGRES_DRIVER" --addr 127.0.0.1:9111)
 	[[ $system == postgres ]] || driver+=(--batch 1000 --connections 1)
 	;;

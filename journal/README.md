@@ -59,6 +59,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [transport](transport.md) | Frames or gRPC streams, between nodes? |
 | [round-trips](round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](client.md) | How does the Go client batch, route and wait? |
+| [transaction-api](transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
 | [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
 | [overload](overload.md) | Where is the queue when a node is offered too much? |
 
@@ -86,6 +87,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
 | [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
+| [checking-transactions](checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
 | [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |
 | [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |

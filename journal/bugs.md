@@ -773,3 +773,7 @@ A client could take gigabytes of a node's memory, or shut the others out by anno
 ## A client followed a recovered backup (`TestClientsKeepAwayFromARecoveredBackupAtItsOriginalsAddress`)
 
 The fifth review left this one open. [copies.md](copies.md#clients) has the fix.
+
+## Transactions kept scans, STM and `seam check` waiting (`TestAgainstModel`, `TestSTM`, `TestRangeThatIsAlwaysHeld`)
+
+Three bugs that the first outside tests of transactions found. None gave a wrong answer. [checking-transactions.md](checking-transactions.md#what-it-found) has them.

@@ -682,3 +682,9 @@ The overload scenarios are unchanged. These unit tests described the budgets tha
 
 - The simulator vets new processes, as if no original ever answered. It first let originals refute their copies, and [one seed in fifty did not settle](copies.md#wrong-guesses).
 - `TestDisownedStoreIsTheOperatorsToDelete` and `TestStoreThatWasInADisputeIsTheOperatorsToDelete` became `TestOnlyAReleasedStoreIsDeleted`, since a store is now kept unless it is released.
+
+## Transactions in every storm
+
+The storms' workload has more callers, which send transactions at a quarter of its rate, and one more that splits and merges among their keys. The other callers, their
+seeds, the faults and the limits are as they were, and there are new demands and a new check, `holds`. The new callers write the same accounts, so more swaps are refused.
+The scenario `bank` was made harder twice after its first commit: some reads take a range's time ahead, and its rate is at least 2,000. No second reader has checked this.

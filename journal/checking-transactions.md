@@ -2,7 +2,7 @@
 
 The outside checker first finds each transaction's fate, and then treats each leg as an ordinary operation on its own keys at the transaction's
 timestamp. Every storm sends transactions, some from clients that die after a counted number of writes to their sockets. It found no wrong
-answer, and two ways in which transactions could keep others waiting for ever.
+answer, but several ways in which transactions could keep others waiting.
 
 Whoever wrote the checker and its workload had not seen the protocol's code, only its messages.
 
@@ -66,8 +66,32 @@ seldom meets one. That guard is left to the simulator's script.
 - **`seam check` never finished** while transactions crowded a range over a slow network, in five runs of `bank`. It took its first digest as a
   current read, which needs a moment when nothing in the range is held, and sets back the transactions in its way. It now digests at a timestamp.
 - **Overload fed on itself.** With the driver short of CPU, 20,000 transfers a second fell to 3,800, at 1.3 ms of the servers' CPU each.
-  [transactions.md](transactions.md) has the cure.
+  Transactions now queue in the client before they hold any key.
 
 ## The runs
 
-RUNS
+Each round ran on two machines of 8 cores, with a new seed for each run. No check of any answer failed in any run whose report was read, which is all but one.
+
+| round | runs | operations | transactions answered | lost replies | merges | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first version, four clusters on a machine | 40 | 1.8 million | 229,000 | 12,900 | 25,000 | 10 |
+| with the fixes above, three clusters on a machine | 24 | 3.7 million | 285,000 | 6,300 | 30,000 | 0 |
+
+Five of the ten were `seam check`. Two of their seeds were played again after the fix, and passed. The other five came while the planted faults were
+being run on the same machines, which made ten clusters on 8 cores: one `bank-load` did too little, two had ranges still short of a replica
+after a minute, and in a storm a current read of every range failed for 8 s while the nodes said that all could serve. The fifth's report was lost unread. Overload is the likely cause, and was
+not shown to be. `bank` also falls a little short of its 1,000 paid transfers on a machine that crowded.
+
+On three separate machines, `seam-chaos record` ran through two losses of power to all of them. The script that should have restarted the nodes did not
+after the second, so the run failed `recovery`. They were started later, and a scan of every key was added to the history by hand. Every check of the
+answers then passed, no hold was left, and the replicas agreed.
+
+## Speed
+
+[performance.md](../docs/performance.md#transfers) has the results, which miss the targets. The main job was run eight times each on the commits before and after
+the protocol (8ee93b8 and 1b932c9), at saturation on nodes of 2 cores. It took 12.9 to 18.2 µs an operation before, with a median of 15.4, and 13.2 to 18.2 after,
+with a median of 15.3. That is too noisy to show 3%.
+
+With 2,000 accounts and 2,048 transfers in flight, throughput halved after some seconds, and transfers timed out. A busy account that is near its floor cannot
+reserve its debits, so each took the key alone. Always making a busy debit the home did not clearly help: one of two runs had timeouts, with it and without. It
+was not kept. The protocol now moves the home when a debit cannot be reserved. In one run since, the rate still fell, from 27,000 to 11,000.

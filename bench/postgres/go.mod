@@ -9,6 +9,7 @@ require (
 
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
+	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	github.com/google/btree v1.1.3 // indirect
 	github.com/jackc/pgpassfile v1.0.0 // indirect
 	github.com/jackc/pgservicefile v0.0.0-20240606120523-5a60cdf6a761 // indirect
@@ -21,4 +22,5 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 )
 
+// Its other requirements follow those of that module, so it is built with -mod=mod.
 replace github.com/seamkv/seam => ../..
