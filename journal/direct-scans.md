@@ -38,11 +38,20 @@ Each of these guards has a mutant, and `TestDirectScanAgreesWithPebble` compares
 `scripts/scanload -ledger` scans 10 to 100 keys from a random account, while `seam bench ledger` runs. It checks each page's first key, length and order. Neither build was profile-guided.
 Three nodes on one shared machine held 4 million accounts with `node.memory=512MiB`, under 15,000 ops/s. Each was cut to one core, so that the servers were the limit. In turn:
 
-| scans a second | | | |
-| --- | --- | --- | --- |
-| `89fcf31` | 8,546 | 8,061 | 10,460 |
-| the direct scan | 13,934 | 11,998 | 9,962 |
+| scans a second | first series | second |
+| --- | --- | --- |
+| `89fcf31` | 8,546, 8,061, 10,460 | 9,107, 9,013, 10,996 |
+| the direct scan | 13,934, 11,998, 9,962 | |
+| **and a goroutine for each slot** | | 11,845, 11,069, 15,015 |
 
+That is 1.2 to 1.4 times in the second series, and 0.95 to 1.6 in the first. The ledger's writes kept their pace in the four runs that counted them.
+The newer build has many other changes too. On three machines of 4 cores, with 8 million accounts and 40,000 ops/s, two scanning machines got 22,086, 21,056 and 17,420 a second from the direct scan,
+and 18,914, 17,579 and 17,338 from `89fcf31`. There the servers were under half busy.
+
+In `BenchmarkLedger` with 30 million accounts, where the tree is deeper, a scan took 159 µs against 305 at `4c569aa` (one run each, on two machines).
+
+Values of 4 to 10 KB gained little: 69 µs a request against 81, and 673 µs a scan against 1,472, in one run each. A write still costs 38 KB of tables
+([value-separation.md](value-separation.md)).
 
 What is left has no peak. Of a saturated node's CPU, reading blocks from the page cache is about a sixth, Pebble's side a seventh, and copying, encoding and sending the items a fifth.
 

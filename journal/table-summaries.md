@@ -62,12 +62,12 @@ take. It yields by skipping the end of its ring, so nothing in it is lost.
 
 | | before | after |
 | --- | --- | --- |
-| CPU µs a request, 6 million accounts, two pairs in turn; the second scans ten times as often | 19.5, 16.7 | 14.8, 15.0 |
-| a worker's round, p99 (µs) | 2,014, 1,011 | 360, 592 |
+| CPU µs a request, 6 million accounts, three pairs in turn | 18.1, 16.9, 16.2 | 14.1, 15.7, 14.4 |
+| a worker's round, p99 (µs) | 1,328, 1,112, 554 | 358, 516, 1,216 |
 | CPU µs a request, 30 million accounts, one run each on two machines | 12.5 | 9.5 |
 | a worker's round, p99 (µs) | 568 | 225 |
 
-The same binary moved by a fifth between machines and minutes, so the gain in CPU is likely, and its size is not known. **Loading is slower**, by a sixth at the median of eight pairs and by nearly half in the worst:
+The three pairs also differ in running one compaction at a time, and a build shared the cores of the last run. The same binary moved by a fifth between machines and minutes, so the size of the gain is uncertain. **Loading is slower**, by about a sixth in most pairs, and by nearly half in the worst:
 a new key now asks a filter on each level, where the key filter took one look.
 
 ## Bulk work and the page cache
