@@ -757,6 +757,11 @@ A process that knows no peer's tenure now takes one peer's whole roster first. W
 One had been restarted 22 times in new incarnations, as in a crash loop. It no longer named the one that it shared with its original, and its high tenure made it an heir. The other had no `PEERS`,
 and spoke through a node that had joined it. Both had originals set aside. The rules looked for proof that a tenure was a copy's. An heir, and whoever took an operator's word, must now be shown to follow the known tenure.
 
+## An ousted original was recovered, and believed through a new node (`TestVet`)
+
+A copy had taken a stopped store's place. The original was then started while its peers were down, and recovered. A node that had joined it brought its word to those peers, which knew the
+incarnation that had taken it, and so were set aside. A word to an incarnation that has ended is now believed only from an heir, or from a process that is known already.
+
 ## An idle client read from a backup (`TestClientsWithNoConnectionKeepAwayFromARecoveredBackup`)
 
 A client asked for a voucher only over connections that were open, and it closes them after two idle minutes. It then used a recovered backup at its dead original's address, though the other two

@@ -261,3 +261,32 @@ That is [a cost of the design](copies.md#what-it-costs), and is not fixed.
 - A node that joined a recovered backup may pass its vetting, if that backup has lost `PEERS` or is over 16 reboots old, and has never greeted the cluster.
 - A table is checked against the manifest only if another live table has its size, so one from another store can pass.
 - Relays, tunnels, join terms, the vote on the time and the spreading of a forced removal were read, and nothing new was found. No run forced a gone store to speak through a relay.
+
+## Vetting again, vouchers, tables and transactions
+
+A reviewer who had not written the code attacked the last review's fixes, and the clients' check of a process. **This review is not clean.** Each finding was reproduced, is fixed, and is in [bugs.md](bugs.md).
+Nobody else has attacked the fixes. All but the last begin with `seam range recover` on a folder that was started apart from its cluster, and were shown with nodes in one process.
+
+| what happened | harm |
+|---|---|
+| A new node whose `--join` led to both sides passed the backup's word to the originals. | originals set aside |
+| A backup that had restarted 22 times passed for an heir while its original was down. | the same |
+| A node that had joined a backup with no `PEERS` was believed. | the same |
+| So was one that had joined an ousted original. | the same |
+| A client that had been idle for two minutes used a backup at its dead original's address. | current reads gave the backup's value |
+| Another store's table of the same size passed for sound. Shown on the engine alone. | wrong answers |
+
+**What held, on real processes with certificates**, while ranges split and merged and clients added to counters and read them. No acknowledged write was lost, no answer was wrong, and `seam check` passed after each run.
+
+| Attack | Load |
+|---|---|
+| Four nodes lose two and are recovered, for 100 s, before the fixes. | over 31,000 additions |
+| Power cuts, moved folders, restores and stray copies for 150 s; damage to one running node for 120 s; a node that returns after 18 power cuts. These had the first fixes to vetting. | 130,000 additions |
+| Sixteen recoveries on three nodes, and 170 s each of the first two attacks of the last row, and of removals. These had every fix but that for the ousted original. Transfers ran too, and their sum never changed. | 55,000 additions and 8,200 transfers, on a starved machine |
+
+**What remains**, from reading alone.
+
+- Vetting judges a process once. One that is known already can bring a fork's word, if it has lost `PEERS` without a reboot, or is one of two new nodes that met each other first.
+- A node that joined a backup with no `PEERS` before its recovery may pass, if its own mark is the one that prevails.
+- A client uses a process if no voucher answers within a second, and never asks again while the connection lasts. A new client has nobody to ask.
+- Two-way links, relays, tunnels and the direct table reader were read, and nothing was found. Still no run has forced a gone store to speak through a relay.

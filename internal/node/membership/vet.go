@@ -115,8 +115,9 @@ func (s *Protocol) couldKnowAnHeir() bool {
 }
 
 // markedApart reports whether an operator declared some store gone to a process that had no part in
-// this cluster: an old copy, or a store that is gone itself. That is how such a process is recovered,
-// and its rebuilt ranges would outrank the real ones even if the stores that it names are gone here too.
+// this cluster: an old copy, one that has ended, or a store that is gone itself. That is how such a
+// process is recovered, and its rebuilt ranges would outrank the real ones even if the stores
+// that it names are gone here too.
 func (s *Protocol) markedApart(endings []*Record) bool {
 	theirs := make(map[uint64]*Record, len(endings))
 	for _, r := range endings {
@@ -127,7 +128,10 @@ func (s *Protocol) markedApart(endings []*Record) bool {
 		if !r.gone() || by.Tenure == nil || r.Mark.EqualVT(known.Mark) {
 			return false
 		}
-		unheardOf := !by.Tenure.accountsFor(&Tenure{Incarnation: r.Mark.ByIncarnation})
+		if by.Tenure.ended(r.Mark.ByIncarnation) != nil {
+			return !known.gone() // it may have been ousted by then
+		}
+		unheardOf := r.Mark.ByIncarnation != by.Tenure.Incarnation
 		if by.gone() && theirs[by.Store].GetMark().GetKind() != Mark_GONE {
 			return unheardOf || !known.gone()
 		}

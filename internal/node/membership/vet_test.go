@@ -51,6 +51,8 @@ func TestVet(t *testing.T) {
 		"such a one, recovered":              {endings: []*Record{alone(2, 30), gone(3)}, refused: true},
 		"a gone store, recovered":            {endings: []*Record{heir(6), goneBy(3, 6, 1006)}, refused: true},
 		"a node that joined it":              {endings: []*Record{joined, goneBy(3, 6, 6)}, refused: true},
+		"one that joined an ousted store":    {endings: []*Record{joined, goneBy(3, 7, 7)}, refused: true},
+		"an heir with an ended one's word":   {endings: []*Record{heir(2), goneBy(3, 7, 7)}},
 		"the word of one gone since":         {endings: []*Record{joined, goneBy(3, 6, 6), gone(6)}},
 		"a recovery from one that is gone":   {endings: []*Record{copied(2), goneBy(6, 2, 1002)}, refused: true},
 		"a copy of one that took that word":  {endings: []*Record{copied(2), goneBy(6, 2, 2)}, asked: []uint64{2}},
