@@ -1,0 +1,49 @@
+package eval
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+)
+
+// Every replica applies whatever steps a client can get past Validate, so none may crash one, or
+// leave holds that a snapshot could not carry.
+func FuzzSteps(f *testing.F) {
+	var seeds [][]byte
+	for _, text := range []string{
+		`legs {key: "c" writes {kind: ADD delta: -1 floor: -5}} legs {key: "d" index: 1 name {} writes {kind: TOUCH}} home: "z"`,
+		`legs {key: "b" end: "" checks {id {block: 1} condition {}} writes {kind: DELETE guard: -1}} insists: true`,
+		`kind: COMMIT legs {key: "c" writes {kind: ADD delta: 2}} held {key: "z"} outcome {timestamp: 9 failed {block: 1}}`,
+		`kind: COMMIT legs {key: "c" report: VALUE writes {kind: PUT value: "x"}}`,
+		`kind: RESOLVE outcome {timestamp: 50}`,
+		`kind: INQUIRE`,
+		`kind: CLOSE closed {nonce: 1 born: 1}`,
+	} {
+		var c seampb.TxnCommand
+		check(f, prototext.Unmarshal([]byte(text), &c))
+		data, _ := c.MarshalVT()
+		seeds = append(seeds, data)
+	}
+	for i, first := range seeds[:2] {
+		for j, second := range seeds {
+			f.Add(first, second, seeds[4], uint8(i+j))
+		}
+	}
+	f.Fuzz(func(t *testing.T, first, second, third []byte, nonces uint8) {
+		r := newReplica(t)
+		r.bounds = keys.Span{Start: []byte("b"), End: []byte("y")}
+		for i, data := range [][]byte{first, second, third} {
+			w := &seampb.Write{Key: []byte("c"), Mutation: &seampb.Mutation{}, Nonce: 1 + uint64(nonces>>i&1), Born: 1, Txn: new(seampb.TxnCommand)}
+			if w.Txn.UnmarshalVT(data) == nil && ValidateWrite(w) == nil {
+				r.apply(w)
+			}
+		}
+		_, _, err := holds.Decode(r.Holds.Encode(nil))
+		check(t, err)
+		r.get("c")
+	})
+}
