@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -157,6 +158,21 @@ func (q *requests) proposeFinishing() {
 	q.writes = finishing
 	q.proposeWaitingWrites()
 	q.writes = fenced
+}
+
+// holdLast puts Prepares behind the other writes, oldest first, if any has waited. Otherwise the first
+// Prepare of those that are let go together would block the rest all over again.
+func holdLast(calls []Call) {
+	if !slices.ContainsFunc(calls, func(c Call) bool { return c.waiting != nil }) {
+		return
+	}
+	rank := func(c Call) int64 {
+		if step := c.Request.Write.Txn; step != nil && step.Kind == seampb.TxnCommand_PREPARE {
+			return step.Since
+		}
+		return math.MinInt64
+	}
+	slices.SortStableFunc(calls, func(a, b Call) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 // applied completes the response to a step.

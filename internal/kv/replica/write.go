@@ -66,6 +66,9 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		return early
 	})
+	if r.data.Holds != nil {
+		holdLast(calls)
+	}
 	for len(calls) > 0 {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false
