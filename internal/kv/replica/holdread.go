@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -9,8 +11,12 @@ import (
 // A key that a transaction holds for writing may yet get a version beneath the closed
 // timestamp, at any time after the hold's vote. So a read must keep clear of holds (R28).
 
-// maxListed is the most holds in one response.
-const maxListed = 1024
+const (
+	// maxListed is the most holds in one response.
+	maxListed = 1024
+	// askForNewsEvery is how often a follower whose reads wait for holds reminds its leader.
+	askForNewsEvery = 4 * time.Millisecond
+)
 
 func legOf(read *seampb.Read) *seampb.Leg {
 	if read.Shape == seampb.Read_GET {
@@ -55,7 +61,7 @@ func (q *requests) passHolds(c Call, now int64) {
 		w.generation, w.found = v.RangeState.Range.Generation, v.Closed
 	}
 	if read.Mode != seampb.Read_CURRENT || read.Snapshot {
-		q.seekAdvance(r.data.Closed) // which hurries the news of a Resolve
+		q.seekResolve()
 	} else if l := legOf(read); q.contend(c, l) {
 		for h := range v.Holds.On(l) {
 			if len(h.Leg.Writes) > 0 {
@@ -64,6 +70,17 @@ func (q *requests) passHolds(c Call, now int64) {
 		}
 	}
 	q.park(c, "a transaction holds the key")
+}
+
+// seekResolve has the leader propose the Resolves that it is putting off, and say promptly when they
+// have committed. That is all that a request to advance does, if it is for no later timestamp.
+func (q *requests) seekResolve() {
+	if r := q.replica; r.raft.Leads() {
+		q.hurry()
+	} else if r.clock.Due(q.advanceAskedAt + askForNewsEvery) {
+		q.seekAdvance(r.data.Closed)
+		r.clock.WakeIn(askForNewsEvery)
+	}
 }
 
 func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
