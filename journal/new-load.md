@@ -57,3 +57,26 @@ In placement's model, where facts are up to 5 s old, with six seeds:
 | **0.1, 0.45** | 18 to 43 | 113 to 173 |
 
 Calling a copyset overloaded whenever its mean load was high enough moved 258 replicas in the model of a steady load, where 120 are allowed. One hot key is enough to raise a mean.
+
+## From 12 servers to 48
+
+The aim was that a server does 85% as much among 48 as among 12, with skewed keys. **It was missed, in one run that a crash spoiled.** Forty-eight machines of 4 cores ran first four clusters of 12 at once,
+and then one of 48, so both sizes had the same machines and the same 16 drivers. Each server was held to 2 cores, to leave the others to the network's tunnel. Each rate ran for 14 s.
+No request failed, and no answer was wrong.
+
+| requests a second for each server | write p99 in the four clusters of 12 | among 48 |
+| --- | --- | --- |
+| 10,000 | 9.6 to 14 ms | 14 |
+| 17,500 | 13 to 15 | 22 |
+| 25,000 | 17 to 24 | 59 † |
+| 32,500 | 20 to 24 | 1,269 † |
+| the peak, twice | 73,000 to 94,000 requests a second | 40,000 and 46,000 † |
+
+† One of the 48 had crashed. It opened a table that held nothing but a range deletion, whose filter has no bytes, and did so again at each start. That is mended.
+Later two more died of it, before the runs could be repeated.
+
+At the same p99 a server thus did 54 to 70% as much, and at the spoiled peak about half. What held the 48 back was one copyset, whose busiest store took 44,000 writes a second against a median of about 6,000.
+The crashed server belonged to it, and no range with a silent voter moves for balance, so that load stayed. The likely source is the journal's tails, which each run begins anew in one range. They are the same
+part of all writes in a cluster of any size, and a run of 14 s is hardly longer than they take to spread. The median server used 1.1 of its 2 cores.
+
+So this measured a new load on a damaged cluster, more than scale-out. It needs runs of a minute, which `scripts/scaleout.sh` now makes.

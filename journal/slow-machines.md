@@ -102,6 +102,8 @@ Committing only up to the leader's own sync is one comparison, and delays no wri
   the other replicas, but above any that the client itself finds slow, so a client in a distant zone still reads locally.
 - **Giving up leaders in steps is enough to tell a busy node from a slow one.** At a cluster's peak the queue gathers at one node, which had 22 ms against its peers' 9.5, and gave up every leader.
   The factor now grows once the peers' own work waits for over 2.5 ms. On a noisy machine at the peak, a node was still avoided in two runs of three, but kept most of its leaders.
+- **An avoided store may hand over to another that is avoided but twice as quick.** On 48 servers, the two that were left of an overloaded copyset passed all their leaders
+  to and fro, each quick while it led nothing. A range now goes to an avoided store only if a hash favors that one, so they end with half each. That has been tested only in placement.
 
 ## A slow learner held up a split
 
@@ -112,6 +114,8 @@ A split that waits now has it given up on after 4 s, and goes before the next at
 ## What is left
 
 - A node that leads a bulk load alone is found slow, and is avoided for 10 s or more afterwards. That harms little, but status reports it.
+- On 48 servers at their peak, with one of them dead, 15 were avoided at once; at a quarter of that load, one or two. A store that is the bottleneck because it has too much to do
+  cannot always be told from a slow one. Whether avoiding it helps or harms there was not measured.
 - If two of a range's three stores are slow in the same way, neither is avoided, and no replica moves. Its writes need one of them anyway.
 - A link that is slow only between a node and its clients moves no leader. Nor does a disk that reads slowly and syncs quickly.
 - Links that carry under about 25 batches a second need a margin of 12 ms, since they give few samples.

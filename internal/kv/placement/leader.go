@@ -74,7 +74,11 @@ func (p *plan) leaveSlowStore() Step {
 	}
 	return p.transferAmong("the store is slow", func(s *store) bool {
 		m, _ := p.member(s)
-		return p.fit(s) && m.Wait < own.Wait || p.ready(s) && s.open() && m.Shed > 0 && m.Wait < own.Wait/2
+		if m.Shed == 0 {
+			return p.fit(s) && m.Wait < own.Wait
+		}
+		// Both may be slow only while they lead everything. Each range has a favorite, and never goes back.
+		return p.ready(s) && s.open() && m.Wait < own.Wait/2 && mix(p.r.ID, s.ID) > mix(p.r.ID, p.leader.ID)
 	})
 }
 

@@ -73,7 +73,6 @@ func TestSlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
 		{"slow", "1 2 3<", [3]time.Duration{50, 1, 1}, [3]float64{1}, "T2!"},
 		{"not found slow", "1 2 3", [3]time.Duration{50, 1, 1}, [3]float64{}, ""},
 		{"the others are slow in other ways", "1 2 3", [3]time.Duration{50, 40, 60}, [3]float64{1, 1}, ""},
-		{"another is avoided, but much quicker", "1 2 3<", [3]time.Duration{50, 10, 1}, [3]float64{1, 1}, "T2!"},
 		{"nobody is ready", "1 2< 3?", [3]time.Duration{50, 1, 1}, [3]float64{1}, ""},
 	} {
 		stores, r := parseStores("a1 a2 a3"), parseRange(c.members)
@@ -84,6 +83,27 @@ func TestSlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
 		if got := strings.Join(steps, " "); err != nil || got != c.want {
 			t.Errorf("%s: got %q, want %q: %v", c.name, got, c.want, err)
 		}
+	}
+}
+
+// The third store is down, and whichever of the others leads more is much the slower.
+func TestTwoSlowStoresShareTheirLeaders(t *testing.T) {
+	c, rnd := NewCluster(parseStores("a1 a2 a3:silent")), rand.New(rand.NewPCG(1, 1))
+	leaves := func(id uint64, members string) bool {
+		r := parseRange(members)
+		r.ID, r.Members[0].Shed, r.Members[1].Shed = id, 1, 1
+		r.Members[0].Wait, r.Members[1].Wait = 100*time.Millisecond, 10*time.Millisecond
+		return Next(c, r, rnd).Action == Transfer
+	}
+	moved := 0
+	for id := range uint64(100) {
+		there, back := leaves(id, "1 2 3?"), leaves(id, "2 1 3?")
+		if moved += oneIf(there); there && back {
+			t.Fatalf("range %d goes to and fro", id)
+		}
+	}
+	if moved < 30 {
+		t.Errorf("%d of 100 ranges left the slower store", moved)
 	}
 }
 
