@@ -782,3 +782,7 @@ The fifth review left this one open. [copies.md](copies.md#clients) has the fix.
 ## Transactions kept scans, STM and `seam check` waiting (`TestAgainstModel`, `TestSTM`, `TestRangeThatIsAlwaysHeld`)
 
 Three bugs that the first outside tests of transactions found. None gave a wrong answer. [checking-transactions.md](checking-transactions.md#what-it-found) has them.
+
+## A table with no keys stopped a node for good (`TestDirectReaderOpensATableOfOnlyARangeDeletion`)
+The direct table reader took a table with no filter to have no keys. Pebble writes a filter of no bytes instead, and the reader panicked on it, at each start too. A compaction leaves such a table
+now and then after a replica has moved away. It killed 3 of 48 servers in four minutes, two of them in one copyset, so 101 ranges stopped. Found by [a measurement of scale-out](new-load.md#from-12-servers-to-48).
