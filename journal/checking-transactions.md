@@ -94,4 +94,4 @@ with a median of 15.3. That is too noisy to show 3%.
 
 With 2,000 accounts and 2,048 transfers in flight, throughput halved after some seconds, and transfers timed out. A busy account that is near its floor cannot
 reserve its debits, so each took the key alone. Always making a busy debit the home did not clearly help: one of two runs had timeouts, with it and without. It
-was not kept. The protocol now moves the home when a debit cannot be reserved. In one run since, the rate still fell, from 27,000 to 11,000.
+was not kept. The protocol now moves the home when a debit cannot be reserved. In one run since, the rate still fell, from 27,000 to 11,000, and 698 of 253,000 transfers timed out.

@@ -32,7 +32,7 @@ even if that was no.`,
 		case err != nil:
 			return err
 		case amount < 0:
-			return invalid(errors.New("N is negative: exchange FROM and TO"))
+			return invalid(errors.New("the amount is negative: exchange FROM and TO"))
 		case string(from) == string(to):
 			return invalid(errors.New("FROM and TO are the same key"))
 		}
