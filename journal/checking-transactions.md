@@ -76,6 +76,7 @@ Each round ran on two machines of 8 cores, with a new seed for each run. No chec
 | --- | --- | --- | --- | --- | --- | --- |
 | the first version, four clusters on a machine | 40 | 1.8 million | 229,000 | 12,900 | 25,000 | 10 |
 | with the fixes above, three clusters on a machine | 24 | 3.7 million | 285,000 | 6,300 | 30,000 | 0 |
+| after the changes for speed (827c58c) | 8 | 1.3 million | 91,000 | 2,000 | 9,900 | 0 |
 
 Five of the ten were `seam check`. Two of their seeds were played again after the fix, and passed. The other five came while the planted faults were
 being run on the same machines, which made ten clusters on 8 cores: one `bank-load` did too little, two had ranges still short of a replica
