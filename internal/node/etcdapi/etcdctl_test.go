@@ -35,7 +35,7 @@ func TestEtcdctl(t *testing.T) {
 		{args: "get a --from-key", want: `^$`},
 	} {
 		cmd := exec.CommandContext(t.Context(), "etcdctl", strings.Fields(step.args)...)
-		cmd.Env = []string{"ETCDCTL_API=3", "ETCDCTL_ENDPOINTS=" + cluster.Endpoints()[1]}
+		cmd.Env = []string{"ETCDCTL_ENDPOINTS=" + cluster.Endpoints()[1]}
 		cmd.Stdin = strings.NewReader(step.stdin)
 		out, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil || !regexp.MustCompile(step.want).Match(out) {
@@ -55,7 +55,7 @@ func TestEtcdctlOverTLS(t *testing.T) {
 		{client + "get a", `^a\n1\n$`},
 	} {
 		cmd := exec.CommandContext(t.Context(), "etcdctl", strings.Fields(step.args)...)
-		cmd.Dir, cmd.Env = dir, []string{"ETCDCTL_API=3", "ETCDCTL_ENDPOINTS=https://" + cluster.Endpoints()[1]}
+		cmd.Dir, cmd.Env = dir, []string{"ETCDCTL_ENDPOINTS=https://" + cluster.Endpoints()[1]}
 		if out, err := cmd.CombinedOutput(); !regexp.MustCompile(step.want).Match(out) {
 			t.Errorf("etcdctl %s: %v\n%s\nwant %s", step.args, err, out, step.want)
 		}
