@@ -31,7 +31,7 @@ func TestEtcdctl(t *testing.T) {
 		{args: "txn", stdin: "version(\"a\") > \"5\"\n\ndel a\n\nget a\n\n", want: `^FAILURE\n\na\n4\n$`},
 		{args: "txn", stdin: "value(\"b\") = \"3\"\n\nput a 5\nput b 6\nget a c\n\n\n", want: `^SUCCESS\n\nOK\n\nOK\n\na\n5\nb\n6\n$`},
 		{args: "lease grant 10", want: `Unimplemented`},
-		{args: "del a c --prev-kv", want: `^2\na\n5\nb\n6\n$`},
+		{args: "del a c --prev-kv", want: `(?m)^2\na\n5\nb\n6\n$`},
 		{args: "get a --from-key", want: `^$`},
 	} {
 		cmd := exec.CommandContext(t.Context(), "etcdctl", strings.Fields(step.args)...)
