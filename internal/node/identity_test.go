@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -256,5 +257,13 @@ func TestForcedRemovalThatWaitsAsksAgain(t *testing.T) {
 	c.Kill(1)
 	if other := <-waiting; err == nil && other == nil {
 		t.Error("two of three stores were declared gone")
+	}
+	// A command may fail after its first mark.
+	status, err = operator.Status(t.Context())
+	must(t, err)
+	first, _ = admin.Find(status, strconv.FormatUint(first.Store, 10))
+	second, _ = admin.Find(status, strconv.FormatUint(second.Store, 10))
+	if first.State == seampb.NodeStatus_GONE && second.State == seampb.NodeStatus_GONE {
+		t.Error("two of three stores are gone")
 	}
 }

@@ -223,7 +223,10 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		if err := c.markGone(ctx, Addr(status, status.Store), node.Store, status); err != nil {
 			return err
 		}
-		return c.spreadMark(ctx, status, &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status)})
+		if err := c.spreadMark(ctx, status, &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status)}); err != nil {
+			return fmt.Errorf("the store is declared gone, but not every node has recorded that yet: %w", err)
+		}
+		return nil
 	})
 }
 
