@@ -33,7 +33,7 @@ func TestReadsFromTheDiskDuringSubsumptionAtEveryInterleaving(t *testing.T) {
 			do(t, s, "release data")
 			for c.Replica(2) != nil || c.Replica(1).State != "live" {
 				s.RunFor(2 * time.Millisecond)
-				if !fetches.Step() || !fetches.Step() || !s.RunUntil(time.Second, work.Step) {
+				if first := fetches.Step(); !first || !fetches.Step() || !s.RunUntil(time.Second, work.Step) {
 					t.Fatalf("the install outlasted the reads: %v\n%s", s.Err(), s.Status())
 				}
 			}
