@@ -20,11 +20,6 @@ const maxHandled = 4 << 20
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {
-	if r.env.Engine.Cold() && r.raft.Serving() { // fetch for what has just been proposed
-		if e, ok := r.raft.After(r.raft.Applied()); ok {
-			r.ahead.advance(r, e)
-		}
-	}
 	if !r.raft.CanApply() {
 		return nil
 	}

@@ -19,9 +19,6 @@ import (
 //     must follow that entry, waits for another's data.
 //   - A follower looks ahead in its log, and applies an entry once its fetches have ended.
 
-// whileReplicating has a leader propose a write at once, and fetch for it as a follower does.
-const whileReplicating = true
-
 // Fetch is a read that only fills the caches. It holds no lock and pins nothing,
 // so it may run whatever has become of its replica.
 type Fetch func() error
@@ -29,7 +26,7 @@ type Fetch func() error
 // FetchFor returns what must run before the call is routed again, or nil if it need not
 // wait for the disk. It is for a write, and may be called from anywhere.
 func (r *Replica) FetchFor(c Call) Fetch {
-	if c.Fetched || c.Request.Write == nil || whileReplicating || !r.env.Engine.Cold() {
+	if c.Fetched || c.Request.Write == nil || !r.env.Engine.Cold() {
 		return nil
 	}
 	if v := r.View(); v.serving {
@@ -82,7 +79,7 @@ func (l *lookahead) ready(r *Replica, next raftgroup.Entry) bool {
 	if !r.env.Engine.Cold() {
 		return true
 	}
-	if !r.raft.Serving() || whileReplicating {
+	if !r.raft.Serving() {
 		l.advance(r, next)
 	}
 	return len(l.fetching) == 0 || l.fetching[0] > next.Index
