@@ -43,7 +43,7 @@ threads:
 
 # The harness in bench/, which is a module of its own, for Linux.
 test-bench: $(TOOLS)/buf
-	cd bench && go vet . && ../$(TOOLS)/staticcheck . && $(GOTEST) .
+	cd bench && go vet . ./slowdisk && ../$(TOOLS)/staticcheck . && $(GOTEST) .
 	cd bench/postgres && go vet -mod=mod .
 
 # Random storms in the simulator. For more: make sim SIM='-seeds 100000'. To see
