@@ -53,6 +53,10 @@ Its word reached the others in three ways, and each is closed:
 | The floor always ran, and the highest was believed. | It stands at the committed timestamp, which is a fact, unless that is over 2 s ahead of the vote. One clock cannot put it so far. |
 | Beside a single peer, a machine's wall clock and its time so far were two votes of three. | The outcome is at most half a second past what some peer thinks. |
 
+The second row was not quite true, as seed 139367 later showed. Between two machines that have just started, the earlier clock wins, so one that is far *behind* puts the vote behind the floor
+and sets it running. Each leap of that machine's monotonic clock then added seven eighths of a second for good, and six put a range 2.5 s ahead. The floor now leaves out the whole of any gap of over a second
+(`TestLeapsDoNotCarryTheFloorForwards`). In that same state, a monotonic clock that runs fast or gains in smaller steps can still carry it forwards.
+
 A vote on the floor was the other option. But one store may be the only one to know of a range that is ahead, and must then be believed.
 
 `TestNoMonotonicClockMovesTheClustersTime` has two or three stores, and a clock that leaps 720 hours, or runs a quarter too fast or twice as fast, with or without its

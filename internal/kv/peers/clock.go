@@ -25,7 +25,7 @@ const (
 	longestGap = time.Second
 	// Overrun is how far ahead of the others a leap of its monotonic clock may put one store, until they correct it.
 	Overrun = longestGap + time.Duration(jump)
-	// floorRunsFrom is further ahead of the vote than one wrong clock can put the floor.
+	// floorRunsFrom is further ahead of the vote than one clock that runs ahead can put the floor.
 	floorRunsFrom = int64(2 * time.Second)
 )
 
@@ -41,6 +41,8 @@ type Source interface {
 // A leap looks just like a pause, so only the next vote can say whether the time has passed.
 type stopwatch struct {
 	skipped, stopsAt atomic.Int64
+	// unseen is the sum of the gaps at whose end it had stopped.
+	unseen atomic.Int64
 }
 
 func (s *stopwatch) at(mono time.Duration) time.Duration {
@@ -51,9 +53,18 @@ func (s *stopwatch) at(mono time.Duration) time.Duration {
 // wind lets it run for another longestGap, and returns its reading.
 func (s *stopwatch) wind(mono time.Duration) time.Duration {
 	elapsed := s.at(mono)
+	s.unseen.Store(int64(elapsed - s.seen(elapsed)))
 	s.skipped.Store(int64(mono - elapsed))
 	s.stopsAt.Store(int64(elapsed + longestGap))
 	return elapsed
+}
+
+// seen takes from a reading all the gaps in which it stopped, so it gains nothing by a leap.
+func (s *stopwatch) seen(elapsed time.Duration) time.Duration {
+	if int64(elapsed) >= s.stopsAt.Load() {
+		elapsed -= longestGap
+	}
+	return elapsed - time.Duration(s.unseen.Load())
 }
 
 // witness is the monotonic clock, less the whole of every gap between votes that was over
@@ -107,8 +118,12 @@ type clock struct {
 	witness witness
 }
 
-// slowed is the pace of the floor, which lets the wall clocks gain on it.
-func slowed(elapsed time.Duration) int64 { return int64(elapsed - elapsed/8) }
+// slowed is the pace of the floor, which lets the wall clocks gain on it. No vote takes the
+// floor back, and a clock that is far behind can set it running, so a leap must add nothing to it.
+func (c *clock) slowed(elapsed time.Duration) int64 {
+	seen := c.watch.seen(elapsed)
+	return int64(seen - seen/8)
+}
 
 // steadiness watches one machine's wall clock against its monotonic one.
 type steadiness struct {
@@ -141,7 +156,7 @@ func (c *clock) start(source Source) {
 	for _, offset := range []*atomic.Int64{&c.offset, &c.highest, &c.lead, &c.lowest} {
 		offset.Store(own)
 	}
-	c.running.Store(-slowed(c.began))
+	c.running.Store(-c.slowed(c.began))
 	c.steady.lead = own
 }
 
@@ -150,7 +165,7 @@ func (c *clock) elapsed() time.Duration { return c.watch.at(c.source.Mono()) }
 func (c *clock) floorAt(elapsed time.Duration) int64 {
 	floor := c.floor.Load()
 	if floor > int64(elapsed)+c.offset.Load()+floorRunsFrom {
-		return max(floor, slowed(elapsed)+c.running.Load())
+		return max(floor, c.slowed(elapsed)+c.running.Load())
 	}
 	return floor
 }
@@ -161,7 +176,7 @@ func (c *clock) at(elapsed time.Duration) int64 {
 
 func (c *clock) raiseFloor(to int64, elapsed time.Duration) {
 	if to >= c.floor.Load()+floorStep {
-		raise(&c.running, to-slowed(elapsed))
+		raise(&c.running, to-c.slowed(elapsed))
 		raise(&c.floor, to)
 	}
 }

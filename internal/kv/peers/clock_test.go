@@ -215,6 +215,23 @@ func TestNoMonotonicClockMovesTheClustersTime(t *testing.T) {
 	}
 }
 
+// The wrong clock is the earlier of two, so it wins the vote, and both go by the floor.
+func TestLeapsDoNotCarryTheFloorForwards(t *testing.T) {
+	w := newWorld(-month, 0)
+	bad := w.stores[0]
+	bad.Committed(int64(noon + w.now))
+	for range 10 {
+		bad.gained += time.Hour
+		bad.Committed(bad.Now())
+		w.run(3 * Interval)
+	}
+	for _, s := range w.stores {
+		if ahead := time.Duration(s.Now()) - noon - w.now; ahead > 0 || ahead < -3*time.Second {
+			t.Errorf("store %d is %v ahead", s.self, ahead)
+		}
+	}
+}
+
 func TestPauseCountsOnceItIsVotedOn(t *testing.T) {
 	for stores := 1; stores <= 3; stores++ {
 		w := newWorld(make([]time.Duration, stores)...)
