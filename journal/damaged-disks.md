@@ -118,6 +118,12 @@ The storms also found these, each now mended.
   were on the bad disk. A gone store now goes first, and next a silent one on the new store's machine.
 - Two stores with a cut link relayed through their third, and found no other once that was replaced.
 
+**A sound store was called damaged.** Seed 1000701325, at ad3f40e, cut the power of a store that nobody had harmed, and its receipts showed a hole.
+The hole was real, and lay in the part of Pebble's log that had not been synced. A record's header had filled the last 11 bytes of a block, that sector was lost,
+and the next block survived. Pebble 2.1.7 takes up to 18 zeros at a block's end for padding, so it skipped the record and replayed the later ones. Its newer log format has headers of
+19 bytes and cannot be misread so, but a new database writes its first log in the older one. A new engine now leaves that log before it writes anything.
+Without receipts the store would have come back with one batch missing from the middle, and nobody would have known.
+
 **A wrong guess.** One seed could not open a store after a read error, and the suspicion was that Pebble takes such an error for the
 end of a log. A mutant showed that it does not. The simulated disk had been failing reads beyond a file's end.
 

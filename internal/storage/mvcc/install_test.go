@@ -138,14 +138,14 @@ func TestViewSurvivesClearAndInstall(t *testing.T) {
 // A merge storm must cost neither flushes nor range deletions.
 func TestSmallInstallsStayInTheMemTable(t *testing.T) {
 	e := openEngine(t, vfs.NewMem())
-	chunk := exportAll(t, sender(t, 1), 1<<20)[0]
+	chunk, flushes := exportAll(t, sender(t, 1), 1<<20)[0], e.Metrics().Flushes
 	for range 200 {
 		i := e.NewImport(span("k", "l"), "staged")
 		check(t, i.Add(chunk))
 		check(t, i.Finish())
 		check(t, e.Install(i, span("k", "z"), []MetaWrite{{[]byte("range"), []byte("new")}}))
 	}
-	equal(t, e.Metrics().Flushes, 0)
+	equal(t, e.Metrics().Flushes, flushes)
 	check(t, flush(e))
 	equal(t, e.db.Metrics().Keys.TombstoneCount, 0)
 }

@@ -46,7 +46,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		e.fs.Backoff.Allow()
 		e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 		e.behind.buffers = []*buffer{e.newBuffer()}
-		err = e.settleRecovered()
+		err = errors.Join(e.settleRecovered(), e.leaveFirstLog())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, e.closePebble()))
@@ -90,6 +90,16 @@ func (e *Engine) settleRecovered() error {
 	}
 	if !enginefs.HasRoom(e.disk, e.dir, e.opts.KeepFree+e.opts.MemTableBytes) {
 		return e.spanChanged(keys.Span{})
+	}
+	return e.flush()
+}
+
+// leaveFirstLog has a new engine begin a second log. Pebble writes the first with short
+// headers. If a power cut loses just such a header at a block's end, Pebble takes the zeros
+// for padding and replays what follows the lost record, which looks like damage.
+func (e *Engine) leaveFirstLog() error {
+	if e.receipts.last.Load() > 0 {
+		return nil
 	}
 	return e.flush()
 }

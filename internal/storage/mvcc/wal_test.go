@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,5 +82,33 @@ func TestFolderThatCannotBeSyncedFailsTheEngine(t *testing.T) {
 		equal(t, errors.Is(err, errorfs.ErrInjected), true)
 		equal(t, errors.Is(e.Close(), errorfs.ErrInjected), true)
 		check(t, fs.RemoveAll("db"))
+	}
+}
+
+// The power goes when a log's second block has reached the disk, but not the last write to
+// its first. Where that write began decides what the zeros in its place look like.
+func TestLostEndOfABlockIsATornTail(t *testing.T) {
+	const block = 32 << 10
+	for size := block - 200; size < block-60; size++ {
+		fs := vfs.NewCrashableMem()
+		e := openEngine(t, fs)
+		write := func(key string, size int) {
+			b := e.NewBatch()
+			b.SetMeta([]byte(key), make([]byte, size))
+			check(t, errors.Join(b.Commit(), e.drain()))
+		}
+		write("a", size)
+		check(t, e.Sync())
+		log := "db/" + slices.Max(slices.DeleteFunc(must(fs.List("db")), func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+		synced := must(fs.Stat(log)).Size()
+		write("b", 100)
+		write("c", 100)
+		check(t, e.Sync())
+		after := fs.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(t, after, log, func(data []byte) []byte {
+			clear(data[min(synced, block):block])
+			return data
+		})
+		check(t, must(Open(after, "db", Options{})).Close())
 	}
 }
