@@ -43,8 +43,9 @@ type window struct {
 	ticking bool
 }
 
-// length is that of a period, which is twice the time that transactions are held to.
-func (w *window) length() time.Duration { return 2 * (queueTime + w.quickest) }
+// length is that of a period, which is twice the time that transactions are held to. That must
+// not be a sum: in a long overload even the quickest has queued, and the queue would go on growing.
+func (w *window) length() time.Duration { return 2 * max(queueTime, w.quickest) }
 
 func (w *window) advance(now time.Duration) {
 	if now < w.periodEnd {
