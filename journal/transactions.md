@@ -70,6 +70,8 @@ single profiles of different loads.
   and 2,048 callers, the worst five seconds of a run went from 6,300 transfers a second to 15,200.
 - **But they were not judged in one entry.** When the key came free, the first Prepare among those that had waited took it again, and the debits behind it in the same entry had to wait another turn.
   With Prepares put last, two runs each went from 26,800 and 22,800 a second to 27,900 and 29,600, and their p99 from 418 and 575 ms to 235 and 216.
+- **A cold key passed for the house.** Heat was counted by hash, in 4,096 slots. One transfer in two thousand had a key in the house's slot, took that for its home, and held the house.
+  At ten such transfers a second the house was held much of the time, with hundreds of committed adds waiting to be written. It showed as conflicts in a workload that should have none. A slot now belongs to one key.
 - **Patience that followed latency.** A coordinator asked for four times its usual latency. Under contention that is mostly waiting, so the busier a caller was,
   the longer its death would have blocked others. More than 350 ms now takes three bars.
 - **A fence counted a Resolve as a write that it held up**, and then told every later scan to stay away. The tests of etcd's STM found that.
@@ -95,7 +97,7 @@ These were tried:
 
 - **Resolves that wait for an entry to ride in**, up to 45 ms, when their coordinator is busy. They are kept, since they can only save entries, but no run was quiet enough to show a gain.
 - **Answers of a hot range shared among goroutines.** One connection's reader took the answer to every Commit at the house account, and started all that follows from each. Four clients in place of one made no difference, so that was not yet the limit.
-- **More workers.** WORKERS
+- **More workers.** On separate machines, four workers did worse than two: 22,100 a second against 26,900, in one run each.
 
 The design that would change the cost was not built: a coordinator that joins many transfers into one transaction, as PostgreSQL's client does. It would save the
 Commit, the decision and the hold on the journal for each transfer. It would not save the accounts' steps, which go to a thousand different ranges, and each transfer would need a

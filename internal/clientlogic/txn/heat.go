@@ -10,15 +10,20 @@ import (
 
 const (
 	heatSlots = 1 << 12
-	// The counts are halved after this many writes, so that most stay near heatNoise.
+	// The counts are halved after this many writes. A key is hot if it has more than heatNoise.
 	heatWindow = 4 * heatSlots
-	heatNoise  = 24
+	heatNoise  = 8
+	countBits  = 32
+	countMask  = 1<<countBits - 1
 )
 
-// heat estimates how often this process's transactions have lately written each key.
+// heat estimates how often this process's transactions have lately written each key. An update
+// that is lost in a race does no harm.
 type heat struct {
-	counts [heatSlots]atomic.Uint32
-	total  atomic.Uint32
+	// A slot has the top of one key's hash, and its count. Other keys wear that down, and never share
+	// it: a cold key that passed for the house account would have its transaction hold the house.
+	slots [heatSlots]atomic.Uint64
+	total atomic.Uint32
 }
 
 // score counts a leg, and says how much it would gain by being the home. Among keys that
@@ -28,12 +33,27 @@ func (h *heat) score(l *seampb.Leg) int {
 		return 0
 	}
 	if h.total.Add(1)%heatWindow == 0 {
-		for i := range h.counts {
-			h.counts[i].Store(h.counts[i].Load() / 2)
+		for i := range h.slots {
+			old := h.slots[i].Load()
+			h.slots[i].Store(old&^countMask | old&countMask/2)
 		}
 	}
-	if count := h.counts[xxhash.Sum64(l.Key)%heatSlots].Add(1); count > heatNoise {
+	if count := h.count(xxhash.Sum64(l.Key)); count > heatNoise {
 		return MaxLegs + int(count)
 	}
 	return MaxLegs - int(l.Index)
+}
+
+func (h *heat) count(hash uint64) uint64 {
+	slot := &h.slots[hash%heatSlots]
+	switch old := slot.Load(); {
+	case old>>countBits == hash>>countBits:
+		slot.Store(old + 1)
+		return old&countMask + 1
+	case old&countMask <= 1:
+		slot.Store(hash&^countMask | 1)
+	default:
+		slot.Store(old - 1)
+	}
+	return 1
 }

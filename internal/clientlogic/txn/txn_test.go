@@ -114,12 +114,12 @@ func TestADecisionIsClosedOnlyWhenAllIsResolved(t *testing.T) {
 
 func TestTheHottestKeyIsTheHome(t *testing.T) {
 	w := new(world)
-	co, sent := New(w), ""
-	for i := range 100 {
-		sent = w.run(co, parse(t, fmt.Sprintf(`then {kind: ADD key: "a%d"} then {kind: ADD key: "house"}`, i)))
-	}
-	if want := "prepare a99, commit house, resolve a99, close house"; sent != want {
-		t.Errorf("sent %s", sent)
+	co := New(w)
+	for i := range 8 * heatSlots { // so that some keys have the house's slot
+		steps := []*seampb.Step{{Kind: seampb.Step_ADD, Key: fmt.Appendf(nil, "%c%d", "az"[i%2], i)}, {Kind: seampb.Step_ADD, Key: []byte("house")}}
+		if sent := w.run(co, &seampb.Txn{Then: steps}); i > heatNoise && !strings.Contains(sent, "commit house") {
+			t.Fatalf("sent %s", sent)
+		}
 	}
 }
 
