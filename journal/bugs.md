@@ -786,3 +786,12 @@ Three bugs that the first outside tests of transactions found. None gave a wrong
 ## A table with no keys stopped a node for good (`TestDirectReaderOpensATableOfOnlyARangeDeletion`)
 The direct table reader took a table with no filter to have no keys. Pebble writes a filter of no bytes instead, and the reader panicked on it, at each start too. A compaction leaves such a table
 now and then after a replica has moved away. It killed 3 of 48 servers in four minutes, two of them in one copyset, so 101 ranges stopped. Found by [a measurement of scale-out](new-load.md#from-12-servers-to-48).
+
+## Steps that no coordinator sends stopped every replica (`TestStepsOutOfTurnStopNoReplica` and the two beside it)
+
+Any client that may write one key could do each of these. The Go client and the etcd API never do.
+
+- A single write and a transaction's step with the same nonce and birth shared a record, in two encodings. Reading one as the other failed the store as corrupt,
+  on every replica and at every start. Their records now have different names.
+- A Commit of a leg that its own Prepare had reserved left a hold that neither a restart nor a snapshot could load. Such a Commit is barred.
+- The lists in a vote had no bounds, and are merged in quadratic time. One Commit of 580 kB took 7.9 s to apply. They are bounded by what a transaction can make.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -38,6 +39,9 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		if blocked, err := a.poll(ballots, reply); blocked || err != nil {
 			return blocked, err
 		}
+	}
+	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.held }) { // no coordinator sends one leg both ways
+		reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
 	}
 	if reply.Status != seampb.TxnReply_DONE {
 		a.remember(a.w.Key, holds.IDOf(a.w), nil) // or a copy might commit once the reason has passed
@@ -98,7 +102,7 @@ func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
 	if id.Born > a.s.RecordsUntil {
 		return false, nil
 	}
-	record, found, err := a.b.Record(a.w.Key, attemptRecord(id.Born, id.Nonce), a.s.GCThreshold)
+	record, found, err := a.b.Record(a.w.Key, outcomeRecord(id), a.s.GCThreshold)
 	if !found || err != nil {
 		return false, err
 	}
@@ -111,8 +115,12 @@ func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
 // remember leaves a record of an attempt's outcome, or of its bar.
 func (a *attempt) remember(home []byte, id holds.ID, decided *seampb.Outcome) {
 	a.s.RecordsUntil = max(a.s.RecordsUntil, id.Born)
-	a.putRecord(home, attemptRecord(id.Born, id.Nonce), max(a.s.Closed, id.Born)+1, encodeOutcome(decided, 0))
+	a.putRecord(home, outcomeRecord(id), max(a.s.Closed, id.Born)+1, encodeOutcome(decided, 0))
 }
+
+// outcomeRecord returns the record of an attempt. A caller chooses its own nonces, so the birth is
+// negated to keep it apart from the record of any single write, which is encoded differently.
+func outcomeRecord(id holds.ID) mvcc.RecordID { return attemptRecord(-id.Born, id.Nonce) }
 
 // nameRecord returns the record of a transaction's request ID. It is apart
 // from those of writes to the key that is spelled like the ID.

@@ -8,8 +8,15 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// maxLegs leaves room for a request ID beside the most that a transaction may name.
-const maxLegs = 128 + 1
+const (
+	// maxLegs leaves room for a request ID beside the most that a transaction may name.
+	maxLegs = 128 + 1
+	// maxParts bounds a transaction's checks, and likewise its steps. maxGuard is how deep they can be nested.
+	maxParts = 1024
+	maxGuard = 32 + 1
+	// maxVoteBytes is about twice what all the legs can report.
+	maxVoteBytes = 2 * maxLegs * maxReportedValue
+)
 
 // validateTxn checks only what applying a step relies on. The coordinator has told
 // its caller of anything that is wrong with the transaction as a whole.
@@ -24,6 +31,8 @@ func validateTxn(w *seampb.Write) *seampb.Error {
 		return invalid("the outcome's %d is no timestamp", ts)
 	case len(c.Legs) > maxLegs || len(c.Held) > maxLegs || len(c.Legs) > 0 && c.Finishes():
 		return invalid("the step has too many legs")
+	case tooManyParts(c):
+		return invalid("the step has more checks, writes or findings than a transaction can")
 	case len(c.Home) > maxBound:
 		return invalid("the home key has %d bytes; the limit is %d", len(c.Home), maxBound)
 	}
@@ -43,6 +52,24 @@ func validateTxn(w *seampb.Write) *seampb.Error {
 		}
 	}
 	return validateSpan(w.Key, nil)
+}
+
+// tooManyParts bounds the lists that applying a step searches again and again. A Commit's legs count
+// with its votes, so that whatever it decides can be sent in a Resolve.
+func tooManyParts(c *seampb.TxnCommand) bool {
+	var checks, writes, guard int
+	for _, l := range c.Legs {
+		checks, writes = checks+len(l.Checks), writes+len(l.Writes)
+		for _, w := range l.Writes {
+			guard = max(guard, len(w.Guard))
+		}
+	}
+	o := c.Outcome
+	for _, b := range o.GetObstacles() {
+		guard = max(guard, len(b.Guard))
+	}
+	return max(checks+len(o.GetFailed()), writes+len(o.GetObstacles())) > maxParts || len(c.Legs)+len(o.GetOccupied()) > maxLegs ||
+		guard > maxGuard || c.Kind == seampb.TxnCommand_COMMIT && o.SizeVT() > maxVoteBytes
 }
 
 func validateLeg(l *seampb.Leg) *seampb.Error {

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 6
+const format = 7
 
 var identityKey = []byte("identity")
 

@@ -1,0 +1,95 @@
+package eval
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/holds"
+)
+
+// Every replica applies whatever Validate lets through, again at each start. So steps that
+// no coordinator would send, mixed with writes of the same nonces, must not fail a store, or
+// leave it with holds that it cannot load.
+func TestStepsOutOfTurnStopNoReplica(t *testing.T) {
+	for seed := range uint64(200) {
+		r, rng := newReplica(t), rand.New(rand.NewPCG(seed, 0))
+		for range 100 {
+			w := anyWrite(rng, r.Closed)
+			if ValidateWrite(w) != nil {
+				continue
+			}
+			if _, err := Write(r.batch, &r.State, r.bounds, r.proposal, w, new(seampb.Response)); err != nil {
+				t.Fatalf("seed %d: %v: %v", seed, w, err)
+			}
+			saved := r.Holds.Encode(nil)
+			if loaded, _, err := holds.Decode(saved); err != nil || !bytes.Equal(loaded.Encode(nil), saved) {
+				t.Fatalf("seed %d: after %v, the holds cannot be loaded: %v", seed, w, err)
+			}
+		}
+	}
+}
+
+func anyWrite(rng *rand.Rand, closed int64) *seampb.Write {
+	key := func() []byte { return []byte{'a' + byte(rng.IntN(2))} }
+	w := &seampb.Write{Key: key(), Nonce: 1 + rng.Uint64N(12), Born: 1, Replay: true, Mutation: add(1)}
+	if rng.IntN(8) == 0 {
+		return w
+	}
+	kinds := []seampb.TxnCommand_Kind{seampb.TxnCommand_PREPARE, seampb.TxnCommand_Kind(rng.IntN(5))}
+	c := &seampb.TxnCommand{Kind: kinds[rng.IntN(2)], Insists: rng.IntN(2) == 0}
+	if w.Txn, w.Mutation = c, new(seampb.Mutation); rng.IntN(2) == 0 {
+		c.Outcome = &seampb.Outcome{Timestamp: 1 + rng.Int64N(closed+2)}
+	}
+	if c.Finishes() {
+		return w
+	}
+	l := &seampb.Leg{Key: key()}
+	if c.Legs = []*seampb.Leg{l}; rng.IntN(8) == 0 {
+		l.End = []byte("c")
+	}
+	for range max(rng.IntN(4)-1, rng.IntN(2)) {
+		steps := []seampb.Step_Kind{seampb.Step_ADD, seampb.Step_Kind(1 + rng.IntN(4))}
+		l.Writes = append(l.Writes, &seampb.LegWrite{Kind: steps[rng.IntN(2)], Value: []byte("1"), Delta: rng.Int64N(5) - 2})
+	}
+	return w
+}
+
+// The Commit's leg would be kept as a committed add, which has one write.
+func TestACommitIsBarredIfItsPrepareHoldsItsOwnLeg(t *testing.T) {
+	r, key, debit := newReplica(t), []byte("a"), &seampb.LegWrite{Kind: seampb.Step_ADD, Delta: -1}
+	step := func(kind seampb.TxnCommand_Kind, writes ...*seampb.LegWrite) *seampb.TxnReply {
+		c := &seampb.TxnCommand{Kind: kind, Legs: []*seampb.Leg{{Key: key, Writes: writes}}}
+		return r.apply(&seampb.Write{Key: key, Nonce: 1, Born: 1, Mutation: new(seampb.Mutation), Txn: c}).Txn
+	}
+	step(seampb.TxnCommand_PREPARE, debit)
+	reply := step(seampb.TxnCommand_COMMIT, debit, debit)
+	_, _, err := holds.Decode(r.Holds.Encode(nil))
+	if check(t, err); reply.Status != seampb.TxnReply_BARRED {
+		t.Fatalf("the Commit is answered %v", reply)
+	}
+}
+
+// Votes are merged and searched by loops within loops, on every replica's worker.
+func TestStepsAreNoLargerThanATransactionMakesThem(t *testing.T) {
+	const many = 1 << 12
+	for name, c := range map[string]*seampb.TxnCommand{
+		"failed checks":       {Outcome: &seampb.Outcome{Failed: repeat(many, &seampb.CheckID{})}},
+		"occupied spans":      {Outcome: &seampb.Outcome{Occupied: make([]uint32, many)}},
+		"obstacles":           {Outcome: &seampb.Outcome{Obstacles: repeat(many, &seampb.Obstacle{})}},
+		"an obstacle's guard": {Outcome: &seampb.Outcome{Obstacles: []*seampb.Obstacle{{Guard: make([]int32, many)}}}},
+		"sightings":           {Outcome: &seampb.Outcome{Sightings: repeat(many, &seampb.Sighting{Item: &seampb.Item{Value: make([]byte, 512)}})}},
+		"checks":              {Legs: []*seampb.Leg{{Key: []byte("a"), Checks: repeat(many, &seampb.LegCheck{Id: &seampb.CheckID{}, Condition: &seampb.Condition{}})}}},
+		"writes":              {Legs: []*seampb.Leg{{Key: []byte("a"), Writes: repeat(many, &seampb.LegWrite{Kind: seampb.Step_PUT})}}},
+		"a write's guard":     {Legs: []*seampb.Leg{{Key: []byte("a"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Guard: make([]int32, many)}}}}},
+	} {
+		c.Kind = seampb.TxnCommand_COMMIT
+		if ValidateWrite(&seampb.Write{Nonce: 1, Born: 1, Mutation: new(seampb.Mutation), Txn: c}) == nil {
+			t.Errorf("%s: a step with %d is valid", name, many)
+		}
+	}
+}
+
+func repeat[T any](n int, v T) []T { return slices.Repeat([]T{v}, n) }
