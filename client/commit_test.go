@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 )
 
@@ -105,5 +106,36 @@ func TestLegsSeeTheStateBeforeTheTransaction(t *testing.T) {
 	}
 	if got := strings.Join(after, " "); got != "5 2 new" {
 		t.Errorf("the keys hold %.100q", got)
+	}
+}
+
+// The ranges bound each step, and must leave room for all that a coordinator lets through.
+func TestTheLargestTransactionCommits(t *testing.T) {
+	c, key := books(t)
+	const parts, depth = 1024, 32
+	leg := func(i int) []byte { return key(fmt.Sprintf("%c%03d", "amz"[i%3], i%client.MaxLegs/3)) }
+	fill, reads := client.NewTxn(), new(seampb.Txn)
+	for i := range client.MaxLegs - 3 {
+		fill.Put(leg(i), make([]byte, 4<<10))
+		reads.Then = append(reads.Then, &seampb.Step{Key: leg(i), WantValue: true})
+	}
+	must(c.Commit(t.Context(), fill))
+	never := func(i int) []*seampb.Check {
+		return []*seampb.Check{{Key: leg(i % 100), Condition: client.VersionIs(0)}}
+	}
+	nested := func(t *seampb.Txn) []*seampb.Step { return []*seampb.Step{{Kind: seampb.Step_NESTED, Nested: t}} }
+	deep := &seampb.Txn{Checks: never(0), Otherwise: []*seampb.Step{{Kind: seampb.Step_PUT, Key: leg(1)}}}
+	for i := range depth - 1 {
+		deep = &seampb.Txn{Checks: never(i), Otherwise: nested(deep)}
+	}
+	reads.Then = append(reads.Then, nested(deep)...)
+	for i := len(reads.Then) + depth; i < parts; i++ {
+		reads.Then = append(reads.Then, nested(&seampb.Txn{Checks: never(i)})...)
+	}
+	txn := &seampb.Txn{Checks: never(0), Otherwise: reads.Then, RequestId: key("zid")}
+	for _, replayed := range []bool{false, true} {
+		if r := must(c.Transact(t.Context(), txn)); r.Replayed != replayed || r.Decline != nil || len(r.Branch.Steps[0].Before.Value) != 4<<10 {
+			t.Fatalf("replayed is %v, and the decline is %v", r.Replayed, r.Decline)
+		}
 	}
 }
