@@ -795,3 +795,9 @@ Any client that may write one key could do each of these. The Go client and the 
   on every replica and at every start. Their records now have different names.
 - A Commit of a leg that its own Prepare had reserved left a hold that neither a restart nor a snapshot could load. Such a Commit is barred.
 - The lists in a vote had no bounds, and are merged in quadratic time. One Commit of 580 kB took 7.9 s to apply. They are bounded by what a transaction can make.
+
+## Span deletes in transactions were never collected (`TestOnlyASpanDeleteBeneathTheThresholdIsLate`, `TestALateSpanDeleteWritesFewRecords`)
+
+A Resolve may add a tombstone beneath the GC threshold, so a collection that ran beside one drops none. But every transaction's tombstone counted as such, each had all the
+range's tombstones saved again, and none was subject to the limit on their memory. On one node with `history.keep=1s`, eight callers trimmed a queue of 100,000 keys by transactions for 30 s.
+They fell from 695 to 174 a second, and the node took 33 s of CPU and 1.7 GB. Now they keep up 510 to 870 a second, with 6 s and 0.28 GB (one run each, on a busy machine).

@@ -30,8 +30,7 @@ type State struct {
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
 	Tombstones mvcc.Tombstones
-	// LateTombstones counts those that transactions added. Such a one may be older than
-	// others, and than the GC threshold. It is not saved.
+	// LateTombstones counts those that a Resolve added at or before the GC threshold. It is not saved.
 	LateTombstones int
 
 	// Holds is replicated too. A copy of the State shares it.

@@ -47,3 +47,24 @@ func FuzzSteps(f *testing.F) {
 		r.get("c")
 	})
 }
+
+// A late one keeps the collection under way from dropping any. If all counted, a queue that
+// is trimmed by transactions would keep every tombstone for ever.
+func TestOnlyASpanDeleteBeneathTheThresholdIsLate(t *testing.T) {
+	r := newReplica(t)
+	for i := range 2 * maxPointDeletes {
+		r.do(numbered(i), put("v"))
+	}
+	step := func(c *seampb.TxnCommand) *seampb.Outcome {
+		return r.apply(&seampb.Write{Nonce: 1, Born: 1, Mutation: new(seampb.Mutation), Txn: c}).Txn.Outcome
+	}
+	for late := range 2 {
+		trim := &seampb.Leg{Key: []byte("k"), End: []byte("l"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}}
+		decided := step(&seampb.TxnCommand{Legs: []*seampb.Leg{trim}}).Timestamp + 1
+		r.Closed, r.GCThreshold = decided, decided-1+int64(late)
+		step(&seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: decided}})
+		if r.Tombstones.Len() != late+1 || r.LateTombstones != late {
+			t.Fatalf("%d of %d tombstones are late, and %d should be", r.LateTombstones, r.Tombstones.Len(), late)
+		}
+	}
+}

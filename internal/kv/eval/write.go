@@ -134,7 +134,7 @@ func (a *attempt) deleteKeys(span keys.Span, ts int64) error {
 	} else {
 		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
 		a.s.addGarbage(0, ts)
-		if a.w.Txn != nil {
+		if ts <= a.s.GCThreshold {
 			a.s.LateTombstones++
 		}
 	}

@@ -23,7 +23,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	if !r.raft.CanApply() {
 		return nil
 	}
-	state, tombstones, late, handled := r.rangeState, r.data.Tombstones.Len(), r.data.LateTombstones, r.data.Handled
+	state, tombstones, handled := r.rangeState, r.data.Tombstones.Len(), r.data.Handled
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
 		if r.data.Handled-handled > maxHandled {
 			r.host.Schedule(r)
@@ -51,10 +51,8 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	if r.rangeState != state {
 		r.saveRangeState(b)
 	}
-	if r.data.LateTombstones != late {
-		r.spanDeletes.replace(b, r.rangeID, r.data.Tombstones)
-	} else if r.data.Tombstones.Len() != tombstones {
-		r.spanDeletes.update(b, r.rangeID, r.data.Tombstones)
+	if r.data.Tombstones.Len() != tombstones {
+		r.spanDeletes.add(b, r.rangeID, r.data.Tombstones)
 	}
 	if r.data.Holds.Unsaved() {
 		r.saveHolds(b, r.data.Holds)

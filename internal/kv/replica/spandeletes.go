@@ -2,7 +2,9 @@ package replica
 
 import (
 	"math"
+	"slices"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -26,16 +28,39 @@ func (t *spanDeleteRecords) update(w metaWriter, rangeID uint64, now mvcc.Tombst
 	if now.Len() > 0 {
 		dropped = now.Oldest() - 1
 	}
-	key := func(name []byte) []byte { return append(recordKey(spanDeleteRecord, rangeID), name...) }
-	t.saved.EncodeEach(0, dropped, func(name, _ []byte) { w.DeleteMeta(key(name)) })
-	now.EncodeEach(t.saved.Newest(), math.MaxInt64, func(name, data []byte) { w.SetMeta(key(name), data) })
+	t.saved.EncodeEach(0, dropped, func(name, _ []byte) { w.DeleteMeta(spanDeleteKey(rangeID, name)) })
+	t.saveAfter(w, rangeID, now, t.saved.Newest())
+}
+
+// add takes a set that has all the saved tombstones, and more. A Resolve may have put one
+// beneath the newest, so it goes back in time until it has passed all that are new.
+func (t *spanDeleteRecords) add(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+	after, added := t.saved.Newest(), now.Len()-t.saved.Len()
+	for back := int64(1); after > 0 && now.LenAfter(after)-t.saved.LenAfter(after) < added; back *= 2 {
+		after = max(after-back, 0)
+	}
+	t.saveAfter(w, rangeID, now, after)
+}
+
+func (t *spanDeleteRecords) saveAfter(w metaWriter, rangeID uint64, now mvcc.Tombstones, after int64) {
+	now.EncodeEach(after, math.MaxInt64, func(name, data []byte) { w.SetMeta(spanDeleteKey(rangeID, name), data) })
 	t.saved = now
+}
+
+func spanDeleteKey(rangeID uint64, name []byte) []byte {
+	return append(recordKey(spanDeleteRecord, rangeID), name...)
 }
 
 // replace takes any set.
 func (t *spanDeleteRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
 	t.update(w, rangeID, mvcc.Tombstones{})
 	t.update(w, rangeID, now)
+}
+
+// deletesSpan reports whether a write may leave a tombstone, now or when it is resolved.
+func deletesSpan(w *seampb.Write) bool {
+	return w.Mutation.Kind == seampb.Mutation_DELETE_SPAN ||
+		slices.ContainsFunc(w.Txn.GetLegs(), func(l *seampb.Leg) bool { return l.IsSpan() && len(l.Writes) > 0 })
 }
 
 // tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -33,4 +34,31 @@ func TestEachSpanDeleteWritesOneRecord(t *testing.T) {
 	save(30)
 	set = set.DropThrough(100)
 	save(70)
+}
+
+func TestALateSpanDeleteWritesFewRecords(t *testing.T) {
+	var records spanDeleteRecords
+	var set mvcc.Tombstones
+	saved := map[string]bool{}
+	for i := range int64(1000) {
+		ts := 10*i + 100 - i%2*25 // every other one is beneath the last
+		set = set.Add(keys.Span{Start: []byte("q"), End: fmt.Append(nil, "q", i)}, ts)
+		var writes metaList
+		records.add(&writes, 1, set)
+		for _, w := range writes {
+			saved[string(w.Key)] = w.Value != nil
+		}
+		if len(writes) > 4 || len(saved) != set.Len() {
+			t.Fatalf("%d writes left %d records of %d tombstones", len(writes), len(saved), set.Len())
+		}
+	}
+}
+
+func TestATransactionsSpanDeleteIsOne(t *testing.T) {
+	span := &seampb.Leg{End: []byte("z")}
+	w := &seampb.Write{Mutation: new(seampb.Mutation), Txn: &seampb.TxnCommand{Legs: []*seampb.Leg{span}}}
+	reads := deletesSpan(w)
+	if span.Writes = []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}; reads || !deletesSpan(w) {
+		t.Fatalf("a leg that reads a span counts: %v; one that deletes it: %v", reads, deletesSpan(w))
+	}
 }

@@ -36,12 +36,11 @@ type answers struct {
 func (q *requests) handleWrite(c Call) {
 	r := q.replica
 	w := c.Request.Write
-	kind := w.Mutation.Kind
 	switch {
 	case w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case kind == seampb.Mutation_DELETE_SPAN && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
+	case deletesSpan(w) && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")

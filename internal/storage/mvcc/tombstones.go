@@ -124,6 +124,9 @@ func (t Tombstones) all() []tombstone { return t.between(0, never) }
 // Len returns the number of tombstones.
 func (t Tombstones) Len() int { return t.count }
 
+// LenAfter returns the number that are later than a timestamp.
+func (t Tombstones) LenAfter(ts int64) int { return len(t.between(ts, never)) }
+
 // Bytes is the most that Encode returns.
 func (t Tombstones) Bytes() int64 { return t.bytes }
 
