@@ -81,6 +81,9 @@ Three nodes of 4 cores on one quiet machine, alternating, with a factor of 2. No
 | requests a second at the peak | 611,000; 647,000; 647,000 | 641,000; 637,000; 631,000 |
 | follower reads answered by a follower | over 99.9% | 98.4 to 99.9% |
 
+With the final factor of 1.5, on nodes of 2 cores of a shared machine, alternating with `node.slow-factor=0`: the peak was 223,000, 240,000 and 238,000 against 224,000, 239,000 and 244,000, and its write p99
+77, 74 and 61 ms against 83, 73 and 93. In two of those three runs, the node at which the queue gathered was avoided, and gave up an eighth of its leaders.
+
 ## Clients
 
 A client times one follower read in 10 ms on each connection, into an average that rises eight times as fast as it falls. It passes over a node at twice the best of the range's

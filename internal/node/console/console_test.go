@@ -10,6 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 func request(h http.Handler, method, path string) *httptest.ResponseRecorder {
@@ -61,6 +64,15 @@ func TestRangeView(t *testing.T) {
 	}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestAvoidedNodeSaysWhy(t *testing.T) {
+	slow := &seampb.NodeStatus{Store: 1, Slowness: &seampb.Slowness{Cause: seampb.Slowness_DISK, Wait: 43e6, UsualWait: 4e5}}
+	survey := &admin.Survey{Status: &seampb.StatusResponse{}, Nodes: []*admin.Node{{NodeStatus: slow, Report: &seampb.InspectResponse{}}}}
+	got := viewCluster(survey, time.Now()).Nodes[0]
+	if want := "its disk syncs in 43.0 ms, against 0.4 ms on its peers"; got.State != "slow" || got.Avoided != want {
+		t.Errorf("got %+v", got)
 	}
 }
 
