@@ -109,6 +109,7 @@ type Client struct {
 	stop     context.CancelFunc
 
 	cluster atomic.Pointer[string]
+	lineage lineage
 
 	routes *directory.Table
 	nodes  addressBook

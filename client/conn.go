@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,8 @@ type conn struct {
 	opened chan struct{} // closed once link is set and has answered a ping
 	link   *link
 	work   chan struct{} // wakes the writer
+	// lineage is the node's, once it has shown it.
+	lineage atomic.Pointer[[]uint64]
 
 	mu      sync.Mutex
 	closed  *seampb.Error
@@ -160,6 +163,10 @@ func (cn *conn) handshake() error {
 	roundTrip := c.mono() - sent
 	if err == nil {
 		err = cn.n.checkAdmitted(cn.ctx, pong.Process)
+	}
+	if err == nil {
+		cn.lineage.Store(new(pong.Process.GetLineage()))
+		err = cn.n.checkLineage(pong.Process.GetLineage())
 	}
 	if err != nil {
 		return err

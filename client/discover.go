@@ -175,7 +175,10 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 
 // ForgetRoutes makes the client find every range afresh. It is needed only if the cluster
 // has gone back to an earlier state, whose ranges would seem older than those it knows.
-func (c *Client) ForgetRoutes() { c.routes.Forget() }
+func (c *Client) ForgetRoutes() {
+	c.routes.Forget()
+	c.lineage.forget()
+}
 
 // recognize returns an error unless a node's cluster is the client's. The first
 // that it is shown becomes the client's, if it was configured with none.

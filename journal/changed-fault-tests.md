@@ -688,3 +688,9 @@ The overload scenarios are unchanged. These unit tests described the budgets tha
 The storms' workload has more callers, which send transactions at a quarter of its rate, and one more that splits and merges among their keys. The other callers, their
 seeds, the faults and the limits are as they were, and there are new demands and a new check, `holds`. The new callers write the same accounts, so more swaps are refused.
 The scenario `bank` was made harder twice after its first commit: some reads take a range's time ahead, and its rate is at least 2,000. No second reader has checked this.
+
+## Lineages
+
+`TestRecoverFromOneSurvivor` expected the two lost disks to be set aside, and their nodes to rejoin by themselves. A node that [a recovery left behind](copies.md#a-recovery-begins-a-lineage) now exits instead.
+The test starts both together as before, and demands that both exit with their stores in place, twice, while every read gives the new value. It then empties their folders, and makes the same
+demands as before. No second reader has checked this.

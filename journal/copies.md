@@ -46,8 +46,26 @@ The check for addresses went, and so did three special cases of holding a folder
 ## Clients
 
 The fifth review started a recovered backup at its dead original's address. The cluster kept it out, but a client went there, took its routes for newer, and read old values.
-To have a recovery draw a new history would have covered that case alone, and would have left clients no way to follow a real recovery. A client now asks another
+A lineage does not settle that, since clients must follow a real recovery. A client now asks another
 node whether the process that it has just met was admitted. That covers every fork, and costs a round trip only where a node has restarted since the client last heard of it.
+
+## A recovery begins a lineage
+
+Ten of twelve findings in two reviews began with `seam range recover` on a folder that was started apart from its cluster. Each added a clause to the vetting, and more ways were known from reading.
+Vetting is evidence, and has gaps. But a recovery is an explicit act in which every survivor takes part, so it can give them something that no other node has: a lineage.
+Nodes of different lineages do not mix, and one that meets a later lineage only stops. The vetting now decides just whether it stops, so a gap costs time.
+
+| option | what is wrong with it |
+| --- | --- |
+| Draw a new history. | A history is also in the store, so two files would have to change at once, and histories have no order by which old stores could know to stop. |
+| Change the lineage of a running process. | Every connection, the failure detector's key and news on its way would need care. A restart of the store needs none, and costs about a second. |
+| Tell the survivors in one round. | One that the command had not reached yet would take itself for left behind. So all are invited first. |
+| Set a store that was left behind aside, and let it rejoin. | After a stray recovery the originals would join the copy, which is the harm to be prevented. The price is that an operator must empty the lost nodes' folders. |
+| A lineage for each forced removal too. | Every store would have to be up, and would restart. |
+
+So a forced removal among copies, and a recovery with nothing to rebuild, are still kept out by evidence alone, and no clause of the vetting could be removed. Both need copies of a majority of every range.
+
+The first test of the clients failed: a connection outlives the restart of its node's store, so the client never saw the new lineage. The node now ends such connections.
 
 ## Wrong guesses
 

@@ -259,6 +259,58 @@ func (Slowness_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
+type RecoverRequest_Step int32
+
+const (
+	// Rebuild and keep. The node must be in the lineage.
+	RecoverRequest_REBUILD RecoverRequest_Step = 0
+	// Let the store enter the lineage, which is one recovery longer than its own.
+	RecoverRequest_INVITE RecoverRequest_Step = 1
+	// Enter it. This succeeds only once the store has restarted in it.
+	RecoverRequest_FOLLOW RecoverRequest_Step = 2
+)
+
+// Enum value maps for RecoverRequest_Step.
+var (
+	RecoverRequest_Step_name = map[int32]string{
+		0: "REBUILD",
+		1: "INVITE",
+		2: "FOLLOW",
+	}
+	RecoverRequest_Step_value = map[string]int32{
+		"REBUILD": 0,
+		"INVITE":  1,
+		"FOLLOW":  2,
+	}
+)
+
+func (x RecoverRequest_Step) Enum() *RecoverRequest_Step {
+	p := new(RecoverRequest_Step)
+	*p = x
+	return p
+}
+
+func (x RecoverRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecoverRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_admin_proto_enumTypes[4].Descriptor()
+}
+
+func (RecoverRequest_Step) Type() protoreflect.EnumType {
+	return &file_api_seampb_admin_proto_enumTypes[4]
+}
+
+func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecoverRequest_Step.Descriptor instead.
+func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21, 0}
+}
+
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Found a cluster even though most of the node's seeds are silent.
@@ -431,7 +483,9 @@ type StatusResponse struct {
 	// The nodes that were left out.
 	Departed []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The cluster's version, which says what formats its nodes may use.
-	Version       uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
+	// The recoveries that the cluster has been through: see Process.
+	Lineage       []uint64 `protobuf:"fixed64,35,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +595,13 @@ func (x *StatusResponse) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // Finding is some ranges that fall short in the same way, for the same reason.
@@ -1054,6 +1115,7 @@ type InspectResponse struct {
 	ClockOffsetSeconds float64 `protobuf:"fixed64,43,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	// The keys that the node was lately asked for most, estimated from a sample.
 	HotKeys       []*HotKey `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	Lineage       []uint64  `protobuf:"fixed64,45,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1244,13 @@ func (x *InspectResponse) GetClockOffsetSeconds() float64 {
 func (x *InspectResponse) GetHotKeys() []*HotKey {
 	if x != nil {
 		return x.HotKeys
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -1889,7 +1958,9 @@ type RecoverRequest struct {
 	// The cluster's clock, which the node fills in.
 	Now int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
 	// Ranges whose replicas the recovery passes over. The store first saves a copy of each that it has.
-	Keep          []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
+	Keep          []uint64            `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
+	Step          RecoverRequest_Step `protobuf:"varint,8,opt,name=step,proto3,enum=seam.v1.RecoverRequest_Step" json:"step,omitempty"`
+	Lineage       []uint64            `protobuf:"fixed64,9,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +2040,20 @@ func (x *RecoverRequest) GetNow() int64 {
 func (x *RecoverRequest) GetKeep() []uint64 {
 	if x != nil {
 		return x.Keep
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetStep() RecoverRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return RecoverRequest_REBUILD
+}
+
+func (x *RecoverRequest) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -2075,7 +2160,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\"\x0f\n" +
-	"\rStatusRequest\"\x80\x03\n" +
+	"\rStatusRequest\"\x9a\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
@@ -2087,7 +2172,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12/\n" +
 	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
-	"\aversion\x18\" \x01(\rR\aversion\"\xcd\x01\n" +
+	"\aversion\x18\" \x01(\rR\aversion\x12\x18\n" +
+	"\alineage\x18# \x03(\x06R\alineage\"\xcd\x01\n" +
 	"\aFinding\x12/\n" +
 	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2162,7 +2248,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05brief\"\xf1\x03\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05brief\"\x8b\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2180,7 +2266,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"free_bytes\x18) \x01(\x03R\tfreeBytes\x12!\n" +
 	"\fsync_seconds\x18* \x01(\x01R\vsyncSeconds\x120\n" +
 	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
-	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\".\n" +
+	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x12\x18\n" +
+	"\alineage\x18- \x03(\x06R\alineage\".\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\x10\n" +
@@ -2226,7 +2313,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
 	"\x05known\x18P \x03(\x04R\x05knownJ\x04\b\x01\x10\x02\"\x10\n" +
-	"\x0eRemoveResponse\"\xdc\x01\n" +
+	"\x0eRemoveResponse\"\xd5\x02\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\x04R\x04lost\x12,\n" +
@@ -2234,7 +2321,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\rrange_id_leap\x18\x04 \x01(\x04R\vrangeIdLeap\x12(\n" +
 	"\x10highest_range_id\x18\x05 \x01(\x04R\x0ehighestRangeId\x12\x10\n" +
 	"\x03now\x18\x06 \x01(\x10R\x03now\x12\x12\n" +
-	"\x04keep\x18\a \x03(\x04R\x04keep\"]\n" +
+	"\x04keep\x18\a \x03(\x04R\x04keep\x120\n" +
+	"\x04step\x18\b \x01(\x0e2\x1c.seam.v1.RecoverRequest.StepR\x04step\x12\x18\n" +
+	"\alineage\x18\t \x03(\x06R\alineage\"+\n" +
+	"\x04Step\x12\v\n" +
+	"\aREBUILD\x10\x00\x12\n" +
+	"\n" +
+	"\x06INVITE\x10\x01\x12\n" +
+	"\n" +
+	"\x06FOLLOW\x10\x02\"]\n" +
 	"\aRebuild\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\"\x11\n" +
@@ -2260,78 +2355,80 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 	return file_api_seampb_admin_proto_rawDescData
 }
 
-var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_seampb_admin_proto_goTypes = []any{
-	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
-	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
-	(NodeStatus_State)(0),   // 2: seam.v1.NodeStatus.State
-	(Slowness_Cause)(0),     // 3: seam.v1.Slowness.Cause
-	(*InitRequest)(nil),     // 4: seam.v1.InitRequest
-	(*InitResponse)(nil),    // 5: seam.v1.InitResponse
-	(*StatusRequest)(nil),   // 6: seam.v1.StatusRequest
-	(*StatusResponse)(nil),  // 7: seam.v1.StatusResponse
-	(*Finding)(nil),         // 8: seam.v1.Finding
-	(*Trouble)(nil),         // 9: seam.v1.Trouble
-	(*NodeStatus)(nil),      // 10: seam.v1.NodeStatus
-	(*Slowness)(nil),        // 11: seam.v1.Slowness
-	(*InspectRequest)(nil),  // 12: seam.v1.InspectRequest
-	(*InspectResponse)(nil), // 13: seam.v1.InspectResponse
-	(*HotKey)(nil),          // 14: seam.v1.HotKey
-	(*HistoryRequest)(nil),  // 15: seam.v1.HistoryRequest
-	(*HistoryResponse)(nil), // 16: seam.v1.HistoryResponse
-	(*Sample)(nil),          // 17: seam.v1.Sample
-	(*Event)(nil),           // 18: seam.v1.Event
-	(*Activity)(nil),        // 19: seam.v1.Activity
-	(*Histogram)(nil),       // 20: seam.v1.Histogram
-	(*DrainRequest)(nil),    // 21: seam.v1.DrainRequest
-	(*DrainResponse)(nil),   // 22: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),   // 23: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),  // 24: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),  // 25: seam.v1.RecoverRequest
-	(*Rebuild)(nil),         // 26: seam.v1.Rebuild
-	(*RecoverResponse)(nil), // 27: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),     // 28: seam.v1.ReplicaInfo
-	(*Descriptor)(nil),      // 29: seam.v1.Descriptor
+	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
+	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
+	(NodeStatus_State)(0),    // 2: seam.v1.NodeStatus.State
+	(Slowness_Cause)(0),      // 3: seam.v1.Slowness.Cause
+	(RecoverRequest_Step)(0), // 4: seam.v1.RecoverRequest.Step
+	(*InitRequest)(nil),      // 5: seam.v1.InitRequest
+	(*InitResponse)(nil),     // 6: seam.v1.InitResponse
+	(*StatusRequest)(nil),    // 7: seam.v1.StatusRequest
+	(*StatusResponse)(nil),   // 8: seam.v1.StatusResponse
+	(*Finding)(nil),          // 9: seam.v1.Finding
+	(*Trouble)(nil),          // 10: seam.v1.Trouble
+	(*NodeStatus)(nil),       // 11: seam.v1.NodeStatus
+	(*Slowness)(nil),         // 12: seam.v1.Slowness
+	(*InspectRequest)(nil),   // 13: seam.v1.InspectRequest
+	(*InspectResponse)(nil),  // 14: seam.v1.InspectResponse
+	(*HotKey)(nil),           // 15: seam.v1.HotKey
+	(*HistoryRequest)(nil),   // 16: seam.v1.HistoryRequest
+	(*HistoryResponse)(nil),  // 17: seam.v1.HistoryResponse
+	(*Sample)(nil),           // 18: seam.v1.Sample
+	(*Event)(nil),            // 19: seam.v1.Event
+	(*Activity)(nil),         // 20: seam.v1.Activity
+	(*Histogram)(nil),        // 21: seam.v1.Histogram
+	(*DrainRequest)(nil),     // 22: seam.v1.DrainRequest
+	(*DrainResponse)(nil),    // 23: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),    // 24: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),   // 25: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),   // 26: seam.v1.RecoverRequest
+	(*Rebuild)(nil),          // 27: seam.v1.Rebuild
+	(*RecoverResponse)(nil),  // 28: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),      // 29: seam.v1.ReplicaInfo
+	(*Descriptor)(nil),       // 30: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
-	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
-	8,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
-	10, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
+	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
+	9,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
+	11, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
 	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
 	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	11, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
+	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	28, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	19, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	14, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	17, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	18, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	20, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	20, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	26, // 15: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	29, // 16: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	29, // 17: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	4,  // 18: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	6,  // 19: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	12, // 20: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	15, // 21: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	21, // 22: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	23, // 23: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	25, // 24: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	5,  // 25: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	7,  // 26: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	13, // 27: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	16, // 28: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	22, // 29: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	24, // 30: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	27, // 31: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	20, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	15, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	18, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	19, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	21, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	21, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	27, // 15: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	4,  // 16: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
+	30, // 17: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	30, // 18: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	5,  // 19: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	7,  // 20: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	13, // 21: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	16, // 22: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	22, // 23: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	24, // 24: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	26, // 25: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	6,  // 26: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	8,  // 27: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	14, // 28: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	17, // 29: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	23, // 30: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	25, // 31: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	28, // 32: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2345,7 +2442,7 @@ func file_api_seampb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,

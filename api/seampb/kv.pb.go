@@ -2192,9 +2192,11 @@ func (x *RoutesRequest) GetVouch() *Process {
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
 type Process struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A random ID for each recovery that its cluster has been through, oldest first.
+	Lineage       []uint64 `protobuf:"fixed64,3,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2241,6 +2243,13 @@ func (x *Process) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Process) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type RoutesResponse struct {
@@ -2609,10 +2618,11 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
-	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\"A\n" +
+	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\"[\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xc2\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\"\xc2\x01\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +

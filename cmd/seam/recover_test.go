@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +45,28 @@ func TestRecoverFromOneSurvivor(t *testing.T) {
 
 	// The old disks turn up together. They are a majority of the old ranges, and count for nothing.
 	old := s.status().node(c.Node(2).Addr).ID
+	for range 2 { // the second time, the fence on their disks stops them
+		refusals := make(chan string, 2)
+		for _, n := range []*local.Node{a, b} {
+			cmd, log := n.Command(), new(strings.Builder)
+			cmd.Stdout, cmd.Stderr = log, log
+			must(t, cmd.Start())
+			defer cmd.Process.Kill()
+			go func() { cmd.Wait(); refusals <- log.String() }()
+		}
+		eventually(t, "the old nodes exited", func() bool {
+			s.prints("new\n", "get", "g")
+			return len(refusals) == 2
+		})
+		for _, n := range []*local.Node{a, b} {
+			_, fenced := os.Stat(filepath.Join(n.Dir, "FENCED"))
+			_, aside := os.Stat(filepath.Join(n.Dir, "store.aside"))
+			if log := <-refusals; fenced != nil || aside == nil || !strings.Contains(log, "start this node with an empty folder") {
+				t.Fatalf("%v, %v:\n%s", fenced, aside, log)
+			}
+		}
+	}
+	must(t, errors.Join(a.Wipe(), b.Wipe()))
 	must(t, a.Start(t.Context()))
 	must(t, b.Start(t.Context()))
 	eventually(t, "the ranges had three replicas again", func() bool {

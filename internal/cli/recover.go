@@ -44,7 +44,8 @@ func newRangeRecover() *cobra.Command {
 has no majority from the best replica that is left. Every other node must be up.
 
 This can lose acknowledged writes, and cannot be undone: a disk that turns up later
-is set aside. If one may still be found, start its node instead, and nothing is lost.
+refuses to run. If one may still be found, start its node instead, and nothing is lost.
+Every other node restarts its store, so all ranges pause for a moment.
 It shows what it would do, and asks first. If it is interrupted, run it again.
 See "Two disks are lost" in docs/operations.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {

@@ -173,7 +173,11 @@ func (n *Node) supervise() {
 		case <-n.ctx.Done():
 			return
 		}
-		n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
+		if errors.Is(cause, membership.ErrNewLineage) {
+			n.cfg.Logger.Warn("restarting the store, to take part in a recovery")
+		} else {
+			n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
+		}
 		if err := n.replace(in, cause); err != nil {
 			n.failed <- err
 			return
@@ -212,7 +216,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
-	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrVersion) {
+	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
@@ -233,7 +237,7 @@ func (n *Node) replace(old *instance, cause error) error {
 			n.client.ForgetRoutes() // those of an old copy of a store would pass for newer than the cluster's
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
-		case errors.Is(err, errNoPeers), errors.Is(err, errLeft):
+		case errors.Is(err, errNoPeers), errors.Is(err, errLeft), errors.Is(err, membership.ErrLeftBehind):
 			return err
 		}
 		n.cfg.Logger.Warn("cannot open the store yet", "err", err)

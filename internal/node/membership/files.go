@@ -19,7 +19,7 @@ import (
 const (
 	identityFile = "CLUSTER"
 	recordsFile  = "PEERS"
-	fileVersion  = 1
+	fileVersion  = 2
 	keySize      = 32
 	// rereads is how often a read must fail again for a file to count as lost.
 	rereads = 4
@@ -44,8 +44,11 @@ type Saved struct {
 }
 
 // Load reads a data folder. A file that is damaged or cannot be read back counts as
-// missing: both can be heard again from peers.
+// missing: both can be heard again from peers. It refuses a folder that a recovery has left behind.
 func Load(disk vfs.FS, dir string) (*Saved, error) {
+	if err := checkFence(disk, dir); err != nil {
+		return nil, err
+	}
 	id, records := new(Identity), new(Records)
 	for i, m := range []message{id, records} {
 		name := []string{identityFile, recordsFile}[i]

@@ -52,7 +52,18 @@ func (g gate) Admit(h *transport.Hello) error {
 // vet returns nil if a peer may be believed, or is of another cluster and so will not be.
 func (m *Membership) vet(p Peer) error {
 	m.mu.Lock()
-	settled, contested := !m.protocol.kin(p) || m.protocol.Knows(p), m.protocol.contests(p)
+	kin := m.protocol.kin(p)
+	m.mu.Unlock()
+	if !kin {
+		return nil
+	}
+	return m.examine(p)
+}
+
+// examine returns nil if a peer is known, or if nothing that it says or implies has ended shows it to be part of a fork.
+func (m *Membership) examine(p Peer, implied ...*Record) error {
+	m.mu.Lock()
+	settled, contested := m.protocol.Knows(p), m.protocol.contests(p)
 	m.mu.Unlock()
 	if settled {
 		return nil
@@ -68,7 +79,7 @@ func (m *Membership) vet(p Peer) error {
 		return fmt.Errorf("cannot vet the new process of store %d: %w", p.Store, err)
 	}
 	m.mu.Lock()
-	claims, err := m.protocol.Vet(p, endings)
+	claims, err := m.protocol.Vet(p, append(implied, endings...))
 	m.mu.Unlock()
 	if err == nil {
 		err = m.putToStores(claims)

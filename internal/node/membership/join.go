@@ -70,7 +70,11 @@ func (m *Membership) enter(saved *Identity, from uint64) error {
 		return err
 	}
 	m.Refresh()
-	key := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(id.Key), id.History))
+	secret := binary.BigEndian.AppendUint64(slices.Clone(id.Key), id.History)
+	for _, recovery := range id.Lineage {
+		secret = binary.BigEndian.AppendUint64(secret, recovery)
+	}
+	key := sha256.Sum256(secret)
 	d, err := startDetector(m, key[:])
 	if err != nil {
 		return err
@@ -99,6 +103,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	peer, w := peerOf(c.Peer), new(Welcome)
 	m.checkOldCopy(peer)
+	m.checkLineage(peer)
 	m.checkVersion(peer)
 	m.mu.Lock()
 	m.protocol.Address(g, peer, addr)
@@ -127,6 +132,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		return
 	}
 	m.checkOldCopy(peer)
+	m.checkLineage(peer)
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
 	accepted := m.protocol.Visit(peer, g, time.Now())
@@ -190,7 +196,7 @@ func (m *Membership) checkOldCopy(p Peer) {
 	if yielded {
 		m.protocol.Yield(p)
 	}
-	apart := id == nil && p.Cluster != "" && p.Cluster == m.ClusterID() && !m.protocol.kin(p)
+	apart := id == nil && p.Cluster != "" && p.Cluster == m.ClusterID() && !m.protocol.sharesHistory(p)
 	m.mu.Unlock()
 	if apart {
 		m.estranged.Do(func() {

@@ -160,6 +160,7 @@ func (s Self) Choose(offers []Offer) (best Offer, err error) {
 	type history struct {
 		cluster string
 		id      uint64
+		lineage string
 	}
 	votes, tied := map[history]map[uint64]bool{}, false
 	most := 0
@@ -167,7 +168,7 @@ func (s Self) Choose(offers []Offer) (best Offer, err error) {
 		if !o.Identity.complete() || o.Identity.Cluster != cmp.Or(s.Cluster, o.Identity.Cluster) {
 			continue
 		}
-		h := history{o.Identity.Cluster, o.Identity.History}
+		h := history{o.Identity.Cluster, o.Identity.History, fmt.Sprint(o.Identity.Lineage)}
 		if votes[h] == nil {
 			votes[h] = map[uint64]bool{}
 		} else if votes[h][o.From] {

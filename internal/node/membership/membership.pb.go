@@ -91,7 +91,11 @@ type Identity struct {
 	// disk, from before that, can only begin another history.
 	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	// The store that founded the cluster, and so the only one that can begin a history.
-	Founder       uint64 `protobuf:"varint,5,opt,name=founder,proto3" json:"founder,omitempty"`
+	Founder uint64 `protobuf:"varint,5,opt,name=founder,proto3" json:"founder,omitempty"`
+	// A random ID for each recovery that the cluster has been through, oldest first.
+	Lineage []uint64 `protobuf:"fixed64,6,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The recoveries that may come next, on an operator's word.
+	Invitations   []uint64 `protobuf:"fixed64,7,rep,packed,name=invitations,proto3" json:"invitations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +163,20 @@ func (x *Identity) GetFounder() uint64 {
 		return x.Founder
 	}
 	return 0
+}
+
+func (x *Identity) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Identity) GetInvitations() []uint64 {
+	if x != nil {
+		return x.Invitations
+	}
+	return nil
 }
 
 // Facts are a store's own account of itself.
@@ -700,6 +718,7 @@ type Credentials struct {
 	Tenure         *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	NewestVersion  uint32                 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Lineage        []uint64               `protobuf:"fixed64,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// From a process in no cluster.
 	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -762,6 +781,13 @@ func (x *Credentials) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Credentials) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 func (x *Credentials) GetTerms() *Terms {
@@ -1334,13 +1360,15 @@ var File_internal_node_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\x86\x01\n" +
+	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\xc2\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
-	"\afounder\x18\x05 \x01(\x04R\afounder\"\xe0\x02\n" +
+	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
+	"\alineage\x18\x06 \x03(\x06R\alineage\x12 \n" +
+	"\vinvitations\x18\a \x03(\x06R\vinvitations\"\xe0\x02\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1399,12 +1427,13 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xdc\x01\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xf6\x01\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
 	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12%\n" +
 	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\alineage\x18\x05 \x03(\x06R\alineage\x12/\n" +
 	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\"S\n" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +

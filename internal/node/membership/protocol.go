@@ -105,7 +105,7 @@ func (s *Protocol) Fenced() error { return s.fenced }
 
 // Peer is how the process introduces itself.
 func (s *Protocol) Peer() Peer {
-	credentials := &Credentials{History: s.identity.GetHistory(), Tenure: s.tenure, Terms: s.terms(),
+	credentials := &Credentials{History: s.identity.GetHistory(), Lineage: s.identity.GetLineage(), Tenure: s.tenure, Terms: s.terms(),
 		NewestVersion: s.self.Versions.Newest, ClusterVersion: s.agreed}
 	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), credentials}
 }
@@ -197,8 +197,12 @@ func (s *Protocol) meetStore(store uint64) {
 	}
 }
 
-// kin reports whether a peer shares the process's cluster and its history.
+// kin reports whether a peer shares the process's cluster, its history and its lineage.
 func (s *Protocol) kin(p Peer) bool {
+	return s.sharesHistory(p) && slices.Equal(p.Credentials.GetLineage(), s.identity.Lineage)
+}
+
+func (s *Protocol) sharesHistory(p Peer) bool {
 	return s.identity != nil && p.Cluster == s.identity.Cluster && p.Credentials.GetHistory() == s.identity.History
 }
 
@@ -216,7 +220,7 @@ func (s *Protocol) Check(p Peer) error {
 	case s.fenced != nil:
 		return s.fenced
 	case !s.kin(p):
-		return fmt.Errorf("%s and %s are in different clusters, or different histories of one", s.self.Addr, p.Addr)
+		return fmt.Errorf("%s and %s are in different clusters, or different histories or lineages of one", s.self.Addr, p.Addr)
 	case p.Credentials.GetNewestVersion() < s.agreed || p.Credentials.GetClusterVersion() > s.self.Versions.Newest:
 		return fmt.Errorf("%s and %s cannot run at one version", s.self.Addr, p.Addr)
 	case known.gone():
@@ -240,11 +244,11 @@ func (s *Protocol) Shuns(store, incarnation, boot uint64) bool {
 // copy: somebody let that peer into the cluster, and this disk has let in nobody.
 // The caller must then Yield.
 func (s *Protocol) ProvedOldCopy(p Peer) *Identity {
-	if s.identity == nil || p.Cluster != s.identity.Cluster || s.kin(p) || p.Store == s.self.Store || len(s.roster.entries) > 1 {
+	if s.identity == nil || p.Cluster != s.identity.Cluster || s.sharesHistory(p) || p.Store == s.self.Store || len(s.roster.entries) > 1 {
 		return nil
 	}
 	id := s.identity.CloneVT()
-	id.History = p.Credentials.GetHistory()
+	id.History, id.Lineage = p.Credentials.GetHistory(), p.Credentials.GetLineage()
 	return id
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,9 @@ type Server struct {
 	mu      sync.RWMutex
 	store   Store
 	members atomic.Pointer[membership.Membership]
+	// era ends with closing, or when the node enters another lineage, which a client sees only as it connects.
+	era    context.Context
+	endEra context.CancelFunc
 
 	draining  atomic.Bool
 	readiness readiness
@@ -103,6 +107,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
 	s.closing, s.close = context.WithCancel(context.Background())
+	s.era, s.endEra = context.WithCancel(s.closing)
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
 	go func() {
@@ -131,7 +136,16 @@ func (s *Server) Attach(st Store, members *membership.Membership) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.store = st
-	s.members.Store(members)
+	if old := s.members.Swap(members); old != nil && !slices.Equal(old.Lineage(), members.Lineage()) {
+		s.endEra()
+		s.era, s.endEra = context.WithCancel(s.closing)
+	}
+}
+
+func (s *Server) presentEra() context.Context {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.era
 }
 
 // Detach returns once no call to the store is under way, and none can begin. The

@@ -83,7 +83,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 		return nil, err
 	}
 	resp := s.judge(members.View())
-	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
+	resp.Cluster, resp.Version, resp.Lineage = members.ClusterID(), members.View().Version, members.Lineage()
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too
 	}
@@ -109,7 +109,9 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
 	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), time.Since(time.Unix(0, s.Now())).Seconds()
 	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
-	for _, m := range s.members.Load().View().Members {
+	members := s.members.Load()
+	resp.Lineage = members.Lineage()
+	for _, m := range members.View().Members {
 		if m.Status == placement.Gone {
 			resp.WrittenOff = append(resp.WrittenOff, m.Store)
 		}

@@ -81,7 +81,7 @@ func (s *Server) serveStream(conn batches) error {
 	defer s.metrics.Streams.Add(-1)
 	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), account: memory.AccountOf(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	defer st.discard()
-	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
+	defer context.AfterFunc(s.presentEra(), func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
 	if err := st.send(conn); !errors.Is(err, io.EOF) {
 		return err

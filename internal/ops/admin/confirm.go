@@ -112,7 +112,7 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 			continue
 		}
 		wg.Go(func() {
-			if answer := c.inspectNode(ctx, n, req); answer.GetStore() == n.Store {
+			if answer := c.inspectNode(ctx, n, req); answer.GetStore() == n.Store && slices.Equal(answer.GetLineage(), status.Lineage) {
 				mu.Lock()
 				defer mu.Unlock()
 				canvass.Answers[n.Store] = answer

@@ -42,7 +42,11 @@ func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Reco
 // It starts a span empty only within those that it is allowed to. It returns once every
 // range has confirmed its descriptor, and is safe to repeat.
 func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.Span) error {
-	_, status, err := c.PlanRecovery(ctx, lost)
+	plan, status, err := c.PlanRecovery(ctx, lost)
+	var lineage []uint64 // nil until this command has begun one, which it does only to rebuild
+	if err == nil && len(plan.Losses) > 0 {
+		lineage, err = c.beginLineage(ctx, status, lost)
+	}
 	if err == nil {
 		err = c.fence(ctx, status, lost)
 	}
@@ -60,6 +64,10 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.S
 			}
 		case !plan.Same(before):
 			err = errors.New("the ranges keep changing")
+		case lineage == nil:
+			return c.Recover(ctx, lost, mayBeEmpty)
+		case !slices.Equal(status.Lineage, lineage):
+			err = errors.New("a node that took no part in this recovery answers for the cluster")
 		default:
 			if err = c.rebuild(ctx, status, plan, lost, mayBeEmpty); errors.Is(err, ErrNoSurvivor) {
 				return err
@@ -119,7 +127,7 @@ func (c *Client) sendRecover(ctx context.Context, status *seampb.StatusResponse,
 	defer cancel()
 	var all errgroup.Group
 	for _, req := range requests {
-		req.Lost = lost
+		req.Lost, req.Lineage = lost, status.Lineage
 		all.Go(func() error {
 			_, err := call(c, Addr(status, req.Store), func(conn *grpc.ClientConn) (*seampb.RecoverResponse, error) {
 				return seampb.NewAdminClient(conn).Recover(ctx, req)

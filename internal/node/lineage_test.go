@@ -1,0 +1,114 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// A node that has lost its list of peers has no evidence against anybody.
+func TestStrayRecoveryThatPassesItsVettingCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.recoverCopy()
+	for i := range 3 {
+		b.Kill(i)
+	}
+	for i := 1; i < 3; i++ {
+		must(t, os.Remove(filepath.Join(b.Dir(i), "PEERS")))
+		cfg := node.Config{Dir: b.Dir(i), Listen: "127.0.0.1:0", Join: []string{copied.Addr()}, Insecure: true, Logger: slog.New(slog.DiscardHandler)}
+		n, err := node.Start(cfg)
+		must(t, err)
+		select {
+		case err = <-n.Failed():
+		case <-time.After(30 * time.Second):
+		}
+		n.Close()
+		if !errors.Is(err, membership.ErrLeftBehind) {
+			t.Fatalf("original %d ended with %v", i, err)
+		}
+		cfg.Join = nil
+		if n, err = node.Start(cfg); err == nil {
+			n.Close()
+		}
+		if !errors.Is(err, membership.ErrLeftBehind) {
+			t.Fatalf("original %d started again, with %v", i, err)
+		}
+		must(t, os.Remove(filepath.Join(b.Dir(i), "FENCED")))
+	}
+	copied.Close()
+	for i := range 3 {
+		b.Restart(i)
+	}
+	b.WaitHealthy()
+	b.expectOriginals()
+}
+
+func TestInterruptedRecoveryLeavesOneLineage(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	check, lineage := write(t, c), []uint64{7}
+	step := func(i int, step seampb.RecoverRequest_Step) error {
+		_, err := c.Admin(i).Recover(t.Context(), &seampb.RecoverRequest{Store: c.Node(i).StoreID(), Step: step, Lineage: lineage})
+		return err
+	}
+	if step(0, seampb.RecoverRequest_FOLLOW) == nil || step(0, seampb.RecoverRequest_REBUILD) == nil {
+		t.Fatal("a store took part uninvited")
+	}
+	for i := range 3 {
+		must(t, step(i, seampb.RecoverRequest_INVITE))
+	}
+	c.Kill(2)
+	eventually(t, "the first store to move", func() bool { return step(0, seampb.RecoverRequest_FOLLOW) == nil })
+	c.Restart(2)
+	for i := range 3 {
+		eventually(t, "the others to follow", func() bool {
+			status, _ := c.Admin(i).Status(t.Context(), &seampb.StatusRequest{})
+			return slices.Equal(status.GetLineage(), lineage)
+		})
+	}
+	c.WaitHealthy()
+	check()
+}
+
+func TestClientNeverGoesBackToNodesThatWereLeftBehind(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	before := connect(t, c.Endpoints(), nil)
+	_, err := before.Put(t.Context(), []byte("k"), []byte("old"))
+	must(t, err)
+	lost := []uint64{c.Node(0).StoreID(), c.Node(1).StoreID()}
+	c.Kill(0)
+	c.Kill(1)
+	operator := admin.New(c.Endpoints()[2:], nil)
+	defer operator.Close()
+	must(t, operator.Recover(t.Context(), lost, nil))
+	_, err = before.Put(t.Context(), []byte("k"), []byte("new"))
+	must(t, err)
+
+	// The lost nodes are a majority, and nobody tells them.
+	c.Kill(2)
+	c.Restart(0)
+	c.Restart(1)
+	_, err = connect(t, c.Endpoints()[:2], nil).Put(t.Context(), []byte("k"), []byte("left behind"))
+	must(t, err)
+	for _, option := range []client.ReadOption{{}, client.Recent()} {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if got, err := before.Get(ctx, []byte("k"), option); err == nil {
+			t.Fatalf("got %q", got.Value)
+		}
+	}
+}

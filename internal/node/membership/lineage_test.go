@@ -1,0 +1,42 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestLineagesDoNotMix(t *testing.T) {
+	for _, test := range []struct {
+		theirs, beyond []uint64
+		admitted       bool
+	}{
+		{theirs: []uint64{7}, admitted: true},
+		{theirs: nil},
+		{theirs: []uint64{8}},
+		{theirs: []uint64{8, 9}},
+		{theirs: []uint64{7, 9}, beyond: []uint64{9}},
+	} {
+		s, peer := started(1, 1), started(2, 2)
+		s.identity.Lineage, peer.identity.Lineage = []uint64{7}, test.theirs
+		if err := s.Admit(peer.Peer()); (err == nil) != test.admitted || !slices.Equal(s.beyond(peer.Peer()), test.beyond) {
+			t.Errorf("%v is %v beyond, with %v", test.theirs, s.beyond(peer.Peer()), err)
+		}
+		s.HearOfSelf(peer.Peer(), &Record{Store: 1, Mark: &Mark{Kind: Mark_GONE}})
+		if (s.Fenced() != nil) != test.admitted {
+			t.Errorf("the word of %v left it with %v", test.theirs, s.Fenced())
+		}
+	}
+}
+
+// The folder's last store may have been a copy, and have heard from other copies.
+func TestNewStoreKeepsOnlyAddressesAndItsOwnNodesWord(t *testing.T) {
+	gone := &Mark{Kind: Mark_GONE}
+	saved := &Saved{records: &Records{Store: 1, Records: []*Record{
+		{Store: 1, Mark: gone, Tenure: &Tenure{Epoch: 9}},
+		{Store: 2, Mark: gone, Tenure: &Tenure{Epoch: 9}, Facts: &Facts{Addr: "b"}},
+	}}}
+	want := []*Record{{Store: 1, Mark: gone}, {Store: 2, Facts: &Facts{Addr: "b"}}}
+	if got := saved.recordsFor(3); !slices.EqualFunc(got, want, (*Record).EqualVT) {
+		t.Errorf("got %v", got)
+	}
+}
