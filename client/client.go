@@ -103,6 +103,8 @@ type Client struct {
 	config  Config
 	connect func(ctx context.Context, addr string) (net.Conn, error)
 	epoch   time.Time
+	// untimed is for tests of where requests go, which a busy machine must not change.
+	untimed bool
 
 	// lifetime ends with Close.
 	lifetime context.Context

@@ -145,6 +145,7 @@ func (f *fake) client(config Config) *Client {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	c.untimed = true
 	f.t.Cleanup(func() { c.Close() })
 	return c
 }

@@ -63,6 +63,7 @@ func TestFollowerReadsPassOverASlowNodeUntilItRecovers(t *testing.T) {
 	f := newFake(t, 3)
 	c, nodes := timedClient(f)
 	mustPut(t, c)
+	c.untimed = false
 	asked := func() uint64 {
 		// Others are taken to be a little slow, as they will be on a busy machine.
 		nodes[0].latency.nanos.Store(int64(200 * time.Millisecond))

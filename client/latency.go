@@ -62,7 +62,7 @@ func (s *stopwatch) start(tag uint64, now, every time.Duration) bool {
 
 // timeAnswer runs under mu, for each response.
 func (cn *conn) timeAnswer(tag uint64) {
-	if s := &cn.stopwatch; s.running && s.tag == tag {
+	if s := &cn.stopwatch; s.running && s.tag == tag && !cn.n.c.untimed {
 		s.running = false
 		cn.n.latency.note(cn.n.c.mono() - s.began)
 	}

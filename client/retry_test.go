@@ -222,14 +222,12 @@ func TestFollowerReadsLeaveALateNode(t *testing.T) {
 	read()
 	f.nodes[2].freeze()
 	f.sightings()
-	n := c.nodes.at(f.nodes[2].addr)
-	n.latency.nanos.Store(0) // or the read would be hedged first
 	read()
 	read()
 	if asked := storesOf(f.sightings()); len(asked) != 2 || asked[1] != 2 {
 		t.Errorf("stores %v answered", asked)
 	}
-	if !n.shunned.Load() {
+	if n := c.nodes.at(f.nodes[2].addr); !n.shunned.Load() {
 		t.Error("the node was not found late")
 	}
 }

@@ -640,13 +640,14 @@ When reads of one key moved from `eval/read.go` to `replica/fetch.go`, the gate'
 
 ## Slow nodes
 
-No test failed before these changes were made to the product; each follows a change in what the product is meant to do. They have had no second reader yet.
+Each of these follows a change in what the product is meant to do. They have had no second reader yet.
 
 - **The storms deal two more faults,** a starved node and a stuttering one, and there is one more lasting fault. Every seed's story shifts. No limit or check changed.
 - **A still cluster avoids nobody.** Scripts run with `Config.Still`, which kept every store from counting as slow by hiding its counts from gossip. Stores now judge
   themselves without gossip, so it sets `node.slow-factor=0` as well. Otherwise the leader in `slow_leader` would leave, and its reads would test nothing. No transcript changed.
 - **`TestLeaderAgreesWithTheLibrary`** expects a leader's commit index to be the library's, but no higher than its own disk has synced. It is still an exact comparison.
-- **`TestFollowerReadsLeaveALateNode`** makes the client forget the node's latency first. A hedge would otherwise answer the read before the node was found late, which is what it tests.
+- **The client's tests on a fake cluster do not time its nodes,** but for those of hedging itself. A hedge answered the read in `TestFollowerReadsLeaveALateNode` before the node was found late, and on a busy
+  machine one added an attempt to those that `TestFollowerReadsChooseTheirReplica` counts. Their assertions are unchanged.
 - **Placement's tests** say that a store sheds its leaders, where they gave it a long delay. It must now lose them in 2 s, not 40. That a cluster which is slow as a whole
   moves nothing is tested where it is now decided: in `peers`, and in the simulator.
 ## The oracle for transactions
