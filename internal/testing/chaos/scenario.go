@@ -48,6 +48,7 @@ var Scenarios = []Scenario{
 	{"rolling", System, oneSize(rollingScript()), "a rolling restart by SIGTERM fails no request"},
 	{"upgrade", System, oneSize(upgradeScript()), "nodes of an earlier commit are upgraded in turn, under load (needs Go and the history)"},
 	{"reboot-in-turn", Quick, rebootInTurnScript, "machines are rebooted in turn, each once the last is ready, and no range stops"},
+	{"deposed", Quick, recorded(outage.deposed), "a client reads nothing stale from a deposed leader, whatever has become of its witnesses"},
 	{"one-way", Manual, oneSize(oneWayScript()), "a node that is cut off in one direction loses its leaders"},
 	{"zone", Manual, oneSize(zoneScript()), "a zone is cut off and healed, and no range with a majority is called unavailable"},
 
