@@ -73,7 +73,7 @@ func (k *call) witnesses() (first, second *node, soonest time.Duration) {
 	stores, next := k.c.nodes.stores(), time.Duration(0)
 	for _, m := range k.route.Range.Members {
 		s, ok := stores[m.Store]
-		if !ok || m.Store == k.store || m.Learner || m.Joining || m.Leaving || !s.node.usable() || s.node.shunned.Load() {
+		if !ok || m.Store == k.store || m.Learner || m.Joining || m.Leaving || !s.node.usable() || s.node.avoid(k.spin) {
 			continue
 		}
 		switch delay, ok := s.node.wordDelay(k.sent); {

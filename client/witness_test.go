@@ -99,6 +99,23 @@ func TestSilentWitnessesAreLeftBehind(t *testing.T) {
 	}
 }
 
+// A node asks to be avoided after each restart, and may then lead nothing that the client uses.
+func TestShunnedWitnessesAreAskedAgain(t *testing.T) {
+	f := newFake(t, 3)
+	f.nodes[1].draining.Store(true)
+	f.nodes[2].draining.Store(true)
+	c := f.witnessed()
+	if got := f.readsOf(c); !slices.Equal(got, []bool{false}) {
+		t.Fatalf("the reads were witnessed: %v", got)
+	}
+	f.nodes[1].draining.Store(false)
+	for ctx := briefly(t, 10*time.Second); !f.readsOf(c)[0]; {
+		if ctx.Err() != nil {
+			t.Fatal("no witness was asked again")
+		}
+	}
+}
+
 func TestCrowding(t *testing.T) {
 	const roundTrip = time.Millisecond
 	for _, test := range []struct {

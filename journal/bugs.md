@@ -801,3 +801,8 @@ Any client that may write one key could do each of these. The Go client and the 
 A Resolve may add a tombstone beneath the GC threshold, so a collection that ran beside one drops none. But every transaction's tombstone counted as such, each had all the
 range's tombstones saved again, and none was subject to the limit on their memory. On one node with `history.keep=1s`, eight callers trimmed a queue of 100,000 keys by transactions for 30 s.
 They fell from 695 to 174 a second, and the node took 33 s of CPU and 1.7 GB. Now they keep up 510 to 870 a second, with 6 s and 0.28 GB (one run each, on a busy machine).
+
+## A client stopped asking witnesses for good (`TestShunnedWitnessesAreAskedAgain`)
+
+A node asks to be avoided while it catches up after a restart. The client then asked it nothing as a witness, and so never heard that it had caught up, unless it had other
+requests for it. With both followers restarted, every current read took two round trips. Choosing a witness now has such a node pinged, as choosing a replica does.
