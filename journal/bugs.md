@@ -806,3 +806,8 @@ They fell from 695 to 174 a second, and the node took 33 s of CPU and 1.7 GB. No
 
 A node asks to be avoided while it catches up after a restart. The client then asked it nothing as a witness, and so never heard that it had caught up, unless it had other
 requests for it. With both followers restarted, every current read took two round trips. Choosing a witness now has such a node pinged, as choosing a replica does.
+
+## Gathered batches were not charged to their connection (`TestGatheredBatchesStayCharged`)
+
+Reading a frame gave back the charge for the one before, though gathering still held it. A large batch with a small one behind it thus counted for nothing, also while the reader waited
+with it for a client that did not read its words. The frames in hand are now weighed together, and stay charged until the next gathering.

@@ -108,9 +108,9 @@ type framed struct {
 	in     *bufio.Reader
 	ctx    context.Context
 	cancel context.CancelFunc
-	// held is what the last frame takes of the account, until the next is wanted.
-	account *memory.Account
-	held    int64
+	// held is what the frames in hand take of the account, until release. uncharged is the rest of their weight.
+	account         *memory.Account
+	held, uncharged int64
 
 	sending sync.Mutex
 }
@@ -162,18 +162,23 @@ func (f *framed) Recv() (*seampb.RequestBatch, error) {
 			if err := f.answerRoutes(data); err != nil {
 				return nil, err
 			}
+			f.release() // it is never gathered with a batch
 		default:
 			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
 		}
 	}
 }
 
-// read charges a large frame as its bytes come.
-func (f *framed) read() ([]byte, error) {
+// release says that the frames which were read so far have been dealt with.
+func (f *framed) release() {
 	if f.held > 0 {
 		f.account.Release(f.held)
-		f.held = 0
 	}
+	f.held, f.uncharged = 0, 0
+}
+
+// read charges a large frame as its bytes come.
+func (f *framed) read() ([]byte, error) {
 	return frame.ReadGrowing(f.in, rpc.MaxMessage, func(more int) {
 		f.held += int64(more)
 		f.account.Charge(int64(more))
@@ -186,8 +191,8 @@ func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if weight > memory.ConnectionBytes/2 { // or it is counted with the connection itself
-		f.held += weight
+	if f.uncharged += weight; f.uncharged > memory.ConnectionBytes/2 { // or it is counted with the connection itself
+		weight, f.held, f.uncharged = f.uncharged, f.held+f.uncharged, 0
 		if f.account.Charge(weight); f.ctx.Err() != nil {
 			return nil, f.ctx.Err()
 		}

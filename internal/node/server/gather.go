@@ -21,7 +21,11 @@ type gatherer struct {
 }
 
 // next also reports whether any of the batches was empty, which asks for a sign of life.
+// They stay charged to the connection until it is called again.
 func (g *gatherer) next() (all *seampb.RequestBatch, pinged bool, err error) {
+	if f, ok := g.conn.(*framed); ok {
+		f.release()
+	}
 	for g.err == nil && (all == nil || g.waiting()) {
 		var batch *seampb.RequestBatch
 		if batch, g.err = g.receive(); g.err != nil {
