@@ -26,7 +26,7 @@ With the slow disk, in turns, these were the p99s of the thousand busiest accoun
 
 | | writes | current reads |
 | --- | --- | --- |
-| fetching while the write is replicated (LOSER) | 11.9 to 10.4; 8.5 to 18.5 | 8.1 to 5.6; 5.4 to 12.2 |
+| fetching while the write is replicated (`9feeb07`) | 11.9 to 10.4; 8.5 to 18.5 | 8.1 to 5.6; 5.4 to 12.2 |
 | fetching before it is proposed | 7.0 to 11.4; 7.6 to 10.2 | 4.0 to 5.8; 4.4 to 5.4 |
 
 Two runs each do not tell them apart; a third of each was lost to a poor driver and to a mistake in the schedule. The choice rests on what happens when one read takes 100 ms.
