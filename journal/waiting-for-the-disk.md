@@ -56,23 +56,51 @@ worker's wait for a processor rose from 0.15 to 0.74 ms. Eight more of Go's proc
 | | before | 11.4, 286 | 7.8, 613 | 0 |
 | | `3548d4f` | 8.3, 8.4 | 5.6, 6.0 | 0 |
 | | `cd61fa0` | 7.5, 9.8 | 5.1, 6.9 | 0 |
+| | `a167453` | 8.2, 11.2 | 5.3, 7.1 | 0 |
+| the same, at 24,000 ops/s | `a167453` | 7.6, 9.3 | 5.1, 6.5 | 0 |
 | the slow disk, with a driver of 2 cores | before | 15.9, over 10,000 | 14.5, over 10,000 | 861,286 |
 | | `3548d4f` | 14.5, 21.4 | 12.1, 17.8 | 0 |
 | the slow disk | `3548d4f` with `cachestat` | 7.1, 11.8 | 4.0, 6.7 | 0 |
 | | the same | 7.6, 11.1 | 4.4, 6.4 | 0 |
 | | before | 8.5, over 10,000 | 6.4, over 10,000 | 2,035,696 |
 | | before | 9.7, over 10,000 | 7.2, over 10,000 | 2,086,942 |
+| | `a167453` | 8.9, 12.3 | 5.9, 6.5 | 0 |
+
+| a closed loop of 512 requests, in thousands of ops/s | warm | cold |
+| --- | --- | --- |
+| `3548d4f` | 151 | 96 |
+| before | 79 | 33 |
+| `a167453`, just after a refill | 98 | 72 |
+| `a167453`, on the slow disk | 147 | 72 |
 
 | refilling a wiped node, cold | GB | seconds | write p99 before it, and during it |
 | --- | --- | --- | --- |
 | `cd61fa0` | 4.8 | 48 | 8.0, 17.2 |
-| before | 5.6 | 97 | 2,259, 3,064 |
+| before | 5.8 | 97 | 2,259, 3,064 |
 | `cd61fa0` | 5.2 | 46 | 9.6, 18.9 |
+| `a167453` | 5.0 | 46 | 10.9, 21.4 |
 
 Two more runs of `cd61fa0` are void, since a node crashed on a table with no keys, which `48d53e4` mends. So are those that followed on the same folders. No request failed in either.
 
 **Refilling is fast, but not gentle.** A trace during one showed no wait for the disk, only for the CPU, and most of all on the new node, which already led 81 ranges while it was filled.
 Keeping leaders off it until it is full is the next thing to try.
+
+The warm periods were not perfectly so: a node still read up to 60 blocks a second from its disk, which is enough to keep the engine cold. That may flatter the ratios a little.
+
+The run of an hour was of `3548d4f`, with 6 million accounts and a backlog of 15.7 million entries. Over its last half the ranges stored 6.6 to 6.8 GB for 4.55 GB of live data. Request IDs account for about
+0.75 GB of the difference, and garbage that waits for its range's turn presumably for most of the rest. The engine's files crept up while that stayed level; why was not examined.
+
+## With everything cached
+
+A closed loop on three nodes of 3 cores, on a machine that others were using, gave these µs of CPU for an op, in pairs.
+
+| | without | with |
+| --- | --- | --- |
+| `c70e7d0` against its parent | 29.0, 29.8, 30.8, 30.1 | 31.3, 31.3, 31.5, 31.4 |
+| later, against the same code with the checks and `preadv2` taken out | 30.2, 23.2, 26.7, 25.9, 27.3, 26.0, 25.0, 25.7 | 27.0, 23.7, 27.0, 25.6, 28.6, 28.5, 25.7, 27.2 |
+
+The first form cost 5%. Its flag shared a cache line with two busy counters, and was moved. The cost is now 2.5% at the median, but the noise is larger than that.
+Some of those runs made a few fetches, so one stray miss had made an engine cold for 30 s. Waiting for several misses might save that, and was not tried.
 
 ## Request IDs
 
