@@ -57,7 +57,7 @@ Nodes of different lineages do not mix, and one that meets a later lineage only 
 
 | option | what is wrong with it |
 | --- | --- |
-| Draw a new history. | A history is also in the store, so two files would have to change at once, and histories have no order by which old stores could know to stop. |
+| Draw a new history. | Histories have no order. By that a store may be a step behind its folder after a crash, and old stores know to stop. |
 | Change the lineage of a running process. | Every connection, the failure detector's key and news on its way would need care. A restart of the store needs none, and costs about a second. |
 | Tell the survivors in one round. | One that the command had not reached yet would take itself for left behind. So all are invited first. |
 | Set a store that was left behind aside, and let it rejoin. | After a stray recovery the originals would join the copy, which is the harm to be prevented. The price is that an operator must empty the lost nodes' folders. |

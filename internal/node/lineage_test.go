@@ -56,6 +56,22 @@ func TestStrayRecoveryThatPassesItsVettingCostsOnlyTime(t *testing.T) {
 	b.expectOriginals()
 }
 
+func TestRecoveredStoreInItsOriginalsFolderIsNotLoaded(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	b.recoverCopy().Close()
+	b.Kill(0)
+	store := filepath.Join(b.Dir(0), "store")
+	must(t, errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(filepath.Join(b.backups[0], "store")))))
+	if b.Restart(0); b.Node(0).StoreID() == b.stores[0] {
+		t.Fatal("it runs the recovered store")
+	}
+	b.WaitHealthy()
+	if got, err := connect(t, b.Endpoints(), nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+		t.Fatalf("got %q, %v", got.Value, err)
+	}
+}
+
 func TestInterruptedRecoveryLeavesOneLineage(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})

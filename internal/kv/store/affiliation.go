@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -33,6 +34,8 @@ type Affiliation struct {
 	// History tells apart what grew from different copies of the founder's disk.
 	// In Config, 0 accepts any.
 	History uint64
+	// Lineage is the cluster's recoveries. The folder records one before the store does.
+	Lineage []uint64
 }
 
 // checkAffiliation comes before anything is loaded: a store's descriptors are proof
@@ -46,6 +49,8 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 		return fmt.Errorf("%w: it belongs to %s, and the folder around it to %s", ErrForeign, identity.Cluster, want.Cluster)
 	case want.History != 0 && identity.History != want.History:
 		return fmt.Errorf("%w: it grew from an old copy of the founder's disk", ErrOrphaned)
+	case !slices.Equal(identity.Lineage, want.Lineage[:min(len(identity.Lineage), len(want.Lineage))]):
+		return fmt.Errorf("%w: it has been through a recovery that the folder around it has not", ErrOrphaned)
 	}
 	s.env.Directory.Confine(identity.Cluster)
 	return nil
@@ -58,14 +63,14 @@ func (s *Store) Affiliate(a Affiliation) error {
 	defer s.world.Unlock()
 	identity, err := s.readIdentity()
 	switch {
-	case err != nil, a == Affiliation{identity.Cluster, identity.History}:
+	case err != nil, a.Cluster == identity.Cluster && a.History == identity.History && slices.Equal(a.Lineage, identity.Lineage):
 		return err
 	case identity.Cluster == "":
 		s.env.Directory.Confine(a.Cluster)
 	case identity.Cluster != a.Cluster:
 		return fmt.Errorf("%w: it belongs to %s, not %s", ErrForeign, identity.Cluster, a.Cluster)
 	}
-	identity.Cluster, identity.History = a.Cluster, a.History
+	identity.Cluster, identity.History, identity.Lineage = a.Cluster, a.History, a.Lineage
 	return s.saveIdentity(identity)
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 7
+const format = 8
 
 var identityKey = []byte("identity")
 

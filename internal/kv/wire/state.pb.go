@@ -137,8 +137,10 @@ type Identity struct {
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cluster that the store's data belongs to, and which history of it. They are
 	// unset until the store joins one.
-	Cluster       string `protobuf:"bytes,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	History       uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
+	Cluster string `protobuf:"bytes,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
+	// The recoveries that the store has run after.
+	Lineage       []uint64 `protobuf:"fixed64,16,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Identity) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *Identity) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // Position names a log entry.
@@ -1629,13 +1638,14 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\x8e\x01\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xa8\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acluster\x18\x0e \x01(\tR\acluster\x12\x18\n" +
-	"\ahistory\x18\x0f \x01(\x06R\ahistory\"4\n" +
+	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x18\n" +
+	"\alineage\x18\x10 \x03(\x06R\alineage\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb5\x03\n" +

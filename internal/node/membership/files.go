@@ -79,7 +79,7 @@ func (s *Saved) CheckVersion(v Versions) error { return v.check(s.records.Versio
 
 // Affiliation is what the folder's store must belong to.
 func (s *Saved) Affiliation() store.Affiliation {
-	a := store.Affiliation{Cluster: s.identity.GetCluster()}
+	a := store.Affiliation{Cluster: s.identity.GetCluster(), Lineage: s.identity.GetLineage()}
 	if !s.alone() {
 		a.History = s.identity.GetHistory()
 	}
@@ -167,7 +167,7 @@ func (f Folder) Install(id, saved *Identity, st Store) (*Identity, error) {
 			return nil, err
 		}
 	}
-	if err := st.Affiliate(store.Affiliation{Cluster: id.Cluster, History: id.History}); err != nil || !id.Founding {
+	if err := st.Affiliate(store.Affiliation{Cluster: id.Cluster, History: id.History, Lineage: id.Lineage}); err != nil || !id.Founding {
 		return id, err
 	}
 	if len(st.Replicas()) == 0 {
