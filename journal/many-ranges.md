@@ -62,7 +62,7 @@ That time a node was losing 1.5 to 1.9 of its cores to the host, and the driver 
 each range, and under load a node installed only 2 to 4 of those a second, since each forces a flush. Loading the accounts does this: the slowest node took from 194 to 2,811 snapshots, and caught up within
 a minute of the load's end. A node that was stopped for 20 s at 250,000 ops/s led again 25 s later, and one that had missed a minute at 400,000 caught up in 30 s without writes. **This is not mended.** A node whose host is slow for long can stay behind for as long.
 
-The run also ends with only 3 to 5 GB free of those machines' 25, and a store that is short of room falls behind on purpose.
+The run also ends with only 3 to 5 GB free of those machines' 25, and a store that is short of room falls behind on purpose. A later run at 400,000 ops/s did fill them, and its last minute looked much like the first report: a p99 of seconds, and refusals. So a full disk is the other suspect.
 
 ## Compactions come in bursts
 
@@ -76,7 +76,7 @@ quiet ones. It now runs one at a time until level 0 has 16 sublevels (`173c53e`)
 | one, held to 100 MB/s | 4.7, 2.5, 6.0 | 123 to 131 |
 
 The bursts fell to under 300 MB/s, but **the tail shows no sure gain**: the 23% is one machine, which began the run short of CPU, and a driver's write p99 was 42 ms against 38. The load that took 2,811 snapshots also had this change. It stays because it bounds what the log's syncs
-queue behind. The limit on the rate was not kept.
+queue behind. The limit on the rate was not kept. Since snapshots also wait at 16 sublevels, a second compaction now starts at 14, and all four run at 16. That was not measured apart.
 
 ## How long a worker gathers
 
@@ -96,7 +96,7 @@ Gathering costs 0.4 ms at the median and nothing at the p99, and saves a tenth o
 
 ## Idle ranges
 
-A quarter of an idle node's time went to counting its replicas for gossip, several times a second. Beyond a thousand replicas it now counts less often (`ab7abe3`).
+A quarter of an idle node's time went to counting its replicas for gossip, several times a second. Beyond a thousand replicas it now counts less often (`ab7abe3`). The target of 3% of a core is still missed, and an idle node takes no less than at `89fcf31`. What is left is garbage collection and returning memory (a third), and watching the ranges' health (a fifth).
 
 ## What was not built
 

@@ -7,10 +7,10 @@ It also keeps the runs that later ones replaced.
 
 | in [performance.md](../docs/performance.md) | commit |
 | --- | --- |
-| The main job; many ranges against few | *before* is `89fcf31`, and *now* is `7c5e3a9` |
+| The main job; many ranges against few; idle ranges in the targets | *before* is `89fcf31`, and *now* is `6fceb19`; the main job at 250,000 ops/s is `e6eb42a`, less a few commits before it |
 | Against etcd; saturation; a node is killed; other measurements | `70921b3` |
 | The runs at 275,000 ops/s and with TLS; latency against load | `7e9d4b0` |
-| 60 million accounts | 120,000 ops/s at `625a2d5`, 150,000 at `70921b3`, the first run at `892ac06`, and the rising rate at `6345bcf` |
+| 60 million accounts | 200,000 ops/s as the main job at 250,000; 400,000 at `6fceb19`; 350,000 shortly before `173c53e`; 120,000 ops/s at `625a2d5`, 150,000 at `70921b3`, the first run at `892ac06`, and the rising rate at `6345bcf` |
 | The scenario `merge-pause` | `2443e2b` |
 | Where the CPU goes | `7e9d4b0` with a million accounts, and shortly before `70921b3` with 60 million |
 
@@ -20,7 +20,7 @@ Through etcd's client, `1ccdc09` peaked at 122,000 ops/s; the later rise to abou
 
 ### 89fcf31 against 7c5e3a9
 
-All the runs that were made, in the order in which they ran, on a virtual machine of 32 AMD EPYC cores. [bench/README.md](../bench/README.md) explains the fields.
+The guide no longer quotes these. All the runs that were made, in the order in which they ran, on a virtual machine of 32 AMD EPYC cores. [bench/README.md](../bench/README.md) explains the fields.
 Latencies are p50/p99/p99.9/max in ms, and CPU is in µs. Every run had no error and no wrong answer, answered every follower read, and left nothing staged.
 *Waited* is how long the 32 CPUs waited for the host during a commit's three runs, in seconds.
 
