@@ -811,3 +811,8 @@ requests for it. With both followers restarted, every current read took two roun
 
 Reading a frame gave back the charge for the one before, though gathering still held it. A large batch with a small one behind it thus counted for nothing, also while the reader waited
 with it for a client that did not read its words. The frames in hand are now weighed together, and stay charged until the next gathering.
+
+## Conditions on overlapping spans stopped a worker (`TestSpansThatOverlapVoteAsEachWouldAlone`)
+
+Each span with a condition was read by itself while the entry was applied. A valid transaction with 127 of them over the same 500,000 keys took 20 s, and its node was reported as not answering.
+Each key is now read once, and it takes 0.8 s. The test checks the answers, not the time.

@@ -290,3 +290,33 @@ Nobody else has attacked the fixes. All but the last begin with `seam range reco
 - A node that joined a backup with no `PEERS` before its recovery may pass, if its own mark is the one that prevails.
 - A client uses a process if no voucher answers within a second, and never asks again while the connection lasts. A new client has nobody to ask.
 - Two-way links, relays, tunnels and the direct table reader were read, and nothing was found. Still no run has forced a gone store to speak through a relay.
+
+## Transactions
+
+A reviewer who had not written the code read the protocol against merges, splits, snapshots, garbage collection, the engine's caches, seals, witnessed and follower reads, request IDs and
+etcd's `Txn`, and then sent it steps that no coordinator would.
+
+**Found, and fixed.** None lost data or gave a wrong answer. Each is in [bugs.md](bugs.md).
+
+| what happened | harm | who can cause it |
+|---|---|---|
+| A single write and a step with the same nonce shared a record. | every replica fails, at each start | a hostile client |
+| A Commit of a leg that its own Prepare held left a hold that cannot be loaded. | no replica restarts | a hostile client |
+| A vote's lists had no bounds. | workers stop for seconds to minutes | a hostile client |
+| Transactions' span deletes were never collected while more kept coming. | memory and time without bound | anyone |
+| Conditions on overlapping spans each read all their keys. | workers stop for 20 s | anyone |
+
+**What held, on real processes.**
+
+| Attack | Result |
+|---|---|
+| `seam-chaos run` for 60 s with `history.keep=1s` and `request.keep=20s`, under kills, reboots, wipes, pauses, partitions and loss. | Every check held. |
+| Three nodes with `history.keep=1s` and logs of 16 entries, killed or paused every 5 s, with 343 splits and as many merges as would follow. Transfers ran among eight accounts at their floors, three of them at the edge of overflow. Request IDs were sent by two clients at once, and again later. Other transactions read and deleted a span of 60 keys and wrote 60 more. Clients were closed in mid-flight. | 3,500 current, snapshot, recent and past scans all balanced, and saw one whole set of keys. Every repeat got the first answer, every decline was right, the journal matched the balances, and no hold was left. Snapshots subsumed 31 replicas. |
+| 30,000 request IDs that are no keys, in ranges of 128 KiB. | The ranges split among the records, and none was refused. |
+
+**What remains.** The first is measured, and the rest are from reading.
+
+- A condition on a span is still checked while its range waits. Many conditions on a large range can take seconds.
+- A hostile client can put a key and delete a span over it at one timestamp. Replicas that delete the span in different ways would then disagree on that key.
+- An Inquire may be born far in the future. Its bar is then never collected, and every write to that range looks for a record first.
+- A repeat of a request ID that asks for a span or a large value fails with an unknown outcome once `history.keep` has passed, since those are read from the history.

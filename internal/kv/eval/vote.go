@@ -40,9 +40,7 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 	found := new(seampb.Outcome)
 	for i := range ballots {
 		b := &ballots[i]
-		if b.mode = holds.ModeOf(b.leg); b.leg.IsSpan() {
-			err = a.pollSpan(b.leg, found)
-		} else {
+		if b.mode = holds.ModeOf(b.leg); !b.leg.IsSpan() {
 			blocked, err = a.pollKey(set, b, found)
 		}
 		if c := a.w.Txn; b.tight && c.Kind == seampb.TxnCommand_PREPARE && !c.Insists {
@@ -55,7 +53,7 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 		}
 	}
 	reply.Outcome = found
-	return false, nil
+	return false, a.pollSpans(ballots, found)
 }
 
 func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blocked bool, err error) {
@@ -105,28 +103,6 @@ func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blo
 func looksAtKey(l *seampb.Leg) bool {
 	return len(l.Checks) > 0 || l.Report != seampb.Leg_NOTHING ||
 		slices.ContainsFunc(l.Writes, func(w *seampb.LegWrite) bool { return w.Kind == seampb.Step_ADD || w.Kind == seampb.Step_TOUCH })
-}
-
-func (a *attempt) pollSpan(l *seampb.Leg, found *seampb.Outcome) error {
-	if len(l.Checks) == 0 {
-		return nil
-	}
-	standing, occupied := slices.Clone(l.Checks), false
-	err := a.b.Scan(keys.Span{Start: l.Key, End: l.End}, a.s.Tombstones, func(key []byte, v mvcc.Version) bool {
-		occupied, a.s.Handled = true, a.s.Handled+mvcc.GarbageSize(key, v.Value)
-		standing = slices.DeleteFunc(standing, func(c *seampb.LegCheck) bool {
-			fails := !holdsOf(c.Condition, v)
-			if fails {
-				found.Fail(c.Id.CloneVT())
-			}
-			return fails
-		})
-		return len(standing) > 0
-	})
-	if occupied {
-		found.Occupied = append(found.Occupied, l.Index)
-	}
-	return err
 }
 
 func counterOf(v mvcc.Version) (counter int64, ok bool) {
