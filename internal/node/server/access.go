@@ -17,9 +17,11 @@ import (
 )
 
 var (
-	errNotAdmin  = status.Error(codes.PermissionDenied, "this needs an admin certificate")
-	errLimited   = status.Error(codes.PermissionDenied, "this needs a certificate that is not limited to some keys")
-	errRangeOp   = errors.New("changing a range needs an admin certificate")
+	errNotAdmin = status.Error(codes.PermissionDenied, "this needs an admin certificate")
+	errLimited  = status.Error(codes.PermissionDenied, "this needs a certificate that is not limited to some keys")
+	errRangeOp  = errors.New("changing a range needs an admin certificate")
+	// Whoever knows an attempt's nonce can read its outcome and resolve its holds, on whatever keys.
+	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read and a range's operation")
 )
 
@@ -32,8 +34,8 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return nil
 	case op != nil && (req.Read != nil || req.Write != nil), req.Read != nil && req.Write != nil:
 		return errAmbiguous
-	case op.GetKind() == seampb.RangeOp_HOLDS:
-		return g.Allows(keys.Span{Start: op.Key, End: op.Boundary}, false)
+	case op.GetKind() == seampb.RangeOp_HOLDS && !g.SeesAll():
+		return errHolds
 	case req.Write != nil:
 		return permitWrite(g, req.Write)
 	case req.Read.GetShape() != seampb.Read_GET:

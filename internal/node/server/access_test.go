@@ -22,9 +22,6 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 			later := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: key}
 			return &seampb.Request{Write: &seampb.Write{Key: own, Mutation: &seampb.Mutation{Otherwise: later}}}
 		},
-		"the holds of a span": func(key []byte) *seampb.Request {
-			return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: own, Boundary: key}}
-		},
 		"a leg": func(key []byte) *seampb.Request {
 			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own}, {Key: key}}})
 		},
@@ -42,6 +39,10 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 				t.Errorf("%s at %q is allowed", name, key)
 			}
 		}
+	}
+	holds := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: own, Boundary: []byte("a/2")}}
+	if permit(g, holds) == nil || permit(&certs.Grant{Role: certs.Reader}, holds) != nil {
+		t.Error("holds are listed just for those who see every key")
 	}
 	if permit(g, &seampb.Request{Write: &seampb.Write{Key: own}, Read: &seampb.Read{Key: []byte("b")}}) == nil {
 		t.Error("a read can hide behind a write")
