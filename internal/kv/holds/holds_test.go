@@ -121,3 +121,13 @@ func TestAViewDoesNotChange(t *testing.T) {
 		t.Errorf("the doubts are at %d and %d", before, after)
 	}
 }
+
+func TestAHoldIsCountedByTheMemoryOfItsWrites(t *testing.T) {
+	table, l := new(Table), &seampb.Leg{Key: []byte("k"), Writes: slices.Repeat([]*seampb.LegWrite{{Kind: seampb.Step_PUT}}, 1000)}
+	if table.Add(hold(l, seampb.Hold_EXCLUSIVE, 5)); table.Bytes() < 100_000 {
+		t.Errorf("1,000 writes count as %d bytes", table.Bytes())
+	}
+	if table.Take(ID{Nonce: 5}, nil); table.Bytes() != 0 {
+		t.Errorf("%d bytes are left", table.Bytes())
+	}
+}

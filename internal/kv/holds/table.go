@@ -177,7 +177,7 @@ func (t *Table) View() *Set {
 	return t.view
 }
 
-// Bytes is the most that Encode returns.
+// Bytes is about the memory that the table takes, and no less than Encode returns.
 func (t *Table) Bytes() int64 {
 	if t == nil {
 		return 0
@@ -187,7 +187,7 @@ func (t *Table) Bytes() int64 {
 
 // Add takes over a hold.
 func (t *Table) Add(h Hold) {
-	if h.key, h.nonce, h.size = h.Leg.Key, h.Nonce, recordSize(h.SizeVT()); h.Leg.IsSpan() {
+	if h.key, h.nonce, h.size = h.Leg.Key, h.Nonce, sizeOf(h); h.Leg.IsSpan() {
 		t.set.spans = append(t.set.spans, h)
 	} else {
 		_, limit := t.set.around(h.Leg)
@@ -195,6 +195,11 @@ func (t *Table) Add(h Hold) {
 	}
 	t.view, t.bytes = nil, t.bytes+h.size
 	t.unsaved = append(t.unsaved, change{hold: h.Hold})
+}
+
+// sizeOf counts what a leg's further writes take in memory, which is far more than their encoding.
+func sizeOf(h Hold) int64 {
+	return recordSize(h.SizeVT()) + int64(max(len(h.Leg.Writes)-1, 0))*seampb.PartBytes
 }
 
 // Take removes an attempt's undecided holds, and appends them to a list.

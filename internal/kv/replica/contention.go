@@ -34,6 +34,9 @@ const (
 	// A lazy Resolve and a Close wait this long for an entry to ride in.
 	resolveDelay, closeDelay = 45 * time.Millisecond, 500 * time.Millisecond
 
+	// A Close that is answered before it is proposed is in no budget, so they must be few and small.
+	maxEarlyCloses, earlyCloseBytes = 32, 32 << 10
+
 	maxWaiters = 64
 	maxHolds   = 16 << 10
 )
@@ -109,7 +112,8 @@ func (q *requests) finish(c Call) {
 	r := q.replica
 	var delay time.Duration
 	switch step := c.Request.Write.Txn; {
-	case step.Kind == seampb.TxnCommand_CLOSE: // if it is lost, the leader closes the decisions itself
+	case step.Kind == seampb.TxnCommand_CLOSE && len(q.writes) < maxEarlyCloses && c.Request.Footprint() <= earlyCloseBytes:
+		// If it is lost, the leader closes the decisions itself.
 		request := c.Request.CloneVT()
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
 		c.Request, c.To, delay = request, nobody{}, closeDelay

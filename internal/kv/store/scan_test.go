@@ -37,3 +37,31 @@ func TestFloodOfScansIsBounded(t *testing.T) {
 		})
 	}
 }
+
+type namedResponder struct {
+	responder
+	name string
+}
+
+func (r namedResponder) Caller() any { return r.name }
+
+func TestScansOfOneCallerDoNotKeepAnotherWaiting(t *testing.T) {
+	cluster := newStepped(t)
+	s, answered, place := cluster.stores[0], 0, 0
+	scan := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_SCAN, Timestamp: s.Replicas()[0].Closed}
+	for range 2 * maxWaitingScans {
+		s.Submit([]*seampb.Request{{Read: scan}}, namedResponder{func(*seampb.Response) { answered++ }, "greedy"})
+	}
+	refused := answered
+	if s.scans.pinned > maxPinnedBytes {
+		t.Errorf("the waiting scans have pinned %d bytes", s.scans.pinned)
+	}
+	s.Submit([]*seampb.Request{{Read: scan}}, namedResponder{func(r *seampb.Response) {
+		if r.Error == nil {
+			place = answered - refused
+		}
+	}, "modest"})
+	if cluster.runTasks(); place == 0 || place > 2*minScanSlots || answered != 2*maxWaitingScans || s.scans.pinned != 0 {
+		t.Errorf("the other caller was served after %d scans, of which %d were answered", place, answered)
+	}
+}

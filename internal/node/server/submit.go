@@ -28,7 +28,7 @@ type budget struct {
 func (b *budget) share(reqs []*seampb.Request) int64 {
 	total := 0
 	for _, req := range reqs {
-		total += req.SizeVT()
+		total += req.Footprint()
 	}
 	return int64(total/len(reqs)) + b.limit/maxInFlight
 }
@@ -77,6 +77,14 @@ func (t *ticket) Respond(resp *seampb.Response) {
 	t.to.Respond(resp)
 }
 
+// Caller lets the store take turns among streams. The node's own client counts as one.
+func (t *ticket) Caller() any {
+	if o, ok := t.to.(*outlet); ok {
+		return o.st
+	}
+	return nil
+}
+
 // submit keeps for this goroutine the last group of reads, and any that no other is free for.
 func (t *ticket) submit(reqs []*seampb.Request) {
 	t.s.hot.note(reqs, t.arrived)
@@ -110,6 +118,8 @@ type relayed struct {
 	t    *ticket
 	read *seampb.Read
 }
+
+func (r relayed) Caller() any { return r.t.Caller() }
 
 func (r relayed) Respond(resp *seampb.Response) {
 	go func() {

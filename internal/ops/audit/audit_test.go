@@ -213,3 +213,16 @@ func TestFindings(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadThatWasKeptWaitingIsRepeated(t *testing.T) {
+	tries := 0
+	_, err := outwait(func() (*seampb.Response, error) {
+		if tries++; tries == 1 {
+			time.Sleep(keptWaiting)
+		}
+		return nil, errors.New("a transaction holds the key")
+	})
+	if err == nil || tries != 2 {
+		t.Errorf("it was tried %d times, and gave %v", tries, err)
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// Once a leader's spans have done nothing but fail for this long, the rest wait
 	// for the next survey, which will show whether a node has stopped answering.
 	giveUpAfter = 2 * time.Second
+	// A read waits a second for a hold, which may last five and must then be recovered.
+	keptWaiting, longestHold = time.Second / 2, 8 * time.Second
 )
 
 var (
@@ -127,7 +129,7 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 	digest := func(addr string) (*seampb.Response, error) {
 		return a.read(ctx, addr, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_AT, Shape: seampb.Read_DIGEST, Timestamp: now.Timestamp, Confirmed: true})
 	}
-	want, err := digest(leader)
+	want, err := outwait(func() (*seampb.Response, error) { return digest(leader) })
 	if err != nil {
 		return err
 	}
@@ -163,6 +165,17 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 		a.opts.Progress(a.done, a.left)
 	}
 	return nil
+}
+
+// outwait repeats a read that failed after it was kept waiting. The holds that it met will
+// end, whereas at a later timestamp there might always be others.
+func outwait(read func() (*seampb.Response, error)) (*seampb.Response, error) {
+	for first := time.Now(); ; {
+		began := time.Now()
+		if resp, err := read(); err == nil || time.Since(began) < keptWaiting || time.Since(first) > longestHold {
+			return resp, err
+		}
+	}
 }
 
 func (a *audit) read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {

@@ -58,6 +58,14 @@ func (e *Engine) pin(span keys.Span, tombstones Tombstones, filters ...pebble.Bl
 	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap}, nil
 }
 
+// OwnBytes is the size of the view's copy of the commits that Pebble did not have yet.
+func (v *View) OwnBytes() int {
+	if v.it.overlay == nil {
+		return 0
+	}
+	return v.it.overlay.Len()
+}
+
 // Close releases the view. It may be called again.
 func (v *View) Close() {
 	if v.it.Iterator != nil {

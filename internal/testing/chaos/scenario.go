@@ -95,6 +95,7 @@ var Scenarios = []Scenario{
 
 	// Overload.
 	{"hostile", System, oneSize(hostileScript()), "one client cannot fill a node's memory, nor shut the others out"},
+	{"costly", System, oneSize(costlyScript()), "nor can it with requests that are small to send and large to hold"},
 	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},
 	{"overload-etcd-crowd", Manual, oneSize(crowdScript()), "8,192 callers at once, through the etcd API"},

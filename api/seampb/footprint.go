@@ -1,0 +1,35 @@
+package seampb
+
+// PartBytes is about what a decoded message takes beside its strings. It may be encoded in two bytes.
+const PartBytes = 128
+
+// Footprint is about the memory that a decoded request takes, beyond what every request does.
+func (r *Request) Footprint() int {
+	size := r.SizeVT()
+	if r.Write == nil {
+		return size
+	}
+	parts := r.Write.Txn.parts()
+	for m := r.Write.Mutation; m != nil; m = m.Otherwise {
+		if parts += len(m.Conditions); m.Otherwise != nil {
+			parts++
+		}
+	}
+	return size + parts*PartBytes
+}
+
+func (c *TxnCommand) parts() int {
+	if c == nil {
+		return 0
+	}
+	parts := len(c.Closed)
+	for _, legs := range [...][]*Leg{c.Legs, c.Held} {
+		for _, l := range legs {
+			parts += 1 + 3*len(l.Checks) + len(l.Writes)
+		}
+	}
+	if o := c.Outcome; o != nil {
+		parts += len(o.Failed) + len(o.Obstacles) + 2*len(o.Sightings)
+	}
+	return parts
+}
