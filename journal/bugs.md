@@ -816,3 +816,24 @@ with it for a client that did not read its words. The frames in hand are now wei
 
 Each span with a condition was read by itself while the entry was applied. A valid transaction with 127 of them over the same 500,000 keys took 20 s, and its node was reported as not answering.
 Each key is now read once, and it takes 0.8 s. The test checks the answers, not the time.
+## A limited certificate changed keys outside its prefix (`TestLimitedCertificateCannotFinishAnothersTransaction`)
+
+It could list the holds on its own keys, and a hold names its attempt's nonce. A Resolve is checked by the key that it is sent to, but acts on all of the attempt's holds in the range.
+So where another's transaction held one key in the prefix and one outside it, the limited client could commit or drop the second. In the test it gave that key a value that was never committed.
+An Inquire would likewise have given it the values that the transaction read. The nonce is the only secret that a transaction has, so a limited certificate may no longer list holds.
+
+## Sound requests filled a node's memory (`costly`)
+
+These are one node's resident MiB with `node.memory=512MiB`, under one client with one or two connections. Each figure is one run.
+
+| requests | before | the cause | now |
+| --- | --- | --- | --- |
+| Slow scans, among writes of 1 MiB or 30 KiB | 1,036; 2,351 | Each of 4,096 waiting scans had a view, with its own copy of the writes that Pebble did not have yet. | 283; 290 |
+| Closes of 60,000 attempts | 3,160 | A Close was answered at once and proposed later, so it was in no budget. | 218 |
+| Prepares of 60,000 steps, and then of 1,000 | 1,231; 977 | Requests and holds were charged for their encoding, which is 4 bytes for a step that takes over 100. | 215; 224 |
+
+Waiting scans now keep their views up to 16 MiB, and the rest pass the gate again when their turn comes. To pin none of them was tried first. It failed `TestReadsDuringSubsumptionAtEveryInterleaving`,
+which requires that a scan that arrived before an install is answered.
+
+The same runs shut others out in two ways. One stream's scans filled the queue, so streams now take turns in it (`TestScansOfOneCallerDoNotKeepAnotherWaiting`); the etcd API's callers count as one.
+And `seam check` failed for as long as a client kept taking holds with the longest patience, since each of its tries met new ones. It now repeats a read at the same timestamp (`TestAReadThatWasKeptWaitingIsRepeated`).

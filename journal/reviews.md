@@ -320,3 +320,27 @@ etcd's `Txn`, and then sent it steps that no coordinator would.
 - A hostile client can put a key and delete a span over it at one timestamp. Replicas that delete the span in different ways would then disagree on that key.
 - An Inquire may be born far in the future. Its bar is then never collected, and every write to that range looks for a record first.
 - A repeat of a request ID that asks for a span or a large value fails with an unknown outcome once `history.keep` has passed, since those are read from the history.
+## The direct table reader, memory and access
+
+A reviewer who had not written the code attacked the engine's direct table reader, the plan for memory, and limited certificates. Nobody else has attacked the fixes, which are in [bugs.md](bugs.md).
+
+| what happened | harm |
+|---|---|
+| A certificate that was limited to a prefix committed another's transaction on a key outside it. | wrong data |
+| Waiting scans, Closes and holds each took a node to between two and six times `node.memory`. | a node could be killed |
+| One stream's scans filled the queue of scans, and one client's holds made `seam check` fail. | others shut out |
+
+**What held.** Nothing was found in the engine.
+
+| Attack | Size |
+|---|---|
+| `TestSpansUsedAtOnceMatchTheirModels`: four threads write, read, scan, collect, clear and install, with keys of up to 4 KiB of zeros and 0xff, values of up to 64 KiB, caches from 2 KiB and memtables from 32 KiB. | 160 seeds, each with five starts; a third on real files |
+| One bit is flipped in a table, before the engine opens or while it runs. Every read was right, or failed as damage. | 1,000 bits |
+| Honest clients of a node of 512 MiB write or read values of 1 MB: one with 500 or 2,000 callers, or 100 clients. The pool dropped no connection. With 500 MB in flight, 98 of 732 writes timed out. | 5 s each |
+
+**What remains**, from reading alone.
+
+- A range does not enforce the rest between fences. So any certificate that may read one of its keys can hold back all of its writes, for a second at a time.
+- Holds are bounded for each range, and not for the node.
+- Every refused attempt to change a range is logged, so any certificate can fill the log, and push real actions out of `seam events`.
+- Revocation closes the connections of nodes. A client that is connected to a revoked node stays so.
