@@ -141,7 +141,7 @@ func (s scrape) engine(m mvcc.Metrics) {
 	s.counter("engine_cache_misses_total", "Table blocks read from files.", uint64(m.BlockMisses))
 	s.counter("engine_shortcuts_total", "Reads of one key that missed the cache and went straight to the tables.", uint64(m.DirectReads))
 	s.counter("engine_shortcut_blocks_total", "Table blocks that those reads took from the kernel's cache or the disk.", uint64(m.BlockReads))
-	s.gauge("engine_summary_bytes", "The memory that the tables' filters and indexes take.", float64(m.SummaryBytes))
+	s.gauge("engine_filter_and_index_bytes", "The memory that the tables' filters and indexes take.", float64(m.SummaryBytes))
 	s.counter("engine_lookups_total", "Reads of one key that took the slow way through Pebble.", uint64(m.Lookups))
 }
 
