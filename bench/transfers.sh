@@ -6,7 +6,7 @@
 #
 # The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
 # goes under DATA (../bin/bench), which must be on a real disk with 8 GB free. SEAM and POSTGRES_DRIVER name
-# programs to use in place of building them, and WORKERS is Seam's node.workers. PostgreSQL is Debian's package "postgresql".
+# programs to use in place of building them. PostgreSQL is Debian's package "postgresql".
 set -euo pipefail
 cd "$(dirname "$0")"
 system=$1 rates=$2 first=${FIRST_CPU:-0} seconds=${SECONDS_EACH:-20} pids=() as=()
@@ -27,7 +27,7 @@ start_seam() {
 	export SEAM_ENDPOINTS=127.0.0.1:9111,127.0.0.1:9112,127.0.0.1:9113 SEAM_INSECURE=1
 	for i in 1 2 3; do
 		taskset -c "$(cpus $i)" "$SEAM" start --insecure --data "$dir/$i" --listen "127.0.0.1:911$i" --http "127.0.0.1:912$i" \
-			--join "$SEAM_ENDPOINTS" --machine "m$i" --set range.merge-after=1h --set "node.workers=${WORKERS:-0}" 2>"$dir/$i.log" &
+			--join "$SEAM_ENDPOINTS" --machine "m$i" --set range.merge-after=1h 2>"$dir/$i.log" &
 		pids+=($!)
 	done
 	until "$SEAM" init >/dev/null 2>&1; do sleep 0.2; done

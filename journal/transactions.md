@@ -72,6 +72,7 @@ single profiles of different loads.
   With Prepares put last, two runs each went from 26,800 and 22,800 a second to 27,900 and 29,600, and their p99 from 418 and 575 ms to 235 and 216.
 - **A cold key passed for the house.** Heat was counted by hash, in 4,096 slots. One transfer in two thousand had a key in the house's slot, took that for its home, and held the house.
   At ten such transfers a second the house was held much of the time, with hundreds of committed adds waiting to be written. It showed as conflicts in a workload that should have none. A slot now belongs to one key.
+  In a closed loop, two runs each went from 21,500 and 22,000 a second to 23,800 and 28,800.
 - **Patience that followed latency.** A coordinator asked for four times its usual latency. Under contention that is mostly waiting, so the busier a caller was,
   the longer its death would have blocked others. More than 350 ms now takes three bars.
 - **A fence counted a Resolve as a write that it held up**, and then told every later scan to stay away. The tests of etcd's STM found that.
@@ -96,8 +97,9 @@ A transfer costs 230 to 330 µs of CPU over three nodes at saturation. It is fiv
 These were tried:
 
 - **Resolves that wait for an entry to ride in**, up to 45 ms, when their coordinator is busy. They are kept, since they can only save entries, but no run was quiet enough to show a gain.
-- **Answers of a hot range shared among goroutines.** One connection's reader took the answer to every Commit at the house account, and started all that follows from each. Four clients in place of one made no difference, so that was not yet the limit.
-- **More workers.** On separate machines, four workers did worse than two: 22,100 a second against 26,900, in one run each.
+- **Answers of a hot range shared among goroutines.** One connection's reader took the answer to every Commit at the house account, and started all that follows from each. Four clients in place of one did no better, so that was probably not yet the limit.
+- **More workers.** A node of four cores has two, and they are its busiest threads. Commit 42c939d let an operator set more, and was taken back. With four, the house account passed 32,700 a second against
+  30,500 and 32,300, and Zipf accounts 26,000 against 31,000, on a host that was short of CPU for that run. On separate machines it was 22,100 against 26,900.
 
 The design that would change the cost was not built: a coordinator that joins many transfers into one transaction, as PostgreSQL's client does. It would save the
 Commit, the decision and the hold on the journal for each transfer. It would not save the accounts' steps, which go to a thousand different ranges, and each transfer would need a
@@ -124,9 +126,9 @@ The paper design listed fourteen. The scripts are in `internal/testing/sim/scena
 The paper design's model left out Raft, snapshots, spans and deletes, and the last of those needed a rule. A span delete that is resolved late may be older than the GC threshold,
 and a collection that began before it would have dropped its tombstone with the data still there (R31).
 
-Two runs of the simulator, on the code of the time, played 6,000 and 10,000 seeds with transactions. They answered 1.9 million, while 124,000 callers died and 82,000
+Three runs of the simulator, on the code of the time, played 6,000, 10,000 and 6,000 seeds with transactions, and answered 2.6 million. In the first two, 123,000 callers died and 82,000
 paused. The first run had two failures. One was [the oracle's](changed-fault-tests.md#the-oracle-for-transactions). In the other, seed 8000202396, a learner on a slow node kept a
-range from splitting for 30 s; nothing in it points to transactions, and it is not fixed. The second run had none. Each of the 54 mutants of R25 to R33 is caught.
+range from splitting for 30 s; nothing in it points to transactions, and it is not fixed. The other runs had none. Every mutant of R25 to R33 is caught.
 
 ## What is not done
 

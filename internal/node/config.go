@@ -104,7 +104,7 @@ func (c *Config) complete() error {
 	}
 	if c.Workers == 0 {
 		// The other cores go to reads, the network and the engine.
-		c.Workers = cmp.Or(int(min(c.Settings.NodeWorkers, 64)), min(max(cores/2, 1), 8))
+		c.Workers = min(max(cores/2, 1), 8)
 	}
 	if c.FS == nil {
 		c.FS = pacedelete.New()

@@ -38,7 +38,6 @@ func (s *Settings) Definitions() []Definition {
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version, so that an upgrade can be taken back; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
-		{"node.workers", "the threads that replicate and apply writes; 0 is half of the cores, up to 8", count{&s.NodeWorkers, 0}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
 	}

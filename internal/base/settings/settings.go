@@ -21,7 +21,6 @@ type Settings struct {
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
 	NodeMaxVersion  int64         // node.max-version
 	NodeMemory      int64         // node.memory
-	NodeWorkers     int64         // node.workers; 0 suits the machine
 	SnapshotBudget  int64         // snapshot.max-staged-bytes
 	SnapshotRate    int64         // snapshot.rate, bytes a second sent by one store
 }
