@@ -837,3 +837,7 @@ which requires that a scan that arrived before an install is answered.
 
 The same runs shut others out in two ways. One stream's scans filled the queue, so streams now take turns in it (`TestScansOfOneCallerDoNotKeepAnotherWaiting`); the etcd API's callers count as one.
 And `seam check` failed for as long as a client kept taking holds with the longest patience, since each of its tries met new ones. It now repeats a read at the same timestamp (`TestAReadThatWasKeptWaitingIsRepeated`).
+## Two full stores passed their leaders to and fro (`TestFullStoresHandOverToASlowOneWithRoom`)
+
+A full store hands over its leaders if some voter has room, but drew the successor from all voters, and preferred a full one to an avoided one. With two stores of a range full and the third avoided,
+the simulator had an election in each range every second, for as long as it ran. A voter with room now always goes first. `TestAnyRangeConvergesAmongSlowStores` looks for other such loops.

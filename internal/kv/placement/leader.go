@@ -46,6 +46,8 @@ func (p *plan) ready(s *store) bool {
 	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
 }
 
+func (p *plan) readyWithRoom(s *store) bool { return p.ready(s) && !s.Full }
+
 // unfitToLead says why the leader should transfer its leadership at once, or "".
 func (p *plan) unfitToLead() string {
 	switch m, _ := p.member(p.leader); {
@@ -53,7 +55,7 @@ func (p *plan) unfitToLead() string {
 		return "the leader's data is wrong"
 	case p.leader.Draining, p.leader.Leaving:
 		return "the store is draining"
-	case p.leader.Full && slices.ContainsFunc(p.voters, func(s *store) bool { return p.ready(s) && !s.Full }):
+	case p.leader.Full && slices.ContainsFunc(p.voters, p.readyWithRoom):
 		return "the store is full"
 	}
 	return ""
@@ -82,8 +84,14 @@ func (p *plan) leaveSlowStore() Step {
 	})
 }
 
-// transferLeadership transfers leadership to any voter that is ready for it.
-func (p *plan) transferLeadership(reason string) Step { return p.transferAmong(reason, p.ready) }
+// transferLeadership transfers leadership to any voter that is ready for it. A full one
+// would only pass it on, so any with room goes first, however slow.
+func (p *plan) transferLeadership(reason string) Step {
+	if slices.ContainsFunc(p.voters, p.readyWithRoom) {
+		return p.transferAmong(reason, p.readyWithRoom)
+	}
+	return p.transferAmong(reason, p.ready)
+}
 
 func (p *plan) transferAmong(reason string, eligible func(*store) bool) Step {
 	var draw lottery
@@ -95,7 +103,7 @@ func (p *plan) transferAmong(reason string, eligible func(*store) bool) Step {
 		if m, _ := p.member(s); m.Shed > 0 {
 			weight /= 1e9
 		}
-		if p.misaligned(s) || s.Status != Live || s.Full {
+		if p.misaligned(s) || s.Status != Live {
 			weight /= 1e6
 		}
 		draw.enter(s, weight, p.rnd.Float64())

@@ -86,6 +86,16 @@ func TestSlowLeaderDoesNotWaitForItsRangeToSettle(t *testing.T) {
 	}
 }
 
+func TestFullStoresHandOverToASlowOneWithRoom(t *testing.T) {
+	r := parseRange("1 2 3")
+	r.Members[0].Wait, r.Members[1].Wait = time.Millisecond, time.Millisecond
+	r.Members[2].Wait, r.Members[2].Shed = 50*time.Millisecond, 1
+	steps, err := converge(NewCluster(parseStores("a1:full a2:full a3")), &r, rand.New(rand.NewPCG(1, 1)))
+	if got := strings.Join(steps, " "); err != nil || got != "T3!" {
+		t.Errorf("got %q: %v", got, err)
+	}
+}
+
 // The third store is down, and whichever of the others leads more is much the slower.
 func TestTwoSlowStoresShareTheirLeaders(t *testing.T) {
 	c, rnd := NewCluster(parseStores("a1 a2 a3:silent")), rand.New(rand.NewPCG(1, 1))
@@ -266,6 +276,24 @@ func TestAnyRangeConvergesSafely(t *testing.T) {
 			err = fmt.Errorf("it is not spread")
 		}
 		if err != nil {
+			t.Fatalf("%v after %s\nstores %+v\nrange %s", err, steps, stores, before)
+		}
+	}
+}
+
+// Leaving a slow store must not undo a transfer that was made for another reason, nor the other way round.
+func TestAnyRangeConvergesAmongSlowStores(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(3, 3))
+	for i := range 50_000 {
+		stores, r := randomCase(rnd)
+		if i%3 == 0 {
+			catchMidChange(&r, rnd)
+		}
+		for i := range r.Members {
+			r.Members[i].Wait, r.Members[i].Shed = time.Millisecond<<rnd.IntN(6), float64(rnd.IntN(3))/2
+		}
+		before := fmt.Sprintf("%+v", r)
+		if steps, err := converge(NewCluster(stores), &r, rnd); err != nil {
 			t.Fatalf("%v after %s\nstores %+v\nrange %s", err, steps, stores, before)
 		}
 	}
