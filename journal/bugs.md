@@ -841,3 +841,8 @@ And `seam check` failed for as long as a client kept taking holds with the longe
 
 A full store hands over its leaders if some voter has room, but drew the successor from all voters, and preferred a full one to an avoided one. With two stores of a range full and the third avoided,
 the simulator had an election in each range every second, for as long as it ran. A voter with room now always goes first. `TestAnyRangeConvergesAmongSlowStores` looks for other such loops.
+
+## A search for a split key read its range's holds (`TestSplitSearchSharesNoHoldsWithItsWorker`)
+
+The search runs in the background on a copy of the range's state, which shared the table of holds with the worker. It read only their size, so the worst outcome was a poor estimate, but it
+stopped a node that was built with the race detector. The size is now taken on the worker. Found by a storm on such nodes.

@@ -18,6 +18,7 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 	}
 	generation := r.desc().Generation
 	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, settings: r.env.Settings}
+	job.snapshotBytes, job.data.Holds = r.data.SnapshotBytes(), nil
 	job.report = func(found *wire.Split) {
 		r.host.Post(func() {
 			if report(found, generation); r.raft.Leads() {
@@ -31,7 +32,9 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 type searchJob struct {
 	*mvcc.View
 	span keys.Span
-	data eval.State
+	// data lacks the holds, which the worker goes on changing. snapshotBytes counts them.
+	data          eval.State
+	snapshotBytes int64
 	// byLive is set if it is the live data that must be halved.
 	byLive   bool
 	settings *settings.Settings
@@ -57,7 +60,7 @@ func (j *searchJob) halveLive() (*wire.Split, error) {
 			return &wire.Split{Key: key, LeftBytes: left}, err
 		}
 	}
-	size := placement.Size{Live: j.data.LiveBytes, Stored: j.data.SnapshotBytes(), Records: j.data.NamedBytes + j.data.DatedBytes}
+	size := placement.Size{Live: j.data.LiveBytes, Stored: j.snapshotBytes, Records: j.data.NamedBytes + j.data.DatedBytes}
 	if size.Overfull(j.settings) {
 		return j.halveStored()
 	}
@@ -72,7 +75,7 @@ func (j *searchJob) halveStored() (*wire.Split, error) {
 	}
 	t := j.data.Tombstones
 	left, right := t.Clip(keys.Span{Start: j.span.Start, End: key}), t.Clip(keys.Span{Start: key, End: j.span.End})
-	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.data.SnapshotBytes()/2 {
+	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.snapshotBytes/2 {
 		return nil, nil
 	}
 	return &wire.Split{Key: key, LeftBytes: j.data.LiveBytes / 2}, nil
