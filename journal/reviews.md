@@ -311,7 +311,8 @@ etcd's `Txn`, and then sent it steps that no coordinator would.
 | Attack | Result |
 |---|---|
 | `seam-chaos run` for 60 s with `history.keep=1s` and `request.keep=20s`, under kills, reboots, wipes, pauses, partitions and loss. | Every check held. |
-| Three nodes with `history.keep=1s` and logs of 16 entries, killed or paused every 5 s, with 343 splits and as many merges as would follow. Transfers ran among eight accounts at their floors, three of them at the edge of overflow. Request IDs were sent by two clients at once, and again later. Other transactions read and deleted a span of 60 keys and wrote 60 more. Clients were closed in mid-flight. | 3,500 current, snapshot, recent and past scans all balanced, and saw one whole set of keys. Every repeat got the first answer, every decline was right, the journal matched the balances, and no hold was left. Snapshots subsumed 31 replicas. |
+| Three nodes with `history.keep=1s` and logs of 16 entries, killed or paused every 5 s for 70 s, with 343 splits and as many merges as would follow. Transfers ran among eight accounts at their floors, three of them at the edge of overflow. Request IDs were sent by two clients at once, and again later. Other transactions read and deleted a span of 60 keys and wrote 60 more. Clients were closed in mid-flight. | 3,500 current, snapshot, recent and past scans all balanced, and saw one whole set of keys. Every repeat got the first answer, every decline was right, the journal matched the balances, and no hold was left. Snapshots subsumed 31 replicas. |
+| The same for 150 s, after the fixes, with 673 splits. | The same, over 7,500 scans. |
 | 30,000 request IDs that are no keys, in ranges of 128 KiB. | The ranges split among the records, and none was refused. |
 
 **What remains.** The first is measured, and the rest are from reading.

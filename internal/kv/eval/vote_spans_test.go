@@ -11,16 +11,16 @@ import (
 func TestSpansThatOverlapVoteAsEachWouldAlone(t *testing.T) {
 	const size = 24
 	rng := rand.New(rand.NewPCG(1, 2))
-	for range 100 {
+	for range 300 {
 		r, versions := newReplica(t), make([]int64, size)
-		for range size / 2 {
+		for range size {
 			i := rng.IntN(size)
 			r.do(numbered(i), put("v"))
 			versions[i]++
 		}
 		c := new(seampb.TxnCommand)
 		var failing, occupied []uint32
-		for index := range uint32(6) {
+		for index := range 2 + rng.Uint32N(3) {
 			from := rng.IntN(size)
 			to := from + 1 + rng.IntN(size-from)
 			l := &seampb.Leg{Key: []byte(numbered(from)), End: []byte(numbered(to)), Index: index}
@@ -28,7 +28,7 @@ func TestSpansThatOverlapVoteAsEachWouldAlone(t *testing.T) {
 				l.End = []byte{}
 			}
 			most := slices.Max(versions[from:to])
-			for below := range uint32(2) {
+			for below := range 1 + rng.Uint32N(2) {
 				id := &seampb.CheckID{Block: 2*index + below}
 				fewer := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_LESS, Number: 1 + rng.Int64N(3)}
 				if l.Checks = append(l.Checks, &seampb.LegCheck{Id: id, Condition: fewer}); most >= fewer.Number {
