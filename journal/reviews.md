@@ -345,3 +345,38 @@ A reviewer who had not written the code attacked the engine's direct table reade
 - Holds are bounded for each range, and not for the node.
 - Every refused attempt to change a range is logged, so any certificate can fill the log, and push real actions out of `seam events`.
 - Revocation closes the connections of nodes. A client that is connected to a revoked node stays so.
+
+## Witnessed reads, fetches, links and slow nodes
+
+A reviewer who had not written the code attacked the changes for speed above the engine, by reading them and with storms. No lost write and no wrong answer was found.
+These were reproduced, are fixed, and are in [bugs.md](bugs.md). Nobody else has attacked the fixes.
+
+| what happened | harm |
+|---|---|
+| Two full stores passed every leader to and fro while the third was avoided. | an election in each range every second |
+| A search for a split key read the size of the holds while the worker changed it. | a data race |
+| Gathered batches were not charged to their connection. | memory outside the plan |
+| A client never asked a witness again once it had asked to be avoided. | reads took two round trips |
+
+**The storms hardly tested the real client's use of a witness.** With the check of a word's term taken out of the Go client, 40 s of partitions and pauses gave one stale read. Taken out of the nodes' own client,
+which serves the etcd API, it gave none. The scenario `deposed` now has idle clients read from a leader that is cut off, after its witnesses have voted again, merged their replicas away, or been restored from a copy.
+It failed in each of three runs without that check, and passed with it, also with 200 ranges. It does not reach a node's own client, since a node that can reach a leader also relays for it.
+
+**What held.**
+
+| Attack | Size |
+|---|---|
+| `threads-fetch`, `threads-replication` and `threads-gate`, and twice `cold` | 224,000 operations |
+| A storm with nodes and clients built with the race detector: kills, restores, cut links, slow nodes and reused addresses | 30,000 operations |
+| A storm with certificates, lasting cuts and clones, after the fixes | 39,000 operations |
+| Simulator seeds with a cold disk, from 7,000,410,000 | 400 |
+
+**Four more runs with the race detector missed a limit**, on 16 cores with a load of 60 to 160. None had a race or a wrong answer. `cold` was not whole within a minute, a storm and `elastic` could not count
+every range in time, and `bank` completed too few operations. Requests went on being answered meanwhile, at a median of 0.1 to 0.5 s. The first three pass with the same seeds in an ordinary build, and `bank` was not run so.
+Starvation is the likely cause, but was not proved.
+
+**What remains.** The first is measured, and the rest are from reading.
+
+- Stores that fill up together still hand leaders to each other until gossip tells each of the other. With the third store avoided, that was about 790 elections in 26 ranges, within 2 s.
+- A leader fetches old entries for one follower at a time, and the first in its list goes first. If none stay in the page cache, a second that is behind may have to wait.
+- A fetch of one transaction's spans may read 128 MiB. On a disk that takes 4 s over it, the store counts as hung meanwhile.
