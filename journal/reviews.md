@@ -369,10 +369,10 @@ It failed in each of three runs without that check, and passed with it, also wit
 | `threads-fetch`, `threads-replication` and `threads-gate`, and twice `cold` | 224,000 operations |
 | A storm with nodes and clients built with the race detector: kills, restores, cut links, slow nodes and reused addresses | 30,000 operations |
 | A storm with certificates, lasting cuts and clones, after the fixes | 39,000 operations |
-| Simulator seeds with a cold disk, from 7,000,410,000 | 400 |
+| Simulator seeds with a cold disk, from 7,000,410,000, and after the fixes from 7,000,420,000 | 400 and 150 |
 
 **Four more runs with the race detector missed a limit**, on 16 cores with a load of 60 to 160. None had a race or a wrong answer. `cold` was not whole within a minute, a storm and `elastic` could not count
-every range in time, and `bank` completed too few operations. Requests went on being answered meanwhile, at a median of 0.1 to 0.5 s. The first three pass with the same seeds in an ordinary build, and `bank` was not run so.
+every range in time, and `bank` completed too few operations. In the first three, requests went on being answered at a median of 0.1 to 0.5 s. All four pass with the same seeds in an ordinary build.
 Starvation is the likely cause, but was not proved.
 
 **What remains.** The first is measured, and the rest are from reading.
