@@ -247,6 +247,20 @@ func storm(t *testing.T, seed uint64) {
 				}
 			}
 		})
+		if mem != nil {
+			upkeep.Go(func() { // a crash at any moment leaves an engine that opens
+				for rnd := rand.New(rand.NewPCG(seed, 100)); !over.Load(); time.Sleep(20 * time.Millisecond) {
+					crashed, err := Open(mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * rnd.IntN(2), RNG: rnd}), dir, Options{})
+					if err == nil {
+						err = crashed.Close()
+					}
+					if err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
 		busy.Wait()
 		over.Store(true)
 		upkeep.Wait()

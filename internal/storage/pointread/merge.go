@@ -55,7 +55,12 @@ func (c *mergeCursor) rank() int {
 	return c.table.rank
 }
 
-var merges = sync.Pool{New: func() any { return new(Merge) }}
+// Cursors have a pool of their own. Each has room for the largest block that it has read,
+// which a Merge must not keep while its scan waits for a turn.
+var (
+	merges       = sync.Pool{New: func() any { return new(Merge) }}
+	mergeCursors = sync.Pool{New: func() any { return new(mergeCursor) }}
+)
 
 // NewMerge is to be followed by opening an iterator with its Filters, and then by Start or Close.
 func (s *Tables) NewMerge() *Merge {
@@ -88,6 +93,10 @@ func (m *Merge) yield() {
 // Close lets go of the tables.
 func (m *Merge) Close() {
 	m.dropCursors()
+	for _, c := range m.spare {
+		mergeCursors.Put(c)
+	}
+	m.spare = slices.Delete(m.spare, 0, len(m.spare))
 	m.listing.unpin()
 	m.tables, m.listing, m.it, m.filters = nil, nil, nil, [2]pebble.BlockPropertyFilter{}
 	merges.Put(m)
@@ -179,10 +188,11 @@ func (m *Merge) open(t *table, onlyBegin bool) error {
 		return errNeedsPebble
 	}
 	if len(m.spare) == 0 {
-		m.spare = append(m.spare, new(mergeCursor))
+		m.spare = append(m.spare, mergeCursors.Get().(*mergeCursor))
 	}
-	c := m.spare[len(m.spare)-1]
-	m.spare = m.spare[:len(m.spare)-1]
+	last := len(m.spare) - 1
+	c := m.spare[last]
+	m.spare = slices.Delete(m.spare, last, last+1)
 	c.table, c.deletion, c.inBlock, c.onlyBegin = t, false, false, onlyBegin
 	m.cursors = slices.Insert(m.cursors, 0, c)
 	err := m.seek(0)

@@ -41,6 +41,7 @@ func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
 		equal(t, string(got), want)
 		equal(t, it.Close(), nil)
 		m.Close()
+		equal(t, len(m.spare), 0) // or the next scan would have their buffers while it waits
 		s.Close()
 		equal(t, db.Close(), nil)
 	}
