@@ -828,12 +828,13 @@ These are one node's resident MiB with `node.memory=512MiB`, under one client wi
 
 | requests | before | the cause | now |
 | --- | --- | --- | --- |
-| Slow scans, among writes of 1 MiB or 30 KiB | 1,036; 2,351 | Each of 4,096 waiting scans had a view, with its own copy of the writes that Pebble did not have yet. | 283; 290 |
+| Slow scans, among writes of 1 MiB or 30 KiB | 1,036; 2,351 | Each of 4,096 waiting scans had a view, with its own copy of the writes that Pebble did not have yet, and the block buffers of some earlier scan. | 327; 345 |
 | Closes of 60,000 attempts | 3,160 | A Close was answered at once and proposed later, so it was in no budget. | 218 |
 | Prepares of 60,000 steps, and then of 1,000 | 1,231; 977 | Requests and holds were charged for their encoding, which is 4 bytes for a step that takes over 100. | 215; 224 |
 
 Waiting scans now keep their views up to 16 MiB, and the rest pass the gate again when their turn comes. To pin none of them was tried first. It failed `TestReadsDuringSubsumptionAtEveryInterleaving`,
-which requires that a scan that arrived before an install is answered.
+which requires that a scan that arrived before an install is answered. The copies were at first taken for the whole cause, and the bound passed two runs. A third reached 963 MiB, and a heap profile
+showed 86% in buffers for blocks, which pooled views carried from scan to scan. The buffers now have a pool of their own, so only running scans have any.
 
 The same runs shut others out in two ways. One stream's scans filled the queue, so streams now take turns in it (`TestScansOfOneCallerDoNotKeepAnotherWaiting`); the etcd API's callers count as one.
 And `seam check` failed for as long as a client kept taking holds with the longest patience, since each of its tries met new ones. It now repeats a read at the same timestamp (`TestAReadThatWasKeptWaitingIsRepeated`).
@@ -846,3 +847,6 @@ the simulator had an election in each range every second, for as long as it ran.
 
 The search runs in the background on a copy of the range's state, which shared the table of holds with the worker. It read only their size, so the worst outcome was a poor estimate, but it
 stopped a node that was built with the race detector. The size is now taken on the worker. Found by a storm on such nodes.
+
+Two more were found afterwards. A listing of holds copies up to 1,024 of them on the range's worker, and a flood of listings kept that so busy that the node served no write and said that its disk did not answer.
+A range now rests after a large listing. And one connection's attempts to change ranges wrote 69 MB of log in five seconds. Those of callers who are no admins are now logged at a bounded rate (`TestRefusedActionsCannotFillTheLog`).

@@ -329,6 +329,8 @@ A reviewer who had not written the code attacked the engine's direct table reade
 |---|---|
 | A certificate that was limited to a prefix committed another's transaction on a key outside it. | wrong data |
 | Waiting scans, Closes and holds each took a node to between two and six times `node.memory`. | a node could be killed |
+| Listings of holds kept a worker so busy that the node took its disk for hung. | others shut out |
+| Every attempt to change a range was logged, whoever made it. | a full disk |
 | One stream's scans filled the queue of scans, and one client's holds made `seam check` fail. | others shut out |
 
 **What held.** Nothing was found in the engine.
@@ -336,14 +338,16 @@ A reviewer who had not written the code attacked the engine's direct table reade
 | Attack | Size |
 |---|---|
 | `TestSpansUsedAtOnceMatchTheirModels`: four threads write, read, scan, collect, clear and install, with keys of up to 4 KiB of zeros and 0xff, values of up to 64 KiB, caches from 2 KiB and memtables from 32 KiB. | 160 seeds, each with five starts; a third on real files |
+| The same, while the disk is copied as a crash would leave it every 20 ms or so, and the copy is opened. The real files were on tmpfs. | 41 seeds |
 | One bit is flipped in a table, before the engine opens or while it runs. Every read was right, or failed as damage. | 1,000 bits |
 | Honest clients of a node of 512 MiB write or read values of 1 MB: one with 500 or 2,000 callers, or 100 clients. The pool dropped no connection. With 500 MB in flight, 98 of 732 writes timed out. | 5 s each |
 
 **What remains**, from reading alone.
 
 - A range does not enforce the rest between fences. So any certificate that may read one of its keys can hold back all of its writes, for a second at a time.
-- Holds are bounded for each range, and not for the node.
-- Every refused attempt to change a range is logged, so any certificate can fill the log, and push real actions out of `seam events`.
+- Holds are bounded for each range, and not for the node. Holds of 1 MiB in 200 ranges took a node to only 348 MiB, on a slow disk.
+- A running scan has buffers for a block of each table that it reads, which are in no budget. With the largest values and many tables in level 0 they may be tens of MiB.
+- Any certificate's refused attempts can push real actions out of `seam events`, though not out of the log.
 - Revocation closes the connections of nodes. A client that is connected to a revoked node stays so.
 
 ## Witnessed reads, fetches, links and slow nodes

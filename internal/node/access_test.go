@@ -133,6 +133,21 @@ func TestAdminActionsAreLoggedWithWhoAsked(t *testing.T) {
 	}
 }
 
+func TestRefusedActionsCannotFillTheLog(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	_, config := s.issue(certs.Reader)
+	admin := seampb.NewAdminClient(dial(t, s.Endpoints()[0], credentials.NewTLS(config)))
+	for range 500 {
+		admin.Drain(t.Context(), &seampb.DrainRequest{})
+	}
+	s.log.Lock()
+	defer s.log.Unlock()
+	if lines := strings.Count(s.log.String(), "action=Drain"); lines == 0 || lines > 400 {
+		t.Errorf("500 attempts left %d lines", lines)
+	}
+}
+
 func TestOpenConnectionsEndWithTheirTrust(t *testing.T) {
 	t.Parallel()
 	for name, distrust := range map[string]func(s *secured, holder string){

@@ -14,6 +14,9 @@ import (
 const (
 	// maxListed is the most holds in one response.
 	maxListed = 1024
+	// A listing is made on the worker. After one of more than cheapListing bytes, the next
+	// must wait restPerListed for each, which is many times what they took.
+	cheapListing, restPerListed = 16 << 10, 20 * time.Nanosecond
 	// askForNewsEvery is how often a follower whose reads wait for holds reminds its leader.
 	askForNewsEvery = 4 * time.Millisecond
 )
@@ -85,7 +88,11 @@ func (q *requests) seekResolve() {
 
 func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
 	r := q.replica
-	response := &seampb.Response{Timestamp: r.data.Closed}
+	if r.host.Now() < q.listingAllowedAt {
+		q.refuse(c, seampb.Error_OVERLOADED, "its holds have just been listed")
+		return
+	}
+	response, copied := &seampb.Response{Timestamp: r.data.Closed}, 0
 	if end := r.desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
 		response.Resume = end
 	}
@@ -94,11 +101,15 @@ func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
 			break
 		}
 		listed := h.CloneVT()
+		copied += listed.SizeVT() + (2+len(listed.Leg.Writes))*seampb.PartBytes
 		listed.Age = int64(r.host.Now() - h.At)
 		for _, w := range listed.Leg.Writes {
 			w.Value = nil
 		}
 		response.Holds = append(response.Holds, listed)
+	}
+	if copied > cheapListing {
+		q.listingAllowedAt = r.host.Now() + time.Duration(copied)*restPerListed
 	}
 	c.Respond(response)
 }

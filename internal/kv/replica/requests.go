@@ -38,6 +38,8 @@ type requests struct {
 	// At advanceAskedAt, a follower asked its leader to raise the closed timestamp to advanceAsked.
 	advanceAsked   int64
 	advanceAskedAt time.Duration
+	// listingAllowedAt is when the range's holds may next be listed.
+	listingAllowedAt time.Duration
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.

@@ -93,7 +93,13 @@ func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServer
 // maxLogged bounds what the log shows of a request. A recovery's may name thousands of ranges.
 const maxLogged = 500
 
+// Any certificate can make attempts that are refused, and must not fill the disk with them.
+const refusalsLoggedPerSecond, refusalsLoggedAtOnce = 1, 100
+
 func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
+	if certs.GrantIn(ctx).Role != certs.Admin && !s.refusals.Allow() {
+		return
+	}
 	attrs := []any{"action", action, "request", summary(req), "by", certs.GrantIn(ctx).Name, "from", ctx.Value(fromKey{})}
 	if err != nil {
 		attrs = append(attrs, "err", status.Convert(err).Message())

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -82,6 +83,8 @@ type Server struct {
 	metrics Metrics
 	hot     hotKeys
 	readers chan func()
+	// refusals limits the lines of the log about admin actions by those who are no admins.
+	refusals *rate.Limiter
 
 	// mu is held for reading during every call to the store.
 	mu      sync.RWMutex
@@ -106,6 +109,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
+	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.era, s.endEra = context.WithCancel(s.closing)
 	s.lifetime, s.drop = context.WithCancel(context.Background())

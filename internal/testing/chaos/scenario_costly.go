@@ -39,6 +39,14 @@ var burdens = []burden{
 		r.Write.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_CLOSE, Closed: slices.Repeat([]*seampb.Attempt{{}}, 60_000)}
 		return &seampb.RequestBatch{Requests: []*seampb.Request{r}}
 	}},
+	{"listings of many holds", 4, func() *seampb.RequestBatch {
+		batch := prepareOf(1)
+		w := batch.Requests[0].Write
+		w.Key = fmt.Appendf(nil, "large/listed/%04000d", rand.Uint64())
+		w.Txn.Home, w.Txn.Legs[0].Key = w.Key, w.Key
+		list := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS}}
+		return &seampb.RequestBatch{Requests: append(batch.Requests, list, list, list)}
+	}},
 	{"slow scans among large writes", 2, func() *seampb.RequestBatch {
 		put := writeOf(fmt.Sprint("large/scanned/", rand.IntN(32)), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 1<<20)})
 		scan := &seampb.Request{Read: &seampb.Read{Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST}}
