@@ -71,6 +71,9 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 	if after.StagedBytes, err = r.awaitZero(ctx, limit, stagedBytes); err != nil && after.NotRecovered == "" {
 		after.NotRecovered = err.Error()
 	}
+	if after.Decisions, err = r.awaitZero(ctx, limit, openDecisions); err != nil && after.NotRecovered == "" {
+		after.NotRecovered = err.Error()
+	}
 	inParallel(len(r.meters), atOnce, func(i int) error { r.meters[i].sample(ctx); return nil })
 	for _, m := range r.meters {
 		for name, growth := range m.growth {

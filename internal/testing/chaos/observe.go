@@ -27,6 +27,7 @@ const (
 	followerReads     = "seam_follower_reads_total"
 	stagedBytes       = "seam_snapshot_staged_bytes"
 	holds             = "seam_txn_holds"
+	openDecisions     = "seam_txn_open_decisions"
 	unavailableRanges = "seam_cluster_ranges_unavailable"
 	haltedReplicas    = "seam_replicas_halted"
 	// harmedPackets is counted by the proxies, not by the nodes.

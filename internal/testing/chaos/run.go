@@ -160,10 +160,10 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 		if err := r.cluster.Crashes(); err != nil {
 			after.Exits = []string{err.Error()}
 		}
-		for _, m := range r.meters {
-			if m.halted {
-				after.Exits = append(after.Exits, m.url+" had a replica halt at an entry that it could not apply")
-			}
+	}
+	for _, m := range r.meters {
+		if m.halted {
+			after.Exits = append(after.Exits, m.url+" had a replica halt at an entry that it could not apply")
 		}
 	}
 	n := after.Counters

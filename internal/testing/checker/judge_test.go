@@ -125,6 +125,7 @@ var corruptions = []struct {
 	{"a node crashed", NoExit, func(s story) { s.Aftermath.Exits = []string{"node1: exit status 2"} }},
 	{"staged bytes leak", Staged, func(s story) { s.Aftermath.StagedBytes = 1 }},
 	{"a hold is left", Holds, func(s story) { s.Aftermath.Holds = 1 }},
+	{"a decision is never closed", Holds, func(s story) { s.Aftermath.Decisions = 1 }},
 	{"the cluster stays down", Recovery, func(s story) { s.Aftermath.NotRecovered = "unavailable" }},
 	{"the cluster recovers late", Recovery, func(s story) { s.Aftermath.Recovery = time.Minute }},
 	{"the history is cut short", Recovery, func(s story) { s.Aftermath = nil }},

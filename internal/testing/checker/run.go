@@ -38,6 +38,8 @@ type Aftermath struct {
 	Counters    map[string]int64 `json:"counters,omitempty"`
 	// Holds counts those that transactions have left on keys, over all replicas.
 	Holds int64 `json:"holds"`
+	// Decisions counts those that transactions' homes still keep, over all replicas.
+	Decisions int64 `json:"decisions"`
 }
 
 // Range is the span of one range. Empty strings are the keyspace's open ends.
@@ -91,6 +93,9 @@ func (v *Verdict) checkRun(h *History) {
 	}
 	if after.Holds != 0 {
 		v.fail(Holds, fmt.Sprintf("transactions still have %d holds on keys", after.Holds))
+	}
+	if after.Decisions != 0 {
+		v.fail(Holds, fmt.Sprintf("replicas still keep %d decisions of transactions", after.Decisions))
 	}
 }
 
