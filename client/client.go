@@ -51,8 +51,9 @@ type Config struct {
 	// enough: the client learns the others' advertised addresses from it.
 	Endpoints []string
 	// Cluster is the ID of the cluster, as "seam status" shows it. If it is empty,
-	// the first node to answer decides. A node of any other cluster is sent no
-	// request, so an address that has been reused counts as one that is down.
+	// the first two endpoints that agree decide, or one if no other answers within a
+	// second. A node of any other cluster is sent no request, so an address that has
+	// been reused counts as one that is down.
 	Cluster string
 	// TLS secures every connection. If nil, connections are in plain text.
 	TLS *tls.Config

@@ -155,12 +155,15 @@ func (cn *conn) handshake() error {
 	sent := c.mono()
 	link.send(nil)
 	pong, err := link.receive()
+	roundTrip := c.mono() - sent
 	if err == nil {
-		err = c.recognize(pong.Cluster)
+		err = cn.n.checkSeconded(cn.ctx, pong.Cluster)
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
 		err = errNoGreeting
 	}
-	roundTrip := c.mono() - sent
+	if err == nil {
+		err = c.recognize(pong.Cluster)
+	}
 	if err == nil {
 		err = cn.n.checkAdmitted(cn.ctx, pong.Process)
 	}

@@ -3,8 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -178,19 +176,6 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 func (c *Client) ForgetRoutes() {
 	c.routes.Forget()
 	c.lineage.forget()
-}
-
-// recognize returns an error unless a node's cluster is the client's. The first
-// that it is shown becomes the client's, if it was configured with none.
-func (c *Client) recognize(cluster string) error {
-	if cluster == "" {
-		return errors.New(`the node is in no cluster yet: run "seam init", or check --join`)
-	}
-	c.cluster.CompareAndSwap(nil, &cluster)
-	if own := *c.cluster.Load(); cluster != own {
-		return fmt.Errorf("the node is in cluster %s, not %s", cluster, own)
-	}
-	return nil
 }
 
 // learn takes in a node's answer. The clock and the addresses come first, as a

@@ -850,3 +850,10 @@ stopped a node that was built with the race detector. The size is now taken on t
 
 Two more were found afterwards. A listing of holds copies up to 1,024 of them on the range's worker, and a flood of listings kept that so busy that the node served no write and said that its disk did not answer.
 A range now rests after a large listing. And one connection's attempts to change ranges wrote 69 MB of log in five seconds. Those of callers who are no admins are now logged at a bounded rate (`TestRefusedActionsCannotFillTheLog`).
+## A new client paid into another cluster (`TestNewClientFollowsTheClusterThatTwoEndpointsName`)
+
+A client that was given no cluster's ID took that of the first endpoint to answer. In a storm, another cluster had one of three addresses for a moment. A new client chose it, and had a transfer
+acknowledged there, which its own cluster never saw. Storms could not find this until their callers of transactions began to die and be made anew.
+
+A new client now asks a second endpoint, and refuses a node that no other agrees with and some other contradicts. That costs one more connection when it starts, and up to a second if all its other endpoints are silent.
+Giving the storm's clients `Config.Cluster` would have passed the test too, but few users will set it. [Two cases remain](../docs/irreversible-steps.md#what-cannot-be-decided).
