@@ -23,6 +23,8 @@ type History struct {
 	floors []int64
 	// addFloors is the same for reserved adds, which need not follow each other in the order of timestamps.
 	addFloors []int64
+	// stored is floors without the changes that only a transaction's home has vouched for.
+	stored []int64
 	// txns have committed, and transacts is set once any has begun.
 	txns      []*Txn
 	transacts bool
@@ -52,13 +54,14 @@ type count struct {
 // New returns an empty history of the given keys, which are sorted.
 func New(keys []string) *History {
 	n := len(keys)
-	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), addFloors: make([]int64, n)}
+	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), addFloors: make([]int64, n), stored: make([]int64, n)}
 }
 
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{keys: h.keys, writes: h.writes, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), transacts: h.transacts, now: h.now}
+	f := &History{keys: h.keys, writes: h.writes, transacts: h.transacts, now: h.now}
+	f.floors, f.addFloors, f.stored = slices.Clone(h.floors), slices.Clone(h.addFloors), slices.Clone(h.stored)
 	for _, p := range h.points {
 		f.points = append(f.points, slices.Clip(p))
 	}
@@ -136,7 +139,11 @@ func (h *History) BeginRead(read *seampb.Read) *Read {
 	if read.Shape == seampb.Read_GET {
 		return &Read{call: h.begin(single(read.Key)), read: read}
 	}
-	return &Read{call: h.begin(keys.Span{Start: read.Key, End: read.End}), read: read}
+	r := &Read{call: h.begin(keys.Span{Start: read.Key, End: read.End}), read: read}
+	if read.Describe && h.transacts { // it does not wait for holds
+		copy(r.floors, h.stored[r.first:])
+	}
+	return r
 }
 
 // Answered records a successful answer, and checks what can be checked at once.
@@ -150,12 +157,11 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	switch {
 	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
-	case r.read.Describe && h.transacts: // it does not wait for holds, and promises nothing of the data
 	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
 		if err := r.follows(at, limit); err != nil {
 			return err
 		}
-		if !r.Snapshot && !(r.read.Snapshot && h.transacts) {
+		if passesHolds := r.read.Shape == seampb.Read_BOUNDS && (r.read.Snapshot || r.read.Describe); !r.Snapshot && !(passesHolds && h.transacts) {
 			h.sightings = append(h.sightings, sighting{first, limit, at, r.began, h.tick(), from})
 		}
 	}
@@ -182,7 +188,7 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 
 func (h *History) saw(key int, p point) {
 	h.points[key] = append(h.points[key], p)
-	h.floors[key] = max(h.floors[key], p.item.GetModified())
+	h.floors[key], h.stored[key] = max(h.floors[key], p.item.GetModified()), max(h.stored[key], p.item.GetModified())
 }
 
 // Write is a write that has been sent, with all its attempts. It is in doubt,
@@ -274,7 +280,7 @@ func (w *Write) Answered(reply *seampb.Response, from string) error {
 	for k := first; k < limit; k++ {
 		h.saw(k, point{at: at, item: reply.Item, bare: !w.write.WantPrevious, write: w, reply: reply, from: from})
 		if changed {
-			h.floors[k] = max(h.floors[k], at)
+			h.floors[k], h.stored[k] = max(h.floors[k], at), max(h.stored[k], at)
 		}
 	}
 	if changed {

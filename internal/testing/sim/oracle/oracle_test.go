@@ -36,18 +36,40 @@ func (s *story) get(at int64, found *seampb.Item) {
 	s.read(seampb.Read_AT, seampb.Read_GET, &seampb.Response{Timestamp: at, Item: found})
 }
 
+func (s *story) note(err error) { s.err = errors.Join(s.err, err) }
+
+// transact begins a transaction that puts "b".
+func (s *story) transact() *Txn {
+	return s.BeginTxn(&seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_PUT, Key: []byte("b")}}})
+}
+
+func (s *story) describe(at int64) {
+	r := s.BeginRead(&seampb.Read{Key: []byte("a"), Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true})
+	s.note(r.Answered(&seampb.Response{Timestamp: at}, "n2"))
+}
+
 // Each story begins with an add that makes "a" 1 at timestamp 10.
 func TestVerdicts(t *testing.T) {
 	one, two := item("1", 10, 10, 1), item("2", 10, 20, 2)
 	deleteAll := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN}
+	outcome := &seampb.Outcome{Timestamp: 20}
 	right := map[string]func(*story){
-		"reads before and after":        func(s *story) { s.get(9, nil); s.get(10, one) },
-		"a write in doubt applied":      func(s *story) { s.add(); s.get(19, one); s.get(25, two) },
-		"two applied, one seen":         func(s *story) { s.add(); s.add(); s.get(35, item("3", 10, 30, 3)) },
-		"a span delete in doubt":        func(s *story) { s.send(deleteAll); s.get(30, nil) },
-		"deleted and made again, blind": func(s *story) { s.add(); s.send(deleteAll); s.get(30, item("1", 20, 20, 1)) },
+		"a descriptor from beneath a hold": func(s *story) { s.note(s.transact().Committing().Decided(outcome, "n1")); s.describe(10) },
+		"a record of an attempt in doubt":  func(s *story) { t := s.transact(); t.Committing(); s.note(t.Recorded(outcome)) },
+		"reads before and after":           func(s *story) { s.get(9, nil); s.get(10, one) },
+		"a write in doubt applied":         func(s *story) { s.add(); s.get(19, one); s.get(25, two) },
+		"two applied, one seen":            func(s *story) { s.add(); s.add(); s.get(35, item("3", 10, 30, 3)) },
+		"a span delete in doubt":           func(s *story) { s.send(deleteAll); s.get(30, nil) },
+		"deleted and made again, blind":    func(s *story) { s.add(); s.send(deleteAll); s.get(30, item("1", 20, 20, 1)) },
 	}
 	wrong := map[string]func(*story){
+		"a descriptor from before a write": func(s *story) { s.transact(); s.describe(9) },
+		"a record of no attempt":           func(s *story) { s.note(s.transact().Recorded(outcome)) },
+		"a record of an attempt that aborts": func(s *story) {
+			t := s.transact()
+			a := t.Committing()
+			s.note(errors.Join(t.Recorded(outcome), a.Aborted()))
+		},
 		"a lost write":               func(s *story) { s.get(30, nil) },
 		"a read from the future":     func(s *story) { s.get(9, one) },
 		"a write from nowhere":       func(s *story) { s.get(25, two) },

@@ -22,6 +22,7 @@ type Txn struct {
 	floors, addFloors []int64
 	began, answered   int64
 
+	attempts []*Attempt
 	// committed is the one attempt that may, and outcome is its decision.
 	committed *Attempt
 	outcome   *seampb.Outcome
@@ -97,6 +98,12 @@ func (t *Txn) writeOf(s *seampb.Step) *Write {
 
 // Committing is called before an attempt's Commit is first sent.
 func (t *Txn) Committing() *Attempt {
+	a := t.newAttempt()
+	t.attempts = append(t.attempts, a)
+	return a
+}
+
+func (t *Txn) newAttempt() *Attempt {
 	a := &Attempt{t: t}
 	for _, s := range slices.Concat(t.txn.Then, t.txn.Otherwise) {
 		a.writes = append(a.writes, t.writeOf(s))
@@ -122,6 +129,17 @@ func (a *Attempt) Aborted() error {
 	}
 	a.aborted = true
 	a.settle()
+	if a.t.committed != nil {
+		return a.t.checkRecord()
+	}
+	return nil
+}
+
+// checkRecord fails if there is no attempt that could have left the record of the request ID.
+func (t *Txn) checkRecord() error {
+	if !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.aborted }) {
+		return fmt.Errorf("%v has a record, though no attempt has committed", t)
+	}
 	return nil
 }
 
@@ -166,10 +184,10 @@ func (a *Attempt) Decided(o *seampb.Outcome, from string) error {
 
 // Recorded takes the outcome that the record of its request ID has.
 func (t *Txn) Recorded(o *seampb.Outcome) error {
-	if t.committed != nil {
-		return nil
+	if err := t.checkRecord(); err != nil || t.committed != nil {
+		return err
 	}
-	a := t.Committing()
+	a := t.newAttempt()
 	a.unknown = true
 	return a.Decided(o, "a record")
 }
