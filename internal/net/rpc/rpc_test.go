@@ -123,11 +123,31 @@ func newFixture(t testing.TB) *fixture {
 		account := f.pool.Open("client", false, drop, time.Now())
 		f.served.Go(func() {
 			defer account.Close()
-			f.Serve(memory.WithAccount(ctx, account), drain, nc, "")
+			c := newConn(memory.WithAccount(ctx, account), f.Server, nc)
+			c.serve(drain, "")
+			expectSettled(t, c)
 		})
 	}
 	t.Cleanup(f.served.Wait)
 	return f
+}
+
+// expectSettled checks that the calls of a closed connection have given back what they took. Closing
+// its account would hide a leak, which on a connection that lasts would grow until it was dropped.
+func expectSettled(t testing.TB, c *conn) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(time.Millisecond) {
+		c.mu.Lock()
+		l, unanswered := c.ledger, c.running
+		c.mu.Unlock()
+		// A call that the test never answers keeps its weight.
+		left := l.held - int64(l.output+l.fetched+unanswered*(inlineBytes+inlineWeight*prefixSize))
+		if left == 0 && l.announced == 0 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Errorf("%d bytes are still counted, and %d announced", left, l.announced)
+			return
+		}
+	}
 }
 
 func (f *fixture) eventually(what string, ok func() bool) {

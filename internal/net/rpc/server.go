@@ -126,7 +126,10 @@ func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.service
 // it ends, and closes it. Calls have the values of ctx, which must have a memory.Account, and whose end drops the connection.
 // The end of drain sends the client elsewhere, and lets its calls finish.
 func (s *Server) Serve(ctx, drain context.Context, nc net.Conn, opening string) {
-	c := newConn(ctx, s, nc)
+	newConn(ctx, s, nc).serve(drain, opening)
+}
+
+func (c *conn) serve(drain context.Context, opening string) {
 	defer context.AfterFunc(drain, c.drain)()
 	defer context.AfterFunc(c.ctx, c.close)()
 	go c.read(opening)

@@ -145,12 +145,15 @@ func (f *fixture) eventually(what string, ok func() bool) {
 	}
 }
 
-// idleStream is what gRPC charges for a call that waits for its next message.
+// idleStream is the most that a gRPC call holds while it waits: its handler, and its last message.
 const idleStream = 128 << 10
 
 func (f *fixture) expectNothingHeld() {
 	f.Helper()
-	f.eventually("the budgets to be returned", func() bool { return f.budget.used.Load() == 0 && f.pool.Used() <= f.metrics.Streams.Load()*idleStream })
+	f.eventually("the budgets to be returned", func() bool {
+		used := f.pool.Used()
+		return f.budget.used.Load() == 0 && (used == 0 || !f.frames && used <= f.metrics.Streams.Load()*idleStream)
+	})
 }
 
 func TestEveryRequestIsAnsweredOnceBeforeTheStreamEnds(t *testing.T) {
