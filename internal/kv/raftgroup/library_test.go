@@ -30,6 +30,8 @@ type twins struct {
 	host    *idle
 	library *raft.RawNode
 	storage *raft.MemoryStorage
+	// inherited is the last index of the log with which they began.
+	inherited uint64
 }
 
 // newTwins makes both from the terms of the entries that follow the range's origin.
@@ -71,7 +73,7 @@ func newTwins(t *testing.T, random *rand.Rand, members []*seampb.Member, terms [
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &twins{t, random, g, host, library, storage}
+	return &twins{t, random, g, host, library, storage, origin.Index + uint64(len(terms))}
 }
 
 var libraryKinds = map[wire.Message_Kind]raftpb.MessageType{
@@ -105,8 +107,8 @@ func (w *twins) agree(after any) {
 	w.Helper()
 	status, meta := w.library.BasicStatus(), w.g.meta
 	got, commit := fmt.Sprint(meta.Term, meta.Vote, meta.Commit, w.g.Leads()), status.GetCommit()
-	if l := w.g.leader; l != nil && commit > w.g.stable { // the library does not wait for a leader's own disk
-		if commit = w.g.stable; commit < l.firstIndex {
+	if status.RaftState == raft.StateLeader && commit > w.g.stable { // the library does not wait for a leader's own disk
+		if commit = w.g.stable; commit <= w.inherited {
 			commit = rangestate.Origin.Index
 		}
 	}

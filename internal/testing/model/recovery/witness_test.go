@@ -159,6 +159,16 @@ var longWitnessed = []trial{
 	{"a split, then a merge", scenario{voters: abc, budget: budget{splits: 1, merges: 1, campaigns: 1, writes: 1, snapshots: 1}}},
 }
 
+// No search has exhausted these bounds, so they are walked. The guards show that the walks can find a stale read.
+func TestWitnessedReadAcrossASplitARestoreAndTwoElections(t *testing.T) {
+	for _, removed := range []guard{0, readFull, readInBounds, wordOfRange} {
+		m, start := begin(t, scenario{witnessed: true, voters: abc, victims: "B", removed: removed, budget: budget{splits: 1, restores: 1, campaigns: 2}})
+		if res := m.wander(start, max(10**walks, 2000)); (res.broken == none) != (removed == 0) {
+			t.Errorf("without guard %#x: %s", removed, m.report(res))
+		}
+	}
+}
+
 func TestWitnessedReadIsNeverStale(t *testing.T) {
 	trials := shortWitnessed
 	if *long {
