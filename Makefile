@@ -37,7 +37,7 @@ chaos: build
 
 # Storms on a build of seam that holds threads between statements. For one of them:
 # make threads AIMS=gate.
-AIMS ?= gate engine clearing lifecycle fetch replication transactions
+AIMS ?= gate engine clearing lifecycle fetch long-fetch replication transactions
 threads:
 	$(MAKE) chaos CHAOS='scenario $(addprefix threads-,$(AIMS))'
 

@@ -80,6 +80,7 @@ var Scenarios = []Scenario{
 	{"threads-clearing", Manual, oneSize(threadsScript(clearingAim)), "a storm that delays, for longer, the clearing of a replica's data"},
 	{"threads-lifecycle", Manual, oneSize(threadsScript(lifecycleAim)), "a storm that delays splits, merges, snapshots and removals"},
 	{"threads-fetch", Manual, oneSize(cold(threadsScript(fetchAim))), "a storm that delays reads from the disk, with files dropped from the page cache"},
+	{"threads-long-fetch", Manual, oneSize(cold(threadsScript(longFetchAim))), "the same, with longer delays of only the tasks that fetch"},
 	{"threads-replication", Manual, oneSize(threadsScript(replicationAim)), "a storm that delays Raft, its log and the workers' rounds"},
 	{"threads-transactions", Manual, oneSize(threadsScript(transactionsAim)), "a storm that delays holds, and the reads that must keep clear of them"},
 

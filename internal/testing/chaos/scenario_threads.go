@@ -35,6 +35,7 @@ var (
 	lifecycleAim = aim{[]string{"store/install.go", "store/reshape.go", "store/index.go", "mvcc/install.go", "mvcc/import.go", "staging",
 		"replica/install.go", "replica/destroy.go", "replica/merge.go", "replica/split.go", "replica/reshape.go"}, 30, 50 * time.Millisecond}
 	fetchAim        = aim{[]string{"store/fetch.go:runFetch", "mvcc/get.go:committed", "mvcc/get.go:version"}, 50, 50 * time.Millisecond}
+	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
 	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/sync.go"}, 100, 20 * time.Millisecond}
 	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "replica/holdread.go", "replica/holdrecords.go", "replica/contention.go",
 		"replica/gate.go"}, 100, 50 * time.Millisecond}

@@ -19,7 +19,7 @@ func TestEveryAimNamesCodeThatExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, site := range slices.Concat(gateAim.sites, engineAim.sites, clearingAim.sites, lifecycleAim.sites, fetchAim.sites, replicationAim.sites, transactionsAim.sites) {
+	for _, site := range slices.Concat(gateAim.sites, engineAim.sites, clearingAim.sites, lifecycleAim.sites, fetchAim.sites, longFetchAim.sites, replicationAim.sites, transactionsAim.sites) {
 		if !slices.ContainsFunc(sites, regexp.MustCompile(sitePattern(site)).MatchString) {
 			t.Errorf("there is no statement in %s", site)
 		}
