@@ -638,9 +638,13 @@ Both were changed after failing, before they were first committed. Neither failu
 
 When reads of one key moved from `eval/read.go` to `replica/fetch.go`, the gate's aim was moved with them.
 
+A second reader who had not written the change found `cold` **as strict**: the runner was wrong, and no demand changed. The gate's aim names the same lookup. But `threads-fetch` was **weaker**: its delays
+were cut to a sixth when only their place was wrong, so no real process had a fetch that outlasted a merge or a snapshot by much. `threads-long-fetch` now holds `runFetch` alone for up to 300 ms, with the
+same demands. It and `cold` each passed their one run, with seed 1 on a very busy machine; the first had 1,106 delays and 18 subsumptions. No race was planted for it.
+
 ## Slow nodes
 
-Each of these follows a change in what the product is meant to do. They have had no second reader yet.
+Each of these follows a change in what the product is meant to do.
 
 - **The storms deal two more faults,** a starved node and a stuttering one, and there is one more lasting fault. Every seed's story shifts. No limit or check changed.
 - **A still cluster avoids nobody.** Scripts run with `Config.Still`, which kept every store from counting as slow by hiding its counts from gossip. Stores now judge
@@ -650,6 +654,17 @@ Each of these follows a change in what the product is meant to do. They have had
   machine one added an attempt to those that `TestFollowerReadsChooseTheirReplica` counts. Their assertions are unchanged.
 - **Placement's tests** say that a store sheds its leaders, where they gave it a long delay. It must now lose them in 2 s, not 40. That a cluster which is slow as a whole
   moves nothing is tested where it is now decided: in `peers`, and in the simulator.
+
+A second reader who had not written the change checked each of these.
+
+| change | verdict |
+| --- | --- |
+| two more faults | Wider. Each of the old faults is drawn a little less often for a seed. |
+| `Config.Still` | As strict. Without the setting, `slow_leader` is the only script that changes: its reads are redirected, and so test nothing. The storms and `limp_test.go` run with the judging on. |
+| `TestLeaderAgreesWithTheLibrary` | As strict, but it took the term's first index from the code under test. It now works that out itself. It failed when a leader ignored its own disk, counted an earlier term's entry, or needed no quorum. |
+| the client's fake cluster | Right (read). The tests were about routing, and raced a timer. Only `hedge_test.go` now has hedges and routing together. |
+| placement | As strict (read), and `TestNobodyIsAvoidedWhenAllAreSlow` has the case that left. The load at which a range splits, and one case of `TestShedding`, also changed with their policies. |
+
 ## The oracle for transactions
 
 It was changed three times after it failed on its first seeds. None of the changes touches a run without transactions.
@@ -659,15 +674,36 @@ It was changed three times after it failed on its first seeds. None of the chang
 - A range's answer to a snapshot scan was judged as linearizable, which it used to be by accident. It now waits only for the holds that it finds on
   arrival. It must still be no earlier than any write or transaction that was acknowledged before it began.
 - A caller could be told of a replay before any store had been heard to commit the transaction. The oracle now learns the outcome from the record of the request ID too.
+
+A second reader who had not written the change found the old oracle wrong each time, but **two of the three replacements too loose**. `TestVerdicts` has three new wrong histories, all of which it had let by.
+
+- **Descriptors.** Once any transaction had begun, such a read was excused altogether, so a deposed leader could have confirmed a descriptor unnoticed. It must again be no earlier than any
+  plain write that was acknowledged, and any version that was read, before it began. Only what a transaction's home alone has vouched for is excused.
+- **Snapshot scans.** Right: they are not promised to be linearizable. With their wait for holds taken out, the fifth of the test's seeds fails as stale. The excuse is now only for a read of bounds, as in the gate.
+- **Replays.** The record was believed even if no Commit had been sent, or every attempt had aborted. Some attempt must now be in doubt or committed, and it is a failure if the last of them is later said to have aborted.
+
+The stricter oracle passed 300 new seeds, with 38,037 transactions and 4,506 replays.
+
+Two scripts had also lost something when transactions began to queue. `txn_waiting` had dropped its story of a slow coordinator, and `txn_reads` had put a recent read off by 120 ms. Both are back, and pass.
+
 ## The witnessed read
 
 - The storms' callers now send half of their current reads of one key with a witness, so every seed tells a new story. An answer that comes with a claim is judged once a word has borne it out. No limit or check changed.
 - The model's new judge of such reads [reported two answers that were not stale](witnessed-reads.md#the-model), and was mended (`cf51454`). The guard that needs the mended clause, that a frozen range answers no read, still gives a counterexample.
 - One of its new searches, of a split with a restore and two elections, was too large to finish. It is now two searches, which together are **less strict** (`73ce0a1`).
+
+A second reader who had not written the change found the storms **as strict** (read): an answer that no word bears out reaches no caller, and half of the time every node is asked, to give a stale one its best chance.
+The old judge was wrong, since a right half that is born after a read began has missed nothing. The mended one still finds the stale read of a frozen range.
+
+The divided search is still **less strict**, as its bounds are not exhausted. They now get 2,000 random walks in every run of the tests, and 200,000 in `make model`. The same test
+requires the 2,000 to find the fault when each of three guards is taken out. Walks did not find it when a split left out the records of incarnations, and whether those bounds can show that is not known.
+
 ## An heir after many reboots
 
 `TestVet` expected a process with a high tenure and no known predecessor to be believed when it said that a store was gone. A backup that has been restarted often looks the same, and had
 originals set aside. The case now expects a refusal, and a new one expects such processes to be admitted if nobody is newly gone.
+
+A second reader who had not written the change finds it right, and **stricter** about safety (read): the old case demanded belief in what a recovered backup can also say. The price is that a true heir with so long a past is refused too.
 
 ## One pool for clients' memory
 
@@ -679,19 +715,51 @@ The overload scenarios are unchanged. These unit tests described the budgets tha
 - `expectNothingHeld` allows 128 KiB for each stream that is still open. The `rpc` fixture no longer checks at its end that nothing is counted, since closing an account gives all back; one test checks it before closing.
 - The largest response on a node of 256 MiB is 48 MiB, and was 64.
 
+A second reader who had not written the change agrees that the two replaced tests demanded the bug, and that the new sizes follow the pool's rules (read). But three checks for leaks had become **weaker**, and a leak now gets a
+connection that lasts dropped.
+
+- The `rpc` fixture again checks every connection as it ends, by its own count, before the account is closed. A planted leak of an unfinished request's bytes fails that check, and no other in the three tests that were run.
+- `expectNothingHeld` again demands 0 of a client that uses frames. It keeps the allowance only for an open gRPC stream, which does hold its handler and its last message.
+- The etcd API's test of its budget had been deleted with nothing in its place. It is back, on the pool.
+
 ## Vetting
 
 - The simulator vets new processes, as if no original ever answered. It first let originals refute their copies, and [one seed in fifty did not settle](copies.md#wrong-guesses).
 - `TestDisownedStoreIsTheOperatorsToDelete` and `TestStoreThatWasInADisputeIsTheOperatorsToDelete` became `TestOnlyAReleasedStoreIsDeleted`, since a store is now kept unless it is released.
 
+A second reader who had not written the change read both. The simulator's first form was wrong, since a refuted copy exits. What it has is more than before, but no seed plays a refutation, which only the tests of
+`membership` and `node` do. The test of deletion is **as strict** for the folder. Which stores are released is now the node's decision, and the mutant `operator only-the-current-is-released` names its test.
+
 ## Transactions in every storm
 
 The storms' workload has more callers, which send transactions at a quarter of its rate, and one more that splits and merges among their keys. The other callers, their
 seeds, the faults and the limits are as they were, and there are new demands and a new check, `holds`. The new callers write the same accounts, so more swaps are refused.
-The scenario `bank` was made harder twice after its first commit: some reads take a range's time ahead, and its rate is at least 2,000. No second reader has checked this.
+The scenario `bank` was made harder twice after its first commit: some reads take a range's time ahead, and its rate is at least 2,000.
+
+A second reader who had not written the change finds it **stricter** (read). The checker's looser order for adds that commute applies only to counters that a transaction has added to, and those are keys of their own.
+The old callers' counters are judged as they were, and their minimum counts stand. `cold` and `threads-long-fetch` passed with the new demands.
 
 ## Lineages
 
 `TestRecoverFromOneSurvivor` expected the two lost disks to be set aside, and their nodes to rejoin by themselves. A node that [a recovery left behind](copies.md#a-recovery-begins-a-lineage) now exits instead.
 The test starts both together as before, and demands that both exit with their stores in place, twice, while every read gives the new value. It then empties their folders, and makes the same
-demands as before. No second reader has checked this.
+demands as before.
+
+A second reader who had not written the change finds it **as strict** (read), for behavior that was changed on purpose. The two old disks still start together, while reads are checked, and no later demand was dropped.
+
+## Seeds whose stories shifted
+
+New faults and witnessed reads gave every seed another story, so a seed that failed and now passes shows nothing. Two had failed, and were fixed on code that no longer told their stories.
+A second reader who had not written the change replayed each on the commit where it failed, and then with its fix alone applied.
+
+| seed | fails at | with the fix |
+| --- | --- | --- |
+| 139367 | `ba62430`: a range is 2.505 s ahead | With `7dba346`, it passes. |
+| 8000202396 | `64fb030`: a split makes no progress | With `a47e65f`, it passes. The learner is given up on after 4 s, and the same range splits at the same key. |
+
+## Smaller changes in the engine's tests
+
+A second reader who had not written the change went through the other changes to existing tests, and found nothing looser.
+
+- `TestSmallInstallsStayInTheMemTable` counts flushes from after `Open`, since a new engine now flushes once to leave its first log. It is **as strict**: with every install ingested, it counts 396 more.
+- The tests of rebuilding the filter of all keys went with that filter. The test of a scan beside an unlisted table moved to `pointread`, with its mutant.

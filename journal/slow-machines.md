@@ -112,7 +112,7 @@ Committing only up to the leader's own sync is one comparison, and delays no wri
 
 The simulator found, in one seed of 6,000, a range that could not split for 30 s. The only store of a third zone was about a second away, and kept falling silent. Its learner got
 nowhere, a range with a learner does not split, and the 20 s after which a learner is given up on began again with the offer of a snapshot. It would then have been added again at once.
-A split that waits now has it given up on after 4 s, and goes before the next attempt. The seed's story has shifted since, so the fix is shown only by a test of placement.
+A split that waits now has it given up on after 4 s, and goes before the next attempt. The seed's story has shifted since, but [on the older code](changed-fault-tests.md#seeds-whose-stories-shifted) the fix alone cures it.
 
 ## What is left
 

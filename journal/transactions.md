@@ -128,7 +128,7 @@ and a collection that began before it would have dropped its tombstone with the 
 
 Three runs of the simulator, on the code of the time, played 6,000, 10,000 and 6,000 seeds with transactions, and answered 2.6 million. In the first two, 123,000 callers died and 82,000
 paused. The first run had two failures. One was [the oracle's](changed-fault-tests.md#the-oracle-for-transactions). In the other, seed 8000202396, a learner on a slow node kept a
-range from splitting for 30 s; nothing in it points to transactions, and it is not fixed. The other runs had none. Every mutant of R25 to R33 is caught.
+range from splitting for 30 s; that had nothing to do with transactions, and [is fixed](slow-machines.md#a-slow-learner-held-up-a-split). The other runs had none. Every mutant of R25 to R33 is caught.
 
 ## What is not done
 
