@@ -828,7 +828,7 @@ These are one node's resident MiB with `node.memory=512MiB`, under one client wi
 
 | requests | before | the cause | now |
 | --- | --- | --- | --- |
-| Slow scans, among writes of 1 MiB or 30 KiB | 1,036; 2,351 | Each of 4,096 waiting scans had a view, with its own copy of the writes that Pebble did not have yet, and the block buffers of some earlier scan. | 327; 345 |
+| Slow scans, among writes of 1 MiB or 30 KiB | 1,036; 2,351 | Each of 4,096 waiting scans had a view, with its own copy of the writes that Pebble did not have yet, and the block buffers of some earlier scan. | 380; 418, the worst of three runs |
 | Closes of 60,000 attempts | 3,160 | A Close was answered at once and proposed later, so it was in no budget. | 218 |
 | Prepares of 60,000 steps, and then of 1,000 | 1,231; 977 | Requests and holds were charged for their encoding, which is 4 bytes for a step that takes over 100. | 215; 224 |
 
