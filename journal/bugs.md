@@ -857,3 +857,8 @@ acknowledged there, which its own cluster never saw. Storms could not find this 
 
 A new client now asks a second endpoint, and refuses a node that no other agrees with and some other contradicts. That costs one more connection when it starts, and up to a second if all its other endpoints are silent.
 Giving the storm's clients `Config.Cluster` would have passed the test too, but few users will set it. [Two cases remain](../docs/irreversible-steps.md#what-cannot-be-decided).
+
+## A recovery shut out the nodes that it was run for (`TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites`)
+
+Two nodes set their damaged stores aside and joined as new ones, just after `seam range recover` had listed the survivors. They were not invited to its lineage, so they stopped, and
+the command then waited for them for ever. A store with no replica now follows a later lineage, as it would if it joined a moment later.

@@ -11,7 +11,7 @@ import (
 
 // A recovery rebuilds ranges that outrank all others, and it may be run on a stray copy of a folder.
 // So it begins a lineage, and nodes of different lineages exchange nothing but greetings. A store
-// enters a lineage only if the operator's command has invited it, or by joining as a new one.
+// enters a lineage only if the operator's command has invited it, or if it has no replica to bring.
 //
 // A store that meets a later lineage, and was not invited, was left behind. It cannot tell for sure
 // whether that recovery was the real one, so it stops, and its data stays where it is.
@@ -89,6 +89,7 @@ func (m *Membership) Follow(recovery uint64) error {
 
 // checkLineage acts on a peer of a later lineage. A store that was invited follows it, which finishes
 // what an interrupted command began. Any other stops, unless the peer is shown to come from a copy.
+// But one with no replica may have joined too late to be invited, and follows as a new store would.
 func (m *Membership) checkLineage(p Peer) {
 	m.mu.Lock()
 	later := m.protocol.beyond(p)
@@ -101,6 +102,12 @@ func (m *Membership) checkLineage(p Peer) {
 	}
 	// The lineage itself says that this store has ended, even before any mark does.
 	if ignored || m.examine(p, &Record{Store: m.self.store, Mark: &Mark{Kind: Mark_GONE}}) != nil {
+		return
+	}
+	if len(later) == 1 && len(m.cfg.Store.Replicas()) == 0 {
+		if m.Invite(later[0]) == nil {
+			m.Follow(later[0])
+		}
 		return
 	}
 	m.mu.Lock()
