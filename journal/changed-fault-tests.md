@@ -640,7 +640,8 @@ When reads of one key moved from `eval/read.go` to `replica/fetch.go`, the gate'
 
 A second reader who had not written the change found `cold` **as strict**: the runner was wrong, and no demand changed. The gate's aim names the same lookup. But `threads-fetch` was **weaker**: its delays
 were cut to a sixth when only their place was wrong, so no real process had a fetch that outlasted a merge or a snapshot by much. `threads-long-fetch` now holds `runFetch` alone for up to 300 ms, with the
-same demands. It and `cold` each passed their one run, with seed 1 on a very busy machine; the first had 1,106 delays and 18 subsumptions. No race was planted for it.
+same demands. It, `threads-fetch` and `cold` each passed their one run, with seed 1 on a very busy machine; the first had 1,106 delays and 18 subsumptions.
+With the mutant `R24 fetch-answers-nothing` planted, `threads-fetch` failed with a stale read and `threads-long-fetch` passed, in one run each. So the short aim does find faults, and a pass of either shows little.
 
 ## Slow nodes
 
@@ -682,7 +683,7 @@ A second reader who had not written the change found the old oracle wrong each t
 - **Snapshot scans.** Right: they are not promised to be linearizable. With their wait for holds taken out, the fifth of the test's seeds fails as stale. The excuse is now only for a read of bounds, as in the gate.
 - **Replays.** The record was believed even if no Commit had been sent, or every attempt had aborted. Some attempt must now be in doubt or committed, and it is a failure if the last of them is later said to have aborted.
 
-The stricter oracle passed 300 new seeds, with 38,037 transactions and 4,506 replays.
+The stricter oracle passed 1,500 new seeds, with about 180,000 transactions and 22,000 replays.
 
 Two scripts had also lost something when transactions began to queue. `txn_waiting` had dropped its story of a slow coordinator, and `txn_reads` had put a recent read off by 120 ms. Both are back, and pass.
 
