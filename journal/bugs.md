@@ -862,3 +862,15 @@ Giving the storm's clients `Config.Cluster` would have passed the test too, but 
 
 Two nodes set their damaged stores aside and joined as new ones, just after `seam range recover` had listed the survivors. They were not invited to its lineage, so they stopped, and
 the command then waited for them for ever. A store with no replica now follows a later lineage, as it would if it joined a moment later.
+## A recovery put a stray copy in its original's place (`TestRecoveryDoesNotJoinAStrayCopyToRealSurvivors`)
+
+Two of four nodes were down. A backup of the third ran beside its original, and the fourth kept it out, as it should. `seam range recover` was pointed at the backup, reached the fourth node at
+the address that the backup remembered, and invited both to one lineage. The range was rebuilt from the backup, and a read returned a value that had been overwritten. The original, which was running and
+had not been named as lost, was left behind with the only current data, and was told to start with an empty folder. Deleting `FENCED` could not have helped, since a real node had changed lineage too.
+
+The command had taken an answer under a store's ID for proof that the answer came from the same cluster. It now compares what the survivors know of each other before it invites or marks any.
+
+## Removals did not see each other after a recovery (`TestRemovalsSeeEachOtherAfterARecovery`)
+
+`seam node remove` asks the stores again after it has marked a node as leaving, in case another operator has done the same. That round named no lineage, so in a cluster that had been recovered it
+dropped every answer, and found nothing wrong. Two of four nodes were left leaving, with too few to take their replicas. The round now keeps the lineage of the first.

@@ -384,3 +384,30 @@ Starvation is the likely cause, but was not proved.
 - Stores that fill up together still hand leaders to each other until gossip tells each of the other. With the third store avoided, that was about 790 elections in 26 ranges, within 2 s.
 - A leader fetches old entries for one follower at a time, and the first in its list goes first. If none stay in the page cache, a second that is behind may have to wait.
 - A fetch of one transaction's spans may read 128 MiB. On a disk that takes 4 s over it, the store counts as hung meanwhile.
+
+## Lineages
+
+A reviewer who had not written the code read the lineages and the client's choice of a cluster, and tried recoveries on whole nodes in one process, with no load. **It found lost writes.**
+Both findings are fixed, and are in [bugs.md](bugs.md). Nobody else has attacked the fixes.
+
+| what happened | harm |
+|---|---|
+| A recovery that was pointed at a stray copy took real survivors with it, and left the copy's running original behind. | acknowledged writes lost, and an old value read |
+| After a recovery, two removals at once did not see each other. | more nodes leaving than the cluster can spare |
+
+**What held**, in clusters of six nodes with two lost, before the fixes and after.
+
+| Attack | Size |
+|---|---|
+| Two recoveries at once, through different endpoints, up to 2.7 s apart | 4 clusters |
+| A recovery cut short after 10 ms to 2.4 s, then one to four survivors rebooted, and the command run again | 10 clusters |
+| A node that is down and is not named. The command refuses, and the node is not left behind. | 1 cluster |
+
+**What remains**, from reading alone.
+
+- A command takes its list of nodes and its hints from whichever endpoint answers each question first, and only the list names a lineage. With endpoints in two lineages, it could plan with the other's descriptors.
+  The confirmations that `seam node drain` and `seam node remove` wait for name no lineage either.
+- A node of another lineage counts as silent, so it can be named as lost while it runs. Recovering a folder that was left behind then makes a rival lineage, and neither side stops the other.
+- The comparison covers only the stores that some range names. It misses a stray copy of a store that holds no replica, as far as any survivor knows.
+- No test reaches the refusal for a store that the endpoint has not heard of.
+- The client's choice of a cluster, and foreign nodes at reused addresses, were only read. Nothing was found beyond the documented limits.

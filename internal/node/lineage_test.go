@@ -128,3 +128,81 @@ func TestClientNeverGoesBackToNodesThatWereLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+// The survivors keep the copy out, but the command reaches both, and would join them in one lineage.
+func TestRecoveryDoesNotJoinAStrayCopyToRealSurvivors(t *testing.T) {
+	t.Parallel()
+	var moving bool
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) {
+		if moving {
+			cfg.Listen = "127.0.0.1:0"
+		}
+	}})
+	put := func(value string) {
+		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+	}
+	put("old")
+	spare := c.Add()
+	c.WaitHealthy()
+	time.Sleep(time.Second) // for its address to be saved
+	b, lost := &backedUp{t: t}, []uint64{c.Node(1).StoreID(), c.Node(2).StoreID()}
+	backup := t.TempDir()
+	c.Stop(0)
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	moving = true
+	c.Restart(0)
+	moving = false
+	reboot(t, c, 0) // which its peers remember through a restart, and tell the copy by
+	c.WaitHealthy()
+	put("new")
+	time.Sleep(time.Second)
+	for i := range 4 {
+		c.Kill(i)
+	}
+	copied := b.startNew(backup)
+	b.startNew(t.TempDir(), copied.Addr()) // a copy that has company stops looking for its original
+	time.Sleep(2 * time.Second)
+	c.Restart(0)
+	c.Restart(spare)
+	time.Sleep(2 * time.Second)
+
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	if err := operator.Recover(t.Context(), lost, nil); !errors.Is(err, admin.ErrSurvivorsDisagree) {
+		t.Errorf("the recovery ended with %v", err)
+	}
+	c.Restart(1)
+	c.Restart(2)
+	if got, err := connect(t, c.Endpoints()[spare:], nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
+		t.Errorf("got %q, %v", got.Value, err)
+	}
+	if _, err := os.Stat(filepath.Join(c.Dir(0), "FENCED")); err == nil {
+		t.Error("the original was left behind")
+	}
+}
+
+func TestRemovalsSeeEachOtherAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 4})
+	for _, step := range []seampb.RecoverRequest_Step{seampb.RecoverRequest_INVITE, seampb.RecoverRequest_FOLLOW} {
+		for i := range 4 {
+			req := &seampb.RecoverRequest{Store: c.Node(i).StoreID(), Step: step, Lineage: []uint64{7}}
+			eventually(t, "the store to take the step", func() bool {
+				_, err := c.Admin(i).Recover(t.Context(), req)
+				return err == nil
+			})
+		}
+	}
+	c.WaitHealthy()
+	outcomes := make(chan error)
+	for i := range 2 {
+		operator := admin.New(c.Endpoints(), nil)
+		defer operator.Close()
+		leaving := &seampb.NodeStatus{Store: c.Node(i).StoreID(), Addr: c.Node(i).Addr()}
+		go func() { outcomes <- operator.Leave(t.Context(), leaving) }()
+	}
+	if errors.Join(<-outcomes, <-outcomes) == nil {
+		t.Error("two of four nodes are leaving")
+	}
+}

@@ -95,7 +95,7 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req *seampb.InspectRequest) (*inquiry.Canvass, error) {
 	// Status leaves out a displaced store that the directory knows no replica of, and both are hints.
 	nodes := slices.Concat(status.Nodes, status.Departed)
-	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
+	canvass := &inquiry.Canvass{Cluster: status.Cluster, Lineage: status.Lineage, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
 	if !req.Brief {
 		hints, err := c.routes(ctx)
 		if err != nil {

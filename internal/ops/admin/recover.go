@@ -43,6 +43,9 @@ func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Reco
 // range has confirmed its descriptor, and is safe to repeat.
 func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.Span) error {
 	plan, status, err := c.PlanRecovery(ctx, lost)
+	if err == nil {
+		err = c.awaitAgreement(ctx, status, lost)
+	}
 	var lineage []uint64 // nil until this command has begun one, which it does only to rebuild
 	if err == nil && len(plan.Losses) > 0 {
 		lineage, err = c.beginLineage(ctx, status, lost)

@@ -113,7 +113,7 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 		return err
 	}
 	// Another operator may have counted on this node meanwhile.
-	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes}, brief); err != nil {
+	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes, Lineage: canvass.Lineage}, brief); err != nil {
 		return err
 	}
 	if err := inquiry.MayLeave(node.Store, tiling, canvass); err != nil {
