@@ -221,9 +221,4 @@ func TestTheWindowQueuesTransactionsBeforeTheyHoldAnything(t *testing.T) {
 		s.timers[len(s.timers)-1]()
 	}
 	started(2*minWindow + 1)
-	for range 2 { // but so many of them narrow the window
-		s.now += 2 * queueTime
-		s.timers[len(s.timers)-1]()
-	}
-	started(2*minWindow + 1 + leastWindow)
 }

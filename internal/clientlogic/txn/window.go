@@ -10,8 +10,6 @@ const (
 	// As many transactions may be under way as have lately ended in queueTime, plus minWindow.
 	minWindow = 512
 	queueTime = 40 * time.Millisecond
-	// leastWindow is what becomes of minWindow while very many linger.
-	leastWindow = 64
 	// The rate is taken over this many periods, and the quickest attempt is forgotten as slowly.
 	rateMemory = 8
 	// busyPeriod is how many make a period busy: some thousands a second.
@@ -24,8 +22,7 @@ const (
 // queue at the nodes with its keys held, and the longer keys are held, the less gets done.
 //
 // A transaction counts only until the end of the next period. One that takes longer is
-// waiting for something other than capacity, and must not keep the rest out. But once more than
-// a window of them linger, it may be each other that they wait for, and fewer join them.
+// waiting for something other than capacity, and must not keep the rest out.
 type window struct {
 	mu sync.Mutex
 	// period is numbered from 1, and lasts until periodEnd.
@@ -33,8 +30,6 @@ type window struct {
 	periodEnd time.Duration
 	// open counts those that started in this period, and in the last.
 	open [2]int
-	// lingering counts those that started before that.
-	lingering int
 	// ended counts those that have in this period, and usual is its average.
 	ended int
 	usual float64
@@ -60,13 +55,11 @@ func (w *window) advance(now time.Duration) {
 	w.usual = max(float64(w.ended), w.usual+(float64(w.ended)-w.usual)/rateMemory)
 	w.busy.Store(w.ended >= busyPeriod && now < w.periodEnd+w.length())
 	w.quickest += w.quickest / (4 * rateMemory)
-	w.lingering += w.open[1]
 	w.period, w.periodEnd, w.open, w.ended = w.period+1, now+w.length(), [2]int{0, w.open[0]}, 0
 }
 
 func (w *window) admit(t *transaction, now time.Duration) bool {
-	floor := min(max(2*minWindow-w.lingering, leastWindow), minWindow)
-	if w.open[0]+w.open[1] >= floor+int(w.usual/2) {
+	if w.open[0]+w.open[1] >= minWindow+int(w.usual/2) {
 		return false
 	}
 	w.open[0]++
@@ -99,8 +92,6 @@ func (co *Coordinator) leave(t *transaction, decided bool) {
 	w.advance(now)
 	if age := w.period - t.period; age < len(w.open) {
 		w.open[age]--
-	} else {
-		w.lingering--
 	}
 	if !decided { // it may not have waited for anything, so the next must not start on its stack
 		w.mu.Unlock()
