@@ -199,3 +199,63 @@ A few commits earlier each scenario was played once at full size, with a random 
 met [the slow scans](#wide-scans-in-a-storm) and [a fault in its own proxies](bugs.md). `corrupt` did not end; it was [not yet mended](changed-fault-tests.md#a-wrong-replica-just-after-a-refill) there.
 
 The same faults and seed were recorded again at `4bfd114`, after that check was replaced. Every check held, over 516,984 operations, 6,018 splits and 5,854 merges.
+
+## With transactions
+
+Someone who had not written the code compared the documents with the checks again, after transactions, witnessed reads, the direct table reader and the avoidance of slow nodes had come in.
+Two checks were added: every decision must be closed in the end, and `record` fails if a replica halts. [promises.md](../docs/promises.md#what-this-does-not-check) says what is still unchecked.
+
+**One run lost an acknowledged transfer,** which [is fixed](bugs.md#a-new-client-paid-into-another-cluster-testnewclientfollowstheclusterthattwoendpointsname). No other gave a wrong answer. Four failed on what
+the nodes said of their ranges, and that is not fixed.
+
+### Five machines
+
+Five servers of 2 cores were recorded from a sixth. No node exited by itself, and none set its store aside. There were two series of faults:
+
+- **Long**, for 350 s with the storm's settings. The power was cut on one machine three times, on three once, and on all five four times: once with every disk at 200 operations a second, and once during a
+  one-way partition. Five of those eight cuts were reboots too. One node was killed, and then three; one was paused, and then all; two were cut off from three; one sent 25 ms late, one stuttered, one had a disk of 20 operations a second, and one was wiped.
+- **Heavy**, for 240 s with ranges of 256 KiB and a minute of history. `seam bench transfers` sent 2,000 transfers a second among 5,000 accounts beside the recording, and the page cache was dropped up to ten times a second.
+  The power was cut on one machine, on three, and three times on all. One node was paused, one cut off and one wiped.
+
+| commit | faults | seed | operations | splits | merges | the benchmark | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5f95b37 | long | 672252351 | 627,083 | 7,483 | 7,119 | | every check held |
+| ae02198 | heavy, `node.memory=128MiB` | 652602256 | 123,721 | 1,147 | 789 | 227,880 paid, 252,679 requests failed, none wrong | **failed** on status alone |
+| 535cdf1 | heavy, 512MiB | the same | 343,946 | 2,470 | 1,781 | 431,572 paid, 3,198 failed, none wrong | **failed** on status alone |
+| 535cdf1 with [a narrower window](#a-backlog-of-transfers) | heavy, 128MiB | the same | 160,816 | 1,669 | 1,137 | 334,898 paid, 118,965 failed, none wrong | **failed** on status alone |
+
+### A backlog of transfers
+
+In each heavy run a node said for 8 s that every range could serve, while a count of all the recording's ranges was not answered within its 2 s. Most other requests were answered, in up to 2 s.
+The nodes were overloaded by the transfers that had piled up during a power cut of 2 or 3 s. Status does not report overload.
+
+With 128 MiB, a quarter of the least memory that [the plan](../docs/resilience.md#memory) is made for, it fed on itself. Before the first cut of all five, 2,000 transfers a second had a p99 of about 100 ms. Afterwards a few hundred
+to 1,700 got through in most seconds, until the run was nearly over. With 512 MiB the nodes caught up at once after three of the four outages, and took about 12 s after the other.
+
+A restart of all five was enough to repeat it, with no recording and the page cache left alone. Three nodes then had 6,000 to 13,000 holds each, and Go's collector ran 40 times a second on them. A new cluster with the
+default memory caught up within 10 s, and failed no request.
+
+A client's window stops counting a transaction after 160 ms at most, so that those which wait for a dead range do not keep the rest out. It therefore lets in 3,200 a second however many are under way. Narrowing it to 64 once
+a thousand linger was tried (TRIAL). That halved the failures, and the check still failed. It also cost too much: with two nodes of five paused, a client with it got 25 of 3,000 transfers a second through, and one without it
+2,300, each on ranges of its own. It was taken out. A window that counts each range apart has not been tried.
+
+### One machine
+
+Its 32 cores were shared with other work, at a load average of 40 to 240.
+
+| commit | run | seed | operations | merges | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 5f95b37 | 5 nodes, every fault, 20 minutes | 465354770 | 2,206,123 | 17,478 | **failed** on status alone |
+| 6a7d92d | 3 nodes with TLS, every fault, 4 minutes | 834839669 | 129,463 | 1,949 | **failed** `balanced`, `floor` and `linearizable`: the lost transfer |
+| with the fix, 07fd645 | the same | the same | 293,817 | 2,684 | every check held |
+| 6a7d92d | `deposed` | 523356877 | 18,947 | 100 | every check held |
+| 6a7d92d | `dead-callers` | 628567097 | 1,734 | 0 | every check held; others waited 183 ms at most |
+| 6a7d92d | `bank-load` | 217241187 | 158,011 paid | 36 | every check held |
+| 6a7d92d | `cold` | 347706555 | 6,142 | 133 | **failed** `sufficient`, and was not whole within a minute |
+| 6a7d92d | `bank` | 520626010 | 18,008 | 292 | **failed** `sufficient`: 743 transfers of the 1,000 that it needs |
+
+The long storm failed in its third minute. Within 5 s a majority had been paused, the network slowed, and a node killed and cloned. The median request then took 20 ms, and 166 of 180 current scans were answered, but the count of every range was not.
+Why is not known, since that count is not in the record. The verdict names only the first such time.
+
+`cold` and `bank` ran while the load average rose to 240, and one of `cold`'s nodes waited 0.9 s for a processor. To see whether that was the cause, each was run once more with its seed, on 8 less busy cores and with the narrower window.
+Both passed, with 28,851 and 37,058 operations.
