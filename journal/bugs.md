@@ -874,3 +874,8 @@ The command had taken an answer under a store's ID for proof that the answer cam
 
 `seam node remove` asks the stores again after it has marked a node as leaving, in case another operator has done the same. That round named no lineage, so in a cluster that had been recovered it
 dropped every answer, and found nothing wrong. Two of four nodes were left leaving, with too few to take their replicas. The round now keeps the lineage of the first.
+
+## A spare node led clients to a stray recovery (`TestSpareNodeLeadsNoClientToAStrayRecovery`)
+
+Any store with no replica followed a later lineage, so that one which joins during a recovery is not shut out. A spare node of the real cluster thus followed a recovered backup that passed its vetting,
+and a client that had the spare among its endpoints read an overwritten value. Now only a store that was made in the last minute follows uninvited. It could as well have joined that lineage from the start.

@@ -388,14 +388,15 @@ Starvation is the likely cause, but was not proved.
 ## Lineages
 
 A reviewer who had not written the code read the lineages and the client's choice of a cluster, and tried recoveries on whole nodes in one process, with no load. **It found lost writes.**
-Both findings are fixed, and are in [bugs.md](bugs.md). Nobody else has attacked the fixes.
+All three findings are fixed, and are in [bugs.md](bugs.md). Nobody else has attacked the fixes.
 
 | what happened | harm |
 |---|---|
 | A recovery that was pointed at a stray copy took real survivors with it, and left the copy's running original behind. | acknowledged writes lost, and an old value read |
+| A spare node with no replica followed a stray recovery, and led a client to it. | an old value read |
 | After a recovery, two removals at once did not see each other. | more nodes leaving than the cluster can spare |
 
-**What held**, in clusters of six nodes with two lost, before the fixes and after.
+**What held**, in clusters of six nodes with two lost, before the fixes to the commands and after.
 
 | Attack | Size |
 |---|---|
@@ -409,5 +410,6 @@ Both findings are fixed, and are in [bugs.md](bugs.md). Nobody else has attacked
   The confirmations that `seam node drain` and `seam node remove` wait for name no lineage either.
 - A node of another lineage counts as silent, so it can be named as lost while it runs. Recovering a folder that was left behind then makes a rival lineage, and neither side stops the other.
 - The comparison covers only the stores that some range names. It misses a stray copy of a store that holds no replica, as far as any survivor knows.
-- No test reaches the refusal for a store that the endpoint has not heard of.
+- A store that was made in the last minute still follows a stray recovery that passes its vetting, and may lead clients to it.
+- No test reaches the end of that minute, or the refusal for a store that the endpoint has not heard of.
 - The client's choice of a cluster, and foreign nodes at reused addresses, were only read. Nothing was found beyond the documented limits.

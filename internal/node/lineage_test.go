@@ -206,3 +206,40 @@ func TestRemovalsSeeEachOtherAfterARecovery(t *testing.T) {
 		t.Error("two of four nodes are leaving")
 	}
 }
+
+// The copy is of a node that has been off ever since, so it passes its vetting.
+func TestSpareNodeLeadsNoClientToAStrayRecovery(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	put := func(value string) {
+		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
+		must(t, err)
+	}
+	put("old")
+	b, lost := &backedUp{t: t}, []uint64{c.Node(1).StoreID(), c.Node(2).StoreID()}
+	backup := t.TempDir()
+	c.Kill(0)
+	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
+	put("new")
+	spare := c.Add()
+	c.WaitStatus("the spare to join", func(s *seampb.StatusResponse) bool { return len(s.Nodes) == 4 })
+	time.Sleep(time.Second) // for it to save its peers
+	for i := 1; i <= spare; i++ {
+		c.Kill(i)
+	}
+	copied := b.startNew(backup, c.Endpoints()...)
+	operator := admin.New([]string{copied.Addr()}, nil)
+	defer operator.Close()
+	must(t, operator.Recover(t.Context(), lost, nil))
+
+	c.Restart(spare)
+	select {
+	case <-c.Node(spare).Failed():
+	case <-time.After(10 * time.Second):
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if got, err := connect(t, c.Endpoints(), nil).Get(ctx, []byte("k")); err == nil {
+		t.Fatalf("got %q", got.Value)
+	}
+}

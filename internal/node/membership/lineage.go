@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A recovery rebuilds ranges that outrank all others, and it may be run on a stray copy of a folder.
 // So it begins a lineage, and nodes of different lineages exchange nothing but greetings. A store
-// enters a lineage only if the operator's command has invited it, or if it has no replica to bring.
+// enters a lineage only if the operator's command has invited it, or if it is new and has no replica to bring.
 //
 // A store that meets a later lineage, and was not invited, was left behind. It cannot tell for sure
 // whether that recovery was the real one, so it stops, and its data stays where it is.
@@ -21,6 +22,8 @@ const (
 	fenceFile = "FENCED"
 	// maxRecoveries keeps a lineage short enough for a hello.
 	maxRecoveries = 256
+	// newcomerFor outlasts the time from a command's list of survivors to their new lineage.
+	newcomerFor = time.Minute
 )
 
 var (
@@ -89,7 +92,7 @@ func (m *Membership) Follow(recovery uint64) error {
 
 // checkLineage acts on a peer of a later lineage. A store that was invited follows it, which finishes
 // what an interrupted command began. Any other stops, unless the peer is shown to come from a copy.
-// But one with no replica may have joined too late to be invited, and follows as a new store would.
+// But a new one may have joined too late to be invited, and follows as if it had joined a moment later.
 func (m *Membership) checkLineage(p Peer) {
 	m.mu.Lock()
 	later := m.protocol.beyond(p)
@@ -104,7 +107,7 @@ func (m *Membership) checkLineage(p Peer) {
 	if ignored || m.examine(p, &Record{Store: m.self.store, Mark: &Mark{Kind: Mark_GONE}}) != nil {
 		return
 	}
-	if len(later) == 1 && len(m.cfg.Store.Replicas()) == 0 {
+	if len(later) == 1 && m.newcomer() {
 		if m.Invite(later[0]) == nil {
 			m.Follow(later[0])
 		}
@@ -120,6 +123,12 @@ func (m *Membership) checkLineage(p Peer) {
 	}
 	m.protocol.fenced = fmt.Errorf("%w (the recovered node is %s)", ErrLeftBehind, p.Addr)
 	m.noteMembership()
+}
+
+// newcomer reports whether the store was made a moment ago, and has no replica. An older one would have
+// been invited to a real recovery, and would lead the clients that know its address to a stray one.
+func (m *Membership) newcomer() bool {
+	return m.cfg.Saved.Store() != m.self.store && time.Since(m.started) < newcomerFor && len(m.cfg.Store.Replicas()) == 0
 }
 
 // checkFence fails if a folder was left behind by a recovery.
