@@ -14,6 +14,8 @@ import (
 const (
 	minScanSlots       = 8
 	scanSlotsPerWorker = 2
+	// A scan of the largest values holds one of them for each level, so a small node has fewer slots.
+	memoryPerScanSlot = 64 << 20
 	// Scans that wait for the disk use no processor, and should not hold up those that need not.
 	coldScanFactor  = 4
 	maxWaitingScans = 4 << 10
@@ -49,9 +51,9 @@ type waitingScan struct {
 func (s *Store) scanSlots() int {
 	slots := max(minScanSlots, scanSlotsPerWorker*len(s.workers))
 	if s.env.Engine.Cold() {
-		return coldScanFactor * slots
+		slots *= coldScanFactor
 	}
-	return slots
+	return min(slots, max(int(s.env.Settings.NodeMemory/memoryPerScanSlot), minScanSlots))
 }
 
 func (s *Store) scan(reading replica.Reading) {

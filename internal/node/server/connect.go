@@ -111,6 +111,8 @@ type framed struct {
 	// held is what the frames in hand take of the account, until release. uncharged is the rest of their weight.
 	account         *memory.Account
 	held, uncharged int64
+	// decoded is their part of Server.decoded.
+	decoded int64
 
 	sending sync.Mutex
 }
@@ -174,7 +176,10 @@ func (f *framed) release() {
 	if f.held > 0 {
 		f.account.Release(f.held)
 	}
-	f.held, f.uncharged = 0, 0
+	if f.decoded > 0 {
+		f.s.decoded.Release(f.decoded)
+	}
+	f.held, f.uncharged, f.decoded = 0, 0, 0
 }
 
 // read charges a large frame as its bytes come.
@@ -193,9 +198,11 @@ func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
 	}
 	if f.uncharged += weight; f.uncharged > memory.ConnectionBytes/2 { // or it is counted with the connection itself
 		weight, f.held, f.uncharged = f.uncharged, f.held+f.uncharged, 0
-		if f.account.Charge(weight); f.ctx.Err() != nil {
-			return nil, f.ctx.Err()
+		f.account.Charge(weight)
+		if err := f.s.decoded.Acquire(f.ctx, weight); err != nil {
+			return nil, err
 		}
+		f.decoded += weight
 	}
 	return batch, codec{}.Decode(data, batch)
 }

@@ -23,9 +23,7 @@ type gatherer struct {
 // next also reports whether any of the batches was empty, which asks for a sign of life.
 // They stay charged to the connection until it is called again.
 func (g *gatherer) next() (all *seampb.RequestBatch, pinged bool, err error) {
-	if f, ok := g.conn.(*framed); ok {
-		f.release()
-	}
+	g.release()
 	for g.err == nil && (all == nil || g.waiting()) {
 		var batch *seampb.RequestBatch
 		if batch, g.err = g.receive(); g.err != nil {
@@ -42,6 +40,12 @@ func (g *gatherer) next() (all *seampb.RequestBatch, pinged bool, err error) {
 		return nil, false, g.err
 	}
 	return all, pinged, nil
+}
+
+func (g *gatherer) release() {
+	if f, ok := g.conn.(*framed); ok {
+		f.release()
+	}
 }
 
 func (g *gatherer) receive() (*seampb.RequestBatch, error) {

@@ -40,7 +40,7 @@ func TestGatheredBatchesStayCharged(t *testing.T) {
 			sent = frame.Batch.Append(sent, &seampb.RequestBatch{Questions: slices.Repeat([]*seampb.Question{{}}, n)})
 		}
 		account := memory.NewPool(1<<30, 1).Open("", false, nil, time.Now())
-		g := gatherer{conn: &framed{ctx: t.Context(), cancel: func() {}, account: account, in: bufio.NewReaderSize(bytes.NewReader(sent), readBuffer)}}
+		g := gatherer{conn: &framed{s: newFixture(t, 0).Server, ctx: t.Context(), cancel: func() {}, account: account, in: bufio.NewReaderSize(bytes.NewReader(sent), readBuffer)}}
 		batch, _, err := g.next()
 		if err != nil {
 			t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -75,11 +76,14 @@ type Server struct {
 	seampb.UnimplementedKVServer
 	seampb.UnimplementedAdminServer
 
-	cfg     Config
-	rpc     *rpc.Server
-	epoch   time.Time
-	budget  budget
-	pool    *memory.Pool
+	cfg    Config
+	rpc    *rpc.Server
+	epoch  time.Time
+	budget budget
+	pool   *memory.Pool
+	// decoded bounds the heavy batches in hand. The pool alone does not: it counts a dropped connection's
+	// bytes as free at once, and a client can reconnect faster than they are let go of.
+	decoded *semaphore.Weighted
 	metrics Metrics
 	hot     hotKeys
 	readers chan func()
@@ -109,6 +113,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
+	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.era, s.endEra = context.WithCancel(s.closing)

@@ -108,7 +108,9 @@ func (st *stream) discard() {
 
 func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
-	for in := (gatherer{conn: conn}); ; {
+	in := gatherer{conn: conn}
+	defer in.release()
+	for {
 		// It waits here, and never with a batch in hand, which would be many times the size that it came in.
 		if err := st.awaitRoom(conn.Context()); err != nil {
 			return err

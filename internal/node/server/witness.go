@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -27,7 +28,7 @@ func (s *Server) Witness(questions []*seampb.Question) []*seampb.Word {
 // witness queues the answers to questions. The caller must wake the sender.
 func (st *stream) witness(ctx context.Context, questions []*seampb.Question) error {
 	for part := range slices.Chunk(questions, writeGroup) {
-		if err := st.awaitRoom(ctx); err != nil {
+		if err := cmp.Or(st.awaitRoom(ctx), ctx.Err()); err != nil {
 			return err
 		}
 		words, size := st.s.Witness(part), int64(len(part))*wordSize

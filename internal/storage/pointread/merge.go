@@ -2,6 +2,7 @@ package pointread
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -14,6 +15,9 @@ import (
 // errNeedsPebble ends the direct part of a Merge.
 var errNeedsPebble = errors.New("pointread: only Pebble can tell what is there")
 
+// maxMergedBlock bounds a Merge's memory, which is a block for each table. Pebble's iterators share theirs.
+const maxMergedBlock = 256 << 10
+
 // Merge walks forward through a span, as one of Pebble's iterators would. It reads the listed
 // tables itself, which costs a third as much for each level, and leaves the iterator only the
 // memtables and the tables that are newer than the listing.
@@ -22,8 +26,8 @@ var errNeedsPebble = errors.New("pointread: only Pebble can tell what is there")
 // since the listing, as the deletion is on Pebble's side and the entry on this. So a Merge
 // is used only where no deletion since then could change what a scan finds.
 //
-// Whatever else is odd (a span that a table clears, an entry on which the two sides differ,
-// any error) makes it go on with the iterator alone, over all of the tables that were there
+// Whatever else is odd (a span that a table clears, an entry on which the two sides differ, a huge
+// block, any error) makes it go on with the iterator alone, over all of the tables that were there
 // when that was opened.
 type Merge struct {
 	tables       *Tables
@@ -53,6 +57,14 @@ func (c *mergeCursor) rank() int {
 		return -1
 	}
 	return c.table.rank
+}
+
+// checkSize returns errNeedsPebble once the cursor has read a huge block.
+func (c *mergeCursor) checkSize() error {
+	if max(cap(c.stored), cap(c.plain)) > maxMergedBlock {
+		return errNeedsPebble
+	}
+	return nil
 }
 
 // Cursors have a pool of their own. Each has room for the largest block that it has read,
@@ -94,7 +106,9 @@ func (m *Merge) yield() {
 func (m *Merge) Close() {
 	m.dropCursors()
 	for _, c := range m.spare {
-		mergeCursors.Put(c)
+		if c.checkSize() == nil {
+			mergeCursors.Put(c)
+		}
 	}
 	m.spare = slices.Delete(m.spare, 0, len(m.spare))
 	m.listing.unpin()
@@ -208,7 +222,7 @@ func (m *Merge) seek(i int) error {
 	}
 	ok, err := c.seek(m.tables, c.table, m.from)
 	m.place(i, ok)
-	return err
+	return cmp.Or(err, c.checkSize())
 }
 
 func (m *Merge) next(i int) error {
@@ -219,7 +233,7 @@ func (m *Merge) next(i int) error {
 	m.steps++
 	ok, err := c.next(m.tables, c.table, m.upper)
 	m.place(i, ok)
-	return err
+	return cmp.Or(err, c.checkSize())
 }
 
 func (m *Merge) tookStep(i int, ok bool) error {
