@@ -54,3 +54,15 @@ Seam's server still fails h2spec's cases, [for the reasons given before](etcd-ap
 
 - That counting a dropped connection's bytes as free at once was harmless. Its goroutine may still be about to decode, so it now looks whether it was dropped.
 - That a connection was the unit for refusing large responses. One slow gRPC stream then failed its neighbors, so a stream is judged by what it holds itself.
+
+## On 32 cores, two attacks still got through
+
+The scenario `costly` had passed on 16 cores, and failed on a busy machine of 32. With `node.memory=512MiB` the limit is 640 MiB.
+
+- **Batches of 100,000 questions took the node to 1,464 MiB.** The pool counts a dropped connection's bytes as free at once, so that others need not wait for it. But its reader was still decoding,
+  and the client reconnected at once. A heap profile showed 322 MB in batches of connections that were gone. A semaphore now bounds the heavy batches in hand, whoever has them, and the peak is about 215 MiB.
+- **Scans among writes of 1 MiB took it to 690 MiB.** This needed three changes, and the first two were only part of it. Leaving huge blocks to Pebble, whose iterators share them, gave 512 and 628 MiB. Fewer running scans on a small node gave
+  510 to 625. Go's heap was then under 200 MB, so the rest was the engine's. We guessed at malloc's arenas, which were tuned already. Letting only 32 waiting scans keep their views gave 505 to 538. The likely reason is that
+  a view keeps memtables that have since been flushed. That was not seen directly.
+
+What these cost a crowd of honest scans has not been timed.

@@ -23,6 +23,8 @@ const (
 	// A view has its own copy of the latest writes. Once those of the waiting scans take so
 	// much, at pinBytes more for each, further scans give theirs up and pass the gate again later.
 	maxPinnedBytes, pinBytes = 16 << 20, 32 << 10
+	// A view also keeps memtables that have since been flushed, so only a scan that will run soon has one.
+	maxPinnedScans = 32
 )
 
 // A Responder that is a caller tells whose requests it takes, by a value that can be compared.
@@ -65,7 +67,7 @@ func (s *Store) scan(reading replica.Reading) {
 		s.runScan(reading)
 		return
 	}
-	if q.pinned+scan.pinned > maxPinnedBytes {
+	if q.pinned+scan.pinned > maxPinnedBytes || q.waiting >= maxPinnedScans {
 		scan.Reading, scan.pinned = replica.Reading{Call: reading.Call}, 0
 		defer reading.Discard()
 	}
