@@ -236,7 +236,7 @@ A restart of all five was enough to repeat it, with no recording and the page ca
 default memory caught up within 10 s, and failed no request.
 
 A client's window stops counting a transaction after 160 ms at most, so that those which wait for a dead range do not keep the rest out. It therefore lets in 3,200 a second however many are under way. Narrowing it to 64 once
-a thousand linger was tried (TRIAL). That halved the failures, and the check still failed. It also cost too much: with two nodes of five paused, a client with it got 25 of 3,000 transfers a second through, and one without it
+a thousand linger was tried (48d7d78). That halved the failures, and the check still failed. It also cost too much: with two nodes of five paused, a client with it got 25 of 3,000 transfers a second through, and one without it
 2,300, each on ranges of its own. It was taken out. A window that counts each range apart has not been tried.
 
 ### One machine

@@ -764,3 +764,8 @@ A second reader who had not written the change went through the other changes to
 
 - `TestSmallInstallsStayInTheMemTable` counts flushes from after `Open`, since a new engine now flushes once to leave its first log. It is **as strict**: with every install ingested, it counts 396 more.
 - The tests of rebuilding the filter of all keys went with that filter. The test of a scan beside an unlisted table moved to `pointread`, with its mutant.
+
+## Decisions must be closed
+
+The check `holds` now also fails if `seam_txn_open_decisions` stays above 0 for a minute after the cluster has settled, and `no-exit` fails for a halted replica in `record` as it did in a storm.
+Nothing was loosened. No second reader has checked this.
