@@ -205,7 +205,7 @@ The same faults and seed were recorded again at `4bfd114`, after that check was 
 Someone who had not written the code compared the documents with the checks again, after transactions, witnessed reads, the direct table reader and the avoidance of slow nodes had come in.
 Two checks were added: every decision must be closed in the end, and `record` fails if a replica halts. [promises.md](../docs/promises.md#what-this-does-not-check) says what is still unchecked.
 
-**One run lost an acknowledged transfer,** which [is fixed](bugs.md#a-new-client-paid-into-another-cluster-testnewclientfollowstheclusterthattwoendpointsname). No other gave a wrong answer. Four failed on what
+**One run lost an acknowledged transfer,** which [is fixed](bugs.md#a-new-client-paid-into-another-cluster-testnewclientfollowstheclusterthattwoendpointsname). No other gave a wrong answer. Five failed on what
 the nodes said of their ranges, and that is not fixed.
 
 ### Five machines
@@ -223,6 +223,7 @@ Five servers of 2 cores were recorded from a sixth. No node exited by itself, an
 | ae02198 | heavy, `node.memory=128MiB` | 652602256 | 123,721 | 1,147 | 789 | 227,880 paid, 252,679 requests failed, none wrong | **failed** on status alone |
 | 535cdf1 | heavy, 512MiB | the same | 343,946 | 2,470 | 1,781 | 431,572 paid, 3,198 failed, none wrong | **failed** on status alone |
 | 535cdf1 with [a narrower window](#a-backlog-of-transfers) | heavy, 128MiB | the same | 160,816 | 1,669 | 1,137 | 334,898 paid, 118,965 failed, none wrong | **failed** on status alone |
+| 5e14df6, after the last fixes | long | 672252351 | 599,172 | 7,373 | 7,023 | | every check held |
 
 ### A backlog of transfers
 
@@ -241,7 +242,7 @@ a thousand linger was tried (48d7d78). That halved the failures, and the check s
 
 ### One machine
 
-Its 32 cores were shared with other work, at a load average of 40 to 240.
+Its 32 cores were shared with other work, at a load average of 20 to 240.
 
 | commit | run | seed | operations | merges | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -253,9 +254,15 @@ Its 32 cores were shared with other work, at a load average of 40 to 240.
 | 6a7d92d | `bank-load` | 217241187 | 158,011 paid | 36 | every check held |
 | 6a7d92d | `cold` | 347706555 | 6,142 | 133 | **failed** `sufficient`, and was not whole within a minute |
 | 6a7d92d | `bank` | 520626010 | 18,008 | 292 | **failed** `sufficient`: 743 transfers of the 1,000 that it needs |
+| 5e14df6 | 5 nodes, every fault, 8 minutes | 465354770 | 1,063,695 | 7,621 | **failed** on status alone |
+| 5e14df6 | `deposed` | 732177618 | 16,686 | 100 | every check held |
+| 5e14df6 | `upgrade` | 731527073 | 80,782 | 746 | every check held |
 
-The long storm failed in its third minute. Within 5 s a majority had been paused, the network slowed, and a node killed and cloned. The median request then took 20 ms, and 166 of 180 current scans were answered, but the count of every range was not.
+The storm of 20 minutes failed in its third minute. Within 5 s a majority had been paused, the network slowed, and a node killed and cloned. The median request then took 20 ms, and 166 of 180 current scans were answered, but the count of every range was not.
 Why is not known, since that count is not in the record. The verdict names only the first such time.
+
+The storm of 8 minutes failed elsewhere, during a `tangle` that lasted 16 s. The node that was restarted in it went on calling every range available, while for some seconds its peers called 55 unavailable.
+Status reports what has ailed a replica for two seconds, and these cuts change several times a second, which may be why. That was not shown, and neither Seam nor the check was changed.
 
 `cold` and `bank` ran while the load average rose to 240, and one of `cold`'s nodes waited 0.9 s for a processor. To see whether that was the cause, each was run once more with its seed, on 8 less busy cores and with the narrower window.
 Both passed, with 28,851 and 37,058 operations.
