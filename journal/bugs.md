@@ -879,3 +879,8 @@ dropped every answer, and found nothing wrong. Two of four nodes were left leavi
 
 Any store with no replica followed a later lineage, so that one which joins during a recovery is not shut out. A spare node of the real cluster thus followed a recovered backup that passed its vetting,
 and a client that had the spare among its endpoints read an overwritten value. Now only a store that was made in the last minute follows uninvited. It could as well have joined that lineage from the start.
+
+## Open: a seed that does not settle
+
+Seed 2000902816, at `e2f072d`, ends with "E is behind or ahead", though all three voters of that range show one applied index. No answer was wrong. A clone of a store was made shortly before, and a fourth node keeps an
+old replica of the range. Whether the simulator follows the wrong twin or Seam fails to retire one is not known.

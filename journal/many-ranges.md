@@ -64,6 +64,9 @@ a minute of the load's end. A node that was stopped for 20 s at 250,000 ops/s le
 
 The run also ends with only 3 to 5 GB free of those machines' 25, and a store that is short of room falls behind on purpose. A later run at 400,000 ops/s did fill them, and its last minute looked much like the first report: a p99 of seconds, and refusals. So a full disk is the other suspect.
 
+A complete run at `e2f072d`, of 200,000 ops/s for 10 minutes on such machines, did not collapse: no request failed, and the write p99 was 41 ms. That of the median second was 22 ms, and of the worst 566.
+It was meant to have `node.memory=7GiB`, and by mistake had the default of 4.
+
 ## Compactions come in bursts
 
 Pebble starts one more compaction for each gigabyte of debt, and level 0 alone is that much when it falls due. So a node wrote 80 MB/s for a while and then 350 to 540, and in those seconds 17 to 45% of writes spent over 10 ms in it, against under 1% in
