@@ -22,7 +22,9 @@ func (e *Engine) checkTwins() error {
 		return err
 	}
 	for _, t := range slices.Concat(levels...) {
-		if found, err := e.holdsStart(t); err != nil {
+		if found, err := e.holdsStart(t); pebble.IsCorruptionError(err) {
+			return fmt.Errorf("%w: %s: %w", ErrDamaged, e.pathOf(t), err)
+		} else if err != nil {
 			return err
 		} else if !found {
 			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, e.pathOf(t))
