@@ -769,3 +769,8 @@ A second reader who had not written the change went through the other changes to
 
 The check `holds` now also fails if `seam_txn_open_decisions` stays above 0 for a minute after the cluster has settled, and `no-exit` fails for a halted replica in `record` as it did in a storm.
 Nothing was loosened. No second reader has checked this.
+
+## A second copy set aside, on a machine that is short of room
+
+`TestSecondCopySetAsideSparesTheFirst` failed under the race detector on a machine whose disk had 16% free. Below a quarter, a node deletes a copy once every range can do without it, and the slow run left it time to.
+The test now has a disk that reports half of its room free, and asserts what it did before. The store's stepped tests also read a store's failure atomically now, since the engine's own goroutines may report one.

@@ -76,7 +76,9 @@ func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
 
 func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
+	disk := &sizedDisk{FS: vfs.Default} // a disk that is short of room may rightly lose the first
+	disk.free.Store(50 << 30)
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
 	for range 2 {
 		c.WaitStatus("the store to have joined", func(s *seampb.StatusResponse) bool {
 			return len(s.Nodes) == 3 && slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.GetStore() == c.Node(0).StoreID() })

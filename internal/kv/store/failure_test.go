@@ -48,11 +48,11 @@ func answersAllAsItFails(t *testing.T, c *stepped, broken *atomic.Bool, next fun
 			answers = append(answers, 0)
 			s.Submit([]*seampb.Request{next()}, responder(func(*seampb.Response) { answers[i]++ }))
 		}
-		return s.failure != nil
+		return s.failure() != nil
 	})
 	broken.Store(false)
-	if !errors.Is(s.failure, errorfs.ErrInjected) {
-		t.Fatalf("the store failed with %v", s.failure)
+	if !errors.Is(s.failure(), errorfs.ErrInjected) {
+		t.Fatalf("the store failed with %v", s.failure())
 	}
 	c.close()
 	for i, n := range answers {
@@ -98,8 +98,8 @@ func TestStoreFailsWhenAnEntryToApplyCannotBeRead(t *testing.T) {
 		}
 		c.run(5 * time.Second)
 		broken.Store(false)
-		if !errors.Is(s.failure, want) || c.info(s, 1).Applied != applied {
-			t.Errorf("the store failed with %v, want %v, and went from entry %d to %d", s.failure, want, applied, c.info(s, 1).Applied)
+		if !errors.Is(s.failure(), want) || c.info(s, 1).Applied != applied {
+			t.Errorf("the store failed with %v, want %v, and went from entry %d to %d", s.failure(), want, applied, c.info(s, 1).Applied)
 		}
 	}
 }

@@ -88,8 +88,8 @@ func TestReplicaHaltsAtAnEntryThatItCannotApply(t *testing.T) {
 					t.Fatalf("%s, the other two do not go on", when)
 				}
 				c.run(3 * time.Second)
-				if info := c.info(s, 1); info.Halted == "" || info.Applied >= index || s.Stats().Halted != 1 || s.failure != nil {
-					t.Fatalf("%s, entry %d left %v, and the store's failure is %v", when, index, info, s.failure)
+				if info := c.info(s, 1); info.Halted == "" || info.Applied >= index || s.Stats().Halted != 1 || s.failure() != nil {
+					t.Fatalf("%s, entry %d left %v, and the store's failure is %v", when, index, info, s.failure())
 				}
 				if c.serves(s, "a") || !c.serves(s, "z") {
 					t.Fatalf("%s, the store does not serve just its other range", when)
@@ -155,8 +155,8 @@ func TestSplitFillsAReplicaThatHasHalted(t *testing.T) {
 	}
 	c.ask(put("a", "1"))
 	c.run(time.Second)
-	if s.Stats().Halted != 1 || s.failure != nil || !c.serves(s, "a") || c.serves(s, "z") {
-		t.Fatalf("the store does not serve just the left half: %v, and its failure is %v", s.Replicas(), s.failure)
+	if s.Stats().Halted != 1 || s.failure() != nil || !c.serves(s, "a") || c.serves(s, "z") {
+		t.Fatalf("the store does not serve just the left half: %v, and its failure is %v", s.Replicas(), s.failure())
 	}
 	c.tap, s = func(*wire.Batch) {}, c.restart(2)
 	if c.run(3 * time.Second); !c.serves(s, "z") {

@@ -89,17 +89,25 @@ type stepped struct {
 
 type steppedStore struct {
 	*Store
-	c       *stepped
-	fs      vfs.FS
-	due     [4]time.Duration
-	failure error
+	c      *stepped
+	fs     vfs.FS
+	due    [4]time.Duration
+	failed atomic.Pointer[error]
 }
 
 func (s *steppedStore) Wall() int64          { return int64(1000*time.Hour + s.c.now) }
 func (s *steppedStore) Mono() time.Duration  { return s.c.now }
 func (s *steppedStore) Wake(loop int)        { s.due[loop] = 0 }
 func (s *steppedStore) Go(_ Task, fn func()) { s.c.tasks = append(s.c.tasks, fn) }
-func (s *steppedStore) Fail(err error)       { s.failure = err }
+func (s *steppedStore) Fail(err error)       { s.failed.Store(&err) }
+
+// failure may be set by one of the engine's own goroutines.
+func (s *steppedStore) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // newStepped returns once all three hold the first range.
 func newStepped(t testing.TB) *stepped {

@@ -106,8 +106,8 @@ func FuzzSubmit(f *testing.F) {
 			t.Error("the cluster no longer serves")
 		}
 		for _, s := range c.stores {
-			if s.failure != nil {
-				t.Error(s.failure)
+			if s.failure() != nil {
+				t.Error(s.failure())
 			}
 		}
 	})

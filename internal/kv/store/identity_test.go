@@ -51,8 +51,8 @@ func TestSoleVoterAsksEveryStoreThatItKnowsOf(t *testing.T) {
 		t.Fatalf("it answered %v, and is %v", response, s.Replicas())
 	}
 	c.tap = func(*wire.Batch) {}
-	if !c.runUntil(time.Minute, func() bool { return replicated(s.Store) }) || s.failure != nil {
-		t.Errorf("it did not catch up: %v, %v", s.Replicas(), s.failure)
+	if !c.runUntil(time.Minute, func() bool { return replicated(s.Store) }) || s.failure() != nil {
+		t.Errorf("it did not catch up: %v, %v", s.Replicas(), s.failure())
 	}
 }
 
@@ -79,8 +79,8 @@ func TestSoleVoterGoesOnAloneUntilItHearsBetter(t *testing.T) {
 		t.Fatalf("a cluster of one would never restart: %v", response)
 	}
 	s.env.Directory.Learn(c.stores[1].Replicas()[0].Route)
-	if c.run(2 * time.Second); !errors.Is(s.failure, ErrCorrupt) {
-		t.Errorf("it went on: %v", s.failure)
+	if c.run(2 * time.Second); !errors.Is(s.failure(), ErrCorrupt) {
+		t.Errorf("it went on: %v", s.failure())
 	}
 }
 

@@ -116,8 +116,8 @@ func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 	c.ask(merge("a", "m"))
 	c.run(time.Second)
 	for _, s := range c.stores {
-		if altered == 0 || s.failure != nil || len(s.Replicas()) != 1 {
-			t.Errorf("after %d altered entries a store has %v, and %v", altered, s.Replicas(), s.failure)
+		if altered == 0 || s.failure() != nil || len(s.Replicas()) != 1 {
+			t.Errorf("after %d altered entries a store has %v, and %v", altered, s.Replicas(), s.failure())
 		}
 	}
 }
