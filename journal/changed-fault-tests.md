@@ -774,3 +774,5 @@ Nothing was loosened. No second reader has checked this.
 
 `TestSecondCopySetAsideSparesTheFirst` failed under the race detector on a machine whose disk had 16% free. Below a quarter, a node deletes a copy once every range can do without it, and the slow run left it time to.
 The test now has a disk that reports half of its room free, and asserts what it did before. The store's stepped tests also read a store's failure atomically now, since the engine's own goroutines may report one.
+
+A second reader who had not written the change agreed. With a pause of 8 s the old test fails at 16% free and passes at 50%, and the new one fails when a planted bug overwrites the first copy.
