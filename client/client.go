@@ -55,7 +55,9 @@ type Config struct {
 	// second. A node of any other cluster is sent no request, so an address that has
 	// been reused counts as one that is down.
 	Cluster string
-	// TLS secures every connection. If nil, connections are in plain text.
+	// TLS secures every connection. If nil, connections are in plain text. If it has
+	// VerifyConnection, that is also called for each open connection every two seconds, and an
+	// error closes the connection.
 	TLS *tls.Config
 	// Zone makes follower reads prefer the replicas in that zone.
 	Zone string

@@ -9,14 +9,17 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
 const (
 	maxResponseBytes = 256 << 20
 	readBuffer       = 32 << 10
+	verifyEvery      = 2 * time.Second
 )
 
 var (
@@ -54,12 +57,25 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 		if err := secure.Handshake(); err != nil {
 			return nil, err
 		}
-		nc = secure
+		if nc = secure; config.VerifyConnection != nil {
+			go hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
+		}
 	}
 	return &link{
 		nc: nc, in: bufio.NewReaderSize(nc, readBuffer), out: append([]byte(frame.ClientMagic), frame.ClientVersion),
 		asked: make(chan chan *seampb.RoutesResponse, 64),
 	}, nil
+}
+
+// hangUpIfDistrusted verifies an open connection again and again, as a certificate may be revoked at any time.
+func hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.ConnectionState) error) {
+	state := conn.ConnectionState()
+	for sleep.For(ctx, verifyEvery) {
+		if verify(state) != nil {
+			conn.NetConn().Close()
+			return
+		}
+	}
 }
 
 // send writes an encoded RequestBatch, and does not keep it. A failure is left to

@@ -148,6 +148,23 @@ func TestRefusedActionsCannotFillTheLog(t *testing.T) {
 	}
 }
 
+func TestRefusedAttemptsLeaveRealActionsInTheEvents(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	_, guest := s.issue(certs.Reader, []byte("guest/"))
+	_, err := s.Admin(0).Drain(t.Context(), &seampb.DrainRequest{Cancel: true})
+	must(t, err)
+	admin := seampb.NewAdminClient(dial(t, s.Endpoints()[0], credentials.NewTLS(guest)))
+	for range 40 {
+		admin.Init(t.Context(), &seampb.InitRequest{})
+	}
+	history, err := s.Admin(0).History(t.Context(), &seampb.HistoryRequest{})
+	must(t, err)
+	if !slices.ContainsFunc(history.Events, func(e *seampb.Event) bool { return strings.Contains(e.Detail, "action=Drain") }) {
+		t.Error("40 refused attempts by a limited reader pushed an admin's action out of the events")
+	}
+}
+
 func TestOpenConnectionsEndWithTheirTrust(t *testing.T) {
 	t.Parallel()
 	for name, distrust := range map[string]func(s *secured, holder string){
@@ -201,6 +218,26 @@ func TestRevokedNodeIsCutOff(t *testing.T) {
 	})
 	_, err = connect(t, s.Endpoints()[:2], s.TLS(certs.Client)).Put(t.Context(), []byte("k"), nil)
 	must(t, err)
+}
+
+// The client has the list of revocations in its own folder too.
+func TestClientLeavesARevokedNode(t *testing.T) {
+	t.Parallel()
+	s, key := startSecured(t), []byte("k")
+	holder, config := s.issue(certs.Client)
+	kv := connect(t, s.Endpoints(), config)
+	put, err := kv.Put(t.Context(), key, []byte("v"))
+	must(t, err)
+	read := func() bool {
+		_, err := kv.Get(briefly(t), key, client.At(put.Timestamp), client.OnNode(s.Endpoints()[2]))
+		return err == nil
+	}
+	eventually(t, "the node to answer", read)
+	_, err = certs.Revoke(s.dir, filepath.Join(s.odd, "node.crt"))
+	must(t, err)
+	list, err := os.ReadFile(filepath.Join(s.dir, "revoked.crt"))
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(holder, "revoked.crt"), list, 0o644)))
+	eventually(t, "the client to leave the node", func() bool { return !read() })
 }
 
 // A transaction holds a key in the prefix and one outside it. Its nonce would let a limited client resolve both.

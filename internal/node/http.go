@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -46,9 +48,36 @@ func (n *Node) serveHTTP() error {
 	listener := net.Listener(n.web)
 	if n.certs != nil {
 		listener = n.web.TLS(n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"), n.http.ReadTimeout)
+		n.http.ConnState = n.seatCallers()
 	}
 	n.wg.Go(func() { n.http.Serve(listener) })
 	return nil
+}
+
+// seatCallers holds the connections that show a certificate to the same limits as those of the
+// main port. The others keep their places at the listener, which bounds them.
+func (n *Node) seatCallers() func(net.Conn, http.ConnState) {
+	var leaving sync.Map
+	return func(conn net.Conn, change http.ConnState) {
+		switch change {
+		case http.StateNew:
+			secure := conn.(*tls.Conn)
+			state, hangUp := secure.ConnectionState(), func() { secure.NetConn().Close() }
+			if certs.RoleOf(&state) == "" {
+				return
+			}
+			if ctx, leave := n.server.Seat(conn.RemoteAddr(), &state); ctx == nil {
+				hangUp()
+			} else {
+				context.AfterFunc(ctx, hangUp)
+				leaving.Store(conn, leave)
+			}
+		case http.StateClosed:
+			if leave, ok := leaving.LoadAndDelete(conn); ok {
+				leave.(func())()
+			}
+		}
+	}
 }
 
 // oneRequestForStrangers makes a caller without a certificate pay a handshake for each
@@ -67,7 +96,7 @@ func (n *Node) require(which string, allowed func(*certs.Grant) bool, next http.
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if allowed(new(certs.GrantOf(r.TLS))) && n.certs.Trusts(r.TLS) {
+		if allowed(new(certs.GrantOf(r.TLS))) {
 			next.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "this needs "+which+" certificate", http.StatusForbidden)

@@ -2,10 +2,13 @@ package certs
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
@@ -146,6 +149,45 @@ func TestRevokedCertificateFailsTheHandshake(t *testing.T) {
 		far.Close()
 		if name, err := Revoke(dir, certPath(holder, "client")); name != "alice" || err != nil {
 			t.Fatal(name, err)
+		}
+	}
+}
+
+func TestChainsAreVerifiedInAnyOrderUpToALength(t *testing.T) {
+	dir, node := generated(t)
+	authorityOf := func(name string) *x509.Certificate {
+		return &x509.Certificate{
+			Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageCertSign, NotAfter: time.Now().Add(year), IsCA: true, BasicConstraintsValid: true,
+		}
+	}
+	made := func(name string, template *x509.Certificate, by *tls.Certificate) *tls.Certificate {
+		err := issue(dir, name, template, by)
+		cert, loadErr := tls.LoadX509KeyPair(certPath(dir, name), keyPath(dir, name))
+		if err != nil || loadErr != nil {
+			t.Fatal(err, loadErr)
+		}
+		return &cert
+	}
+	upper := made("upper", authorityOf("upper"), made(authority, authorityOf("root"), nil))
+	lower, forged := made("lower", authorityOf("lower"), upper), made("forged", authorityOf("lower"), nil)
+	alice, mallory := made("alice", templateOf(Grant{Role: Reader}), lower), made("mallory", templateOf(Grant{Role: Reader}), forged)
+	for name, c := range map[string]struct {
+		chain    []*tls.Certificate
+		accepted bool
+	}{
+		"in order":       {[]*tls.Certificate{alice, lower, upper}, true},
+		"out of order":   {[]*tls.Certificate{alice, upper, forged, lower}, true},
+		"with a gap":     {[]*tls.Certificate{alice, lower}, false},
+		"a forged link":  {[]*tls.Certificate{mallory, forged, lower, upper}, false},
+		"with much else": {append([]*tls.Certificate{alice, lower, upper}, slices.Repeat([]*tls.Certificate{forged}, longestChain)...), false},
+	} {
+		shown := &tls.Certificate{PrivateKey: c.chain[0].PrivateKey}
+		for _, cert := range c.chain {
+			shown.Certificate = append(shown.Certificate, cert.Certificate...)
+		}
+		client := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return shown, nil }}
+		if role, err := handshake(t, node, client, "localhost"); (err == nil) != c.accepted || c.accepted && role != Reader {
+			t.Errorf("%s: %q, %v", name, role, err)
 		}
 	}
 }

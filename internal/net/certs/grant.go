@@ -30,7 +30,7 @@ func GrantOf(state *tls.ConnectionState) Grant {
 	if g.Role == "" {
 		return g
 	}
-	leaf := state.VerifiedChains[0][0]
+	leaf := state.PeerCertificates[0]
 	g.Name = leaf.Subject.CommonName
 	for _, uri := range leaf.URIs {
 		if uri.Scheme != prefixScheme {

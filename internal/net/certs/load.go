@@ -109,18 +109,24 @@ func (s *Source) Names(host string) bool {
 	return cert.Leaf.VerifyHostname(host) == nil
 }
 
-// Server returns the configuration of a port that offers the given protocols.
+// Server returns the configuration of a port that offers the given protocols. A caller's certificate
+// is always verified, and with tls.VerifyClientCertIfGiven a caller need not show one.
 func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Config {
+	// crypto/tls only asks for the certificate. Its own verification costs whatever a stranger likes.
+	ask := tls.RequireAnyClientCert
+	if auth == tls.VerifyClientCertIfGiven {
+		ask = tls.RequestClientCert
+	}
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		cert, t := s.current()
 		return &tls.Config{
-			Certificates: []tls.Certificate{*cert}, ClientCAs: t.roots, ClientAuth: auth,
+			Certificates: []tls.Certificate{*cert}, ClientCAs: t.roots, ClientAuth: ask,
 			NextProtos: protocols, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true,
 			VerifyConnection: func(state tls.ConnectionState) error {
-				if slices.ContainsFunc(slices.Concat(state.VerifiedChains...), t.isRevoked) {
-					return errRevoked
+				if len(state.PeerCertificates) == 0 {
+					return nil
 				}
-				return nil
+				return t.verify(state.PeerCertificates, time.Now(), x509.ExtKeyUsageClientAuth)
 			},
 		}, nil
 	}}
@@ -135,9 +141,11 @@ func (s *Source) Peer() *tls.Config {
 		GetClientCertificate: s.clientCertificate,
 		InsecureSkipVerify:   true, // replaced by VerifyConnection
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.HandshakeComplete { // expiry ends no connection
+				return s.checkNotRevoked(state)
+			}
 			_, t := s.current()
-			var err error
-			if state.VerifiedChains, err = t.verify(state.PeerCertificates, time.Now()); err != nil {
+			if err := t.verify(state.PeerCertificates, time.Now(), x509.ExtKeyUsageAny); err != nil {
 				return err
 			}
 			if RoleOf(&state) != Node {
@@ -169,22 +177,17 @@ func ClientTLS(dir string, prefer ...Role) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12, RootCAs: s.trust.roots, GetClientCertificate: s.clientCertificate,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if _, t := s.current(); t.isRevoked(state.PeerCertificates[0]) {
-				return errRevoked
-			}
-			return nil
-		},
+		VerifyConnection: s.checkNotRevoked,
 	}, nil
 }
 
-// RoleOf returns the role of the certificate that a server verified, or "" if
-// there was none. A certificate that names no role is a client's.
+// RoleOf returns the role of the certificate on a connection that a Source's configuration
+// accepted, or "" if there was none. A certificate that names no role is a client's.
 func RoleOf(state *tls.ConnectionState) Role {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil || len(state.PeerCertificates) == 0 {
 		return ""
 	}
-	for _, unit := range state.VerifiedChains[0][0].Subject.OrganizationalUnit {
+	for _, unit := range state.PeerCertificates[0].Subject.OrganizationalUnit {
 		if role := Role(unit); role == Node || role == Admin || role == Reader {
 			return role
 		}

@@ -66,24 +66,45 @@ type trust struct {
 	revoked []*x509.Certificate
 }
 
-// verify checks a peer's chain as of a time. A certificate is revoked by its key, since a
-// holder can alter a signature and keep it valid.
-func (t *trust) verify(presented []*x509.Certificate, at time.Time) ([][]*x509.Certificate, error) {
-	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	for _, cert := range presented[1:] {
-		options.Intermediates.AddCert(cert)
+// longestChain is how many certificates a peer may present.
+const longestChain = 8
+
+// verify checks a peer's chain as of a time. An intermediate authority is used only once it has
+// been verified itself, so no signature is ever checked against a key that a stranger chose.
+func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.ExtKeyUsage) error {
+	if len(presented) > longestChain {
+		return fmt.Errorf("a chain of %d certificates is too long", len(presented))
+	}
+	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{usage}}
+	for rest, before := slices.Clone(presented[1:]), 0; len(rest) != before; {
+		before = len(rest)
+		rest = slices.DeleteFunc(rest, func(cert *x509.Certificate) bool {
+			_, err := cert.Verify(options)
+			if err == nil {
+				options.Intermediates.AddCert(cert)
+			}
+			return err == nil
+		})
 	}
 	chains, err := presented[0].Verify(options)
 	if err == nil && slices.ContainsFunc(slices.Concat(chains...), t.isRevoked) {
 		err = errRevoked
 	}
-	return chains, err
+	return err
 }
 
+// isRevoked goes by the key, since a holder can alter a signature and keep it valid.
 func (t *trust) isRevoked(cert *x509.Certificate) bool {
 	return slices.ContainsFunc(t.revoked, func(r *x509.Certificate) bool {
 		return slices.Equal(r.RawSubjectPublicKeyInfo, cert.RawSubjectPublicKeyInfo)
 	})
+}
+
+func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
+	if _, t := s.current(); slices.ContainsFunc(state.PeerCertificates, t.isRevoked) {
+		return errRevoked
+	}
+	return nil
 }
 
 // A watcher is an open connection.
@@ -91,13 +112,6 @@ type watcher struct {
 	presented []*x509.Certificate
 	since     time.Time
 	drop      func()
-}
-
-// Trusts reports whether the certificate of an open connection would be accepted now.
-func (s *Source) Trusts(state *tls.ConnectionState) bool {
-	_, t := s.current()
-	_, err := t.verify(state.PeerCertificates, time.Now())
-	return err == nil
 }
 
 // Watch calls drop once an open connection's certificate is revoked, or its authority removed. Expiry
@@ -121,11 +135,7 @@ func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
 }
 
 func (t *trust) keeps(w *watcher) bool {
-	if w.presented == nil {
-		return false
-	}
-	_, err := t.verify(w.presented, w.since)
-	return err == nil
+	return w.presented != nil && t.verify(w.presented, w.since, x509.ExtKeyUsageAny) == nil
 }
 
 // dropDistrusted follows a change of trust. The caller holds mu.

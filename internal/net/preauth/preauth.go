@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,15 @@ type Listener struct {
 	cancel  context.CancelFunc
 
 	mu       sync.Mutex
-	bySource map[netip.Addr]map[*Conn]struct{}
+	bySource map[netip.Addr]*source
 	held     int
+}
+
+// A source is the connections of one address that hold a place.
+type source struct {
+	conns map[*Conn]struct{}
+	// line bounds those that have a turn or are next for one, so that sources take turns in rotation.
+	line chan struct{}
 }
 
 // Listen opens a TCP port.
@@ -56,7 +64,7 @@ func Listen(addr string) (*Listener, error) {
 	}
 	l := &Listener{
 		Listener: tcp, places: int(min(mostPlaces, socket.MaxDescriptors()/8)),
-		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1)), bySource: map[netip.Addr]map[*Conn]struct{}{},
+		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1)), bySource: map[netip.Addr]*source{},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
@@ -83,13 +91,14 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	c := &Conn{Conn: socket.Wrap(raw), listener: l, source: sourceOf(raw.RemoteAddr())}
+	c := &Conn{Conn: socket.Wrap(raw), listener: l, from: sourceOf(raw.RemoteAddr())}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bySource[c.source] == nil {
-		l.bySource[c.source] = map[*Conn]struct{}{}
+	if l.bySource[c.from] == nil {
+		l.bySource[c.from] = &source{conns: map[*Conn]struct{}{}, line: make(chan struct{}, cap(l.turns))}
 	}
-	l.bySource[c.source][c] = struct{}{}
+	c.source = l.bySource[c.from]
+	c.source.conns[c] = struct{}{}
 	l.held++
 	return c, nil
 }
@@ -109,16 +118,16 @@ func (l *Listener) makeRoom() bool {
 		return true
 	}
 	most := 0
-	for _, conns := range l.bySource {
-		most = max(most, len(conns))
+	for _, s := range l.bySource {
+		most = max(most, len(s.conns))
 	}
 	var slowest *Conn
 	longest, now := grace, time.Now()
-	for _, conns := range l.bySource {
-		if len(conns) < most {
+	for _, s := range l.bySource {
+		if len(s.conns) < most {
 			continue
 		}
-		for c := range conns {
+		for c := range s.conns {
 			if waited := c.waitedBy(now); waited >= longest {
 				slowest, longest = c, waited
 			}
@@ -139,8 +148,8 @@ func (l *Listener) release(c *Conn) {
 		return
 	}
 	l.held--
-	if delete(l.bySource[c.source], c); len(l.bySource[c.source]) == 0 {
-		delete(l.bySource, c.source)
+	if delete(c.source.conns, c); len(c.source.conns) == 0 {
+		delete(l.bySource, c.from)
 	}
 }
 
@@ -148,7 +157,8 @@ func (l *Listener) release(c *Conn) {
 type Conn struct {
 	net.Conn
 	listener *Listener
-	source   netip.Addr
+	from     netip.Addr
+	source   *source
 	released atomic.Bool
 
 	// waited sums the reads and writes that have ended. Some of them, blocked, are
@@ -157,9 +167,10 @@ type Conn struct {
 	blocked   int
 	blockedAt time.Time
 
-	// These belong to the goroutine that is in Handshake.
-	handshaking, hasTurn bool
-	received             int
+	// These belong to the goroutine that is in Handshake. handshake is nil at any other time.
+	handshake context.Context
+	hasTurn   bool
+	received  int
 }
 
 // NetConn returns the connection that this one wraps.
@@ -181,21 +192,25 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
-// Handshake is the server's side of TLS. It admits a client that shows a valid certificate.
-func (c *Conn) Handshake(config *tls.Config) (*tls.Conn, error) {
+// Handshake is the server's side of TLS, and ends by the deadline, which the connection keeps.
+// It admits a client whose certificate the configuration accepts.
+func (c *Conn) Handshake(config *tls.Config, deadline time.Time) (*tls.Conn, error) {
+	ctx, cancel := context.WithDeadline(c.listener.ctx, deadline)
+	defer cancel()
+	c.SetDeadline(deadline)
 	secure := tls.Server(c, config)
-	c.handshaking = true
+	c.handshake = ctx
 	err := secure.Handshake()
 	c.endTurn()
-	c.handshaking = false
-	if err == nil && len(secure.ConnectionState().VerifiedChains) > 0 {
+	c.handshake = nil
+	if err == nil && len(secure.ConnectionState().PeerCertificates) > 0 {
 		c.Admit()
 	}
 	return secure, err
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	if !c.handshaking {
+	if c.handshake == nil {
 		return c.await(c.Conn.Read, p)
 	}
 	c.endTurn()
@@ -203,11 +218,26 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.received += n; c.received > handshakeBytes {
 		return 0, errLongHandshake
 	}
-	if err == nil {
-		c.listener.turns <- struct{}{}
-		c.hasTurn = true
+	if err == nil && !c.awaitTurn() {
+		return 0, os.ErrDeadlineExceeded
 	}
 	return n, err
+}
+
+// awaitTurn reports whether the handshake got a turn in time.
+func (c *Conn) awaitTurn() bool {
+	select {
+	case c.source.line <- struct{}{}:
+	case <-c.handshake.Done():
+		return false
+	}
+	select {
+	case c.listener.turns <- struct{}{}:
+		c.hasTurn = true
+	case <-c.handshake.Done():
+		<-c.source.line
+	}
+	return c.hasTurn
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -220,6 +250,7 @@ func (c *Conn) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
 		<-c.listener.turns
+		<-c.source.line
 	}
 }
 

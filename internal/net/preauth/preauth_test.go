@@ -6,7 +6,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/internal/net/certs"
@@ -92,4 +95,46 @@ func TestHandshakeIsBounded(t *testing.T) {
 	if _, err := io.Copy(io.Discard, conn); errors.As(err, &timeout) && timeout.Timeout() {
 		t.Error("the listener waits for the rest")
 	}
+}
+
+// takeEveryTurn stands for handshakes that are computing.
+func takeEveryTurn(l *Listener) {
+	for range cap(l.turns) {
+		l.turns <- struct{}{}
+	}
+}
+
+func TestHandshakeThatGetsNoTurnEndsByItsDeadline(t *testing.T) {
+	l := must(Listen("127.0.0.1:0"))
+	defer l.Close()
+	takeEveryTurn(l)
+	dial(t, l, "127.0.0.1").Write([]byte{22})
+	conn := must(l.Accept()).(*Conn)
+	defer conn.Close()
+	if _, err := conn.Handshake(new(tls.Config), time.Now().Add(100*time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the handshake ended with %v", err)
+	}
+}
+
+func TestSourcesTakeTurnsInRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Listener{turns: make(chan struct{}, 1)}
+		crowd, other := &source{line: make(chan struct{}, 1)}, &source{line: make(chan struct{}, 1)}
+		takeEveryTurn(l)
+		var served []*source
+		for _, s := range append(slices.Repeat([]*source{crowd}, 50), other) {
+			go func() {
+				c := &Conn{listener: l, source: s, handshake: t.Context()}
+				c.awaitTurn()
+				served = append(served, s)
+				c.endTurn()
+			}()
+			synctest.Wait()
+		}
+		<-l.turns
+		synctest.Wait()
+		if ahead := slices.Index(served, other); ahead != 1 {
+			t.Errorf("%d handshakes of a crowd went before another source's", ahead)
+		}
+	})
 }

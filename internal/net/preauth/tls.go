@@ -36,8 +36,7 @@ func (l *Listener) TLS(config *tls.Config, timeout time.Duration) net.Listener {
 }
 
 func (s secured) offer(c *Conn, config *tls.Config, timeout time.Duration) {
-	c.SetDeadline(time.Now().Add(timeout))
-	secure, err := c.Handshake(config)
+	secure, err := c.Handshake(config, time.Now().Add(timeout))
 	if err != nil {
 		c.Close()
 		return

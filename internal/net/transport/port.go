@@ -112,11 +112,12 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 	out := stranger.Socket()
 	raw := out.NetConn()
 	socket.Tune(raw)
-	raw.SetDeadline(time.Now().Add(openingTimeout))
+	deadline := time.Now().Add(openingTimeout)
+	raw.SetDeadline(deadline)
 	conn := net.Conn(stranger)
 	var state *tls.ConnectionState
 	if p.certs != nil {
-		secure, err := stranger.Handshake(p.certs.Server(tls.RequireAndVerifyClientCert, "h2"))
+		secure, err := stranger.Handshake(p.certs.Server(tls.RequireAndVerifyClientCert, "h2"), deadline)
 		if err != nil {
 			return err
 		}

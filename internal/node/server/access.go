@@ -96,15 +96,19 @@ const maxLogged = 500
 // Any certificate can make attempts that are refused, and must not fill the disk with them.
 const refusalsLoggedPerSecond, refusalsLoggedAtOnce = 1, 100
 
+// logAction gives refused attempts a message of their own, so that they push no real action out of the events.
 func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
-	if certs.GrantIn(ctx).Role != certs.Admin && !s.refusals.Allow() {
-		return
+	message := "admin action"
+	if certs.GrantIn(ctx).Role != certs.Admin {
+		if message = "refused an admin action"; !s.refusals.Allow() {
+			return
+		}
 	}
 	attrs := []any{"action", action, "request", summary(req), "by", certs.GrantIn(ctx).Name, "from", ctx.Value(fromKey{})}
 	if err != nil {
 		attrs = append(attrs, "err", status.Convert(err).Message())
 	}
-	s.cfg.Logger.Info("admin action", attrs...)
+	s.cfg.Logger.Info(message, attrs...)
 }
 
 func summary(req proto.Message) string {

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -48,35 +49,48 @@ func (s *Server) Serve(port *transport.Port) {
 
 // take starts to serve a client, unless there is no place for it.
 func (s *Server) take(c *transport.Client) bool {
-	grant := certs.GrantOf(c.TLS)
-	ctx, drop := context.WithCancel(s.lifetime)
-	account := s.pool.Open(clientOf(c), grant.Role == certs.Node || grant.Role == certs.Admin, drop, time.Now())
-	if account == nil {
-		drop()
-		s.metrics.TurnedAway.Add(1)
+	ctx, leave := s.Seat(c.RemoteAddr(), c.TLS)
+	if ctx == nil {
 		return false
 	}
-	if s.cfg.Certs == nil {
-		grant = certs.Grant{Role: certs.Admin, Name: "anyone"}
-	} else {
-		context.AfterFunc(ctx, s.cfg.Certs.Watch(c.TLS, drop))
-	}
-	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, c.RemoteAddr().String())
-	s.metrics.Connections.Add(1)
 	s.conns.Go(func() {
-		defer s.metrics.Connections.Add(-1)
-		defer account.Close()
-		defer drop()
-		s.serveClient(memory.WithAccount(ctx, account), c)
+		defer leave()
+		s.serveClient(ctx, c)
 	})
 	return true
 }
 
+// Seat gives a caller's connection, at either port, a place in the pool. It returns the context of
+// the connection's calls, or nil if there is no place. The context ends when the connection must: to
+// make room, or since its certificate is no longer trusted. leave gives the place up.
+func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Context, leave func()) {
+	grant := certs.GrantOf(state)
+	ctx, drop := context.WithCancel(s.lifetime)
+	account := s.pool.Open(clientOf(from, state), grant.Role == certs.Node || grant.Role == certs.Admin, drop, time.Now())
+	if account == nil {
+		drop()
+		s.metrics.TurnedAway.Add(1)
+		return nil, nil
+	}
+	if s.cfg.Certs == nil {
+		grant = certs.Grant{Role: certs.Admin, Name: "anyone"}
+	} else {
+		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
+	}
+	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
+	s.metrics.Connections.Add(1)
+	return memory.WithAccount(ctx, account), func() {
+		drop()
+		account.Close()
+		s.metrics.Connections.Add(-1)
+	}
+}
+
 // clientOf names whoever is behind a connection, as well as can be told: a certificate on a machine.
-func clientOf(c *transport.Client) string {
-	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
-	if c.TLS != nil {
-		host += " " + c.TLS.PeerCertificates[0].SerialNumber.String()
+func clientOf(from net.Addr, state *tls.ConnectionState) string {
+	host, _, _ := net.SplitHostPort(from.String())
+	if state != nil {
+		host += " " + state.PeerCertificates[0].SerialNumber.String()
 	}
 	return host
 }

@@ -30,7 +30,7 @@ var core = strings.Fields(`prefetch keys memory seampb retry scan txn witness se
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "seampb directory frame hedge keys retry scan socket txn witness",
+	"client":  "seampb directory frame hedge keys retry scan sleep socket txn witness",
 	"etcdapi": "seampb client certs keys memory rpc",
 	"admin":   "seampb directory hedge inquiry keys sleep",
 	"audit":   "seampb admin keys",
