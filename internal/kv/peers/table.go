@@ -166,6 +166,7 @@ func (t *Table) peer(store uint64) *peer {
 
 // Address fills in the header of a batch for b.To. It returns the batch to
 // send: b, or a first greeting in its place, or nil if the peer is silent.
+// A batch that already names a boot is for that one alone, and is dropped if it has ended (R35).
 func (t *Table) Address(b *wire.Batch) *wire.Batch {
 	now := t.clock.source.Mono()
 	t.mu.Lock()
@@ -173,6 +174,7 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 	p := t.peer(b.To)
 	p.watchUntil = now + idleAfter
 	switch {
+	case b.ToBoot != 0 && b.ToBoot != p.boot:
 	case p.health != Silent:
 		return t.stamp(b, p, now)
 	case now-p.sentAt >= Interval:

@@ -9,7 +9,7 @@ import (
 
 // takeAppend makes the log match the leader's as far as the message goes, if it matches
 // where the message begins. The answer waits until the log is durable.
-func (g *Group) takeAppend(m *wire.Message) {
+func (g *Group) takeAppend(from Sender, m *wire.Message) {
 	answer := wire.NewMessage()
 	answer.Kind, answer.To, answer.Term = wire.Message_APPEND_RESPONSE, m.From, m.Term
 	switch {
@@ -31,7 +31,7 @@ func (g *Group) takeAppend(m *wire.Message) {
 		}
 	}
 	answer.Stuck = g.stuckAt()
-	g.sendAfterLog(answer)
+	g.answer(from, answer)
 }
 
 func (g *Group) hasEntry(index, term uint64) bool {

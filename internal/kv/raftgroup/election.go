@@ -32,7 +32,7 @@ type election struct {
 	// probedAt is when an unanswered check on the leader began, or 0.
 	probedAt, pokedAt time.Duration
 	// deferred is a pre-vote that came while the leader was still trusted.
-	deferred *wire.Message
+	deferred *received
 	// askedToLead is the term whose leader has asked this replica to take over, until takeOver acts on it.
 	askedToLead uint64
 
@@ -103,7 +103,7 @@ func (g *Group) forgetLeader() {
 	g.election = election{campaignAt: g.clock.Now() + g.stagger()}
 	g.clock.WakeAt(g.campaignAt)
 	if deferred != nil {
-		g.stepPreVoteRequest(deferred)
+		g.stepPreVoteRequest(deferred.from, deferred.Message)
 	}
 }
 
@@ -156,7 +156,7 @@ func (g *Group) pokeMembers() {
 }
 
 // stepPreVoteRequest answers only once the replica has no leader that it trusts.
-func (g *Group) stepPreVoteRequest(m *wire.Message) {
+func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 	switch {
 	case g.lead != 0 && m.Term > g.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
@@ -165,11 +165,11 @@ func (g *Group) stepPreVoteRequest(m *wire.Message) {
 		return
 	case g.leader != nil:
 	case g.lead == m.From && m.Term > g.meta.Term:
-		g.deferred = m
+		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return
 	case g.lead != 0:
-		g.deferred = m
+		g.deferred = &received{m, from}
 		g.env.Peers.Doubt(g.storeOf(g.lead))
 		g.ProbeLeader()
 		return
@@ -179,5 +179,5 @@ func (g *Group) stepPreVoteRequest(m *wire.Message) {
 		g.campaignAt = g.clock.Now() // it cannot win without this replica's log
 		g.clock.WakeIn(0)
 	}
-	g.answerPreVote(m)
+	g.answerPreVote(from, m)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
-func (g *Group) stepFromLeader(m *wire.Message) {
+func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 	if m.Term == g.meta.Term && g.leader != nil || g.tooSickToLead(g.storeOf(m.From)) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
@@ -18,13 +18,13 @@ func (g *Group) stepFromLeader(m *wire.Message) {
 		g.follow(m.Term, m.From)
 	}
 	if m.Kind != wire.Message_APPEND {
-		g.takeHeartbeat(m)
+		g.takeHeartbeat(from, m)
 	} else {
 		if m.Commit > m.Index+caughtUpWithin {
 			g.noteLag()
 		}
 		g.admit(m)
-		g.takeAppend(m)
+		g.takeAppend(from, m)
 	}
 	g.heardAt, g.probedAt = g.clock.Now(), 0
 	if m.Kept > g.kept {
@@ -34,7 +34,7 @@ func (g *Group) stepFromLeader(m *wire.Message) {
 }
 
 // takeHeartbeat takes a commit index, which is no higher than the leader was told that this log matches.
-func (g *Group) takeHeartbeat(m *wire.Message) {
+func (g *Group) takeHeartbeat(from Sender, m *wire.Message) {
 	if m.ToIncarnation != g.env.Incarnation {
 		m.Commit = 0 // it speaks of a log that this disk may not have
 	}
@@ -43,7 +43,7 @@ func (g *Group) takeHeartbeat(m *wire.Message) {
 		return
 	}
 	if g.commit(m.Commit); m.Kind == wire.Message_HEARTBEAT {
-		g.send(&wire.Message{Kind: wire.Message_HEARTBEAT_RESPONSE, To: m.From, Term: m.Term, Stuck: g.stuckAt()})
+		g.answer(from, &wire.Message{Kind: wire.Message_HEARTBEAT_RESPONSE, To: m.From, Term: m.Term, Stuck: g.stuckAt()})
 	}
 }
 

@@ -19,10 +19,11 @@ import (
 type Host interface {
 	// Post may be called from anywhere.
 	Post(func())
-	// Send takes the message over, as SendAfterLog does.
+	// Send and Answer take the message over, and hold it back if it WaitsForLog (R34).
+	// One that IsAnswer goes by Answer, and reaches no process but the one that asked (R35).
 	Send(store uint64, m *wire.Message)
-	// SendAfterLog and AfterLog wait until LogBatch, and all before it, is durable.
-	SendAfterLog(store uint64, m *wire.Message)
+	Answer(to Sender, m *wire.Message)
+	// AfterLog waits until LogBatch, and all before it, is durable.
 	AfterLog(func())
 	LogBatch() *raftlog.Batch
 
@@ -100,7 +101,7 @@ type Group struct {
 	*run
 	haltedBy string
 	// early holds the first messages that come while there is no run.
-	early []earlyMessage
+	early []received
 
 	log  *raftlog.Range
 	meta raftlog.Meta

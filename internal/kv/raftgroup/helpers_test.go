@@ -43,10 +43,16 @@ func (*idle) Publish()                                {}
 func (*idle) Started()                                {}
 func (*idle) Elected()                                {}
 func (*idle) RoleChanged()                            {}
-func (h *idle) Send(_ uint64, m *wire.Message)        { h.sent = append(h.sent, m) }
 func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
+func (h *idle) Answer(to Sender, m *wire.Message)     { h.Send(to.Store, m) }
 
-func (h *idle) SendAfterLog(store uint64, m *wire.Message) { h.AfterLog(func() { h.Send(store, m) }) }
+func (h *idle) Send(_ uint64, m *wire.Message) {
+	if m.WaitsForLog() {
+		h.AfterLog(func() { h.sent = append(h.sent, m) })
+	} else {
+		h.sent = append(h.sent, m)
+	}
+}
 
 // sync lets the first n things happen that wait for the log.
 func (h *idle) sync(n int) {

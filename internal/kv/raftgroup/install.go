@@ -76,7 +76,7 @@ func (g *Group) FindLeader() {
 
 // AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
 func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
-	if g.run != nil && g.meta.Term == h.Term {
-		g.send(&wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
+	if store := g.memberStore(h.From); store != 0 && g.run != nil && g.meta.Term == h.Term {
+		g.answer(Sender{Store: store, Boot: h.FromBoot}, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
 	}
 }

@@ -96,7 +96,7 @@ func (w *twins) stepLibrary(m *wire.Message) {
 func (w *twins) step(m *wire.Message) {
 	w.stepLibrary(m)
 	if m.ToIncarnation = 1; m.Kind == wire.Message_PRE_VOTE {
-		w.g.answerPreVote(m) // when it is answered is a matter of timing, which the library does not share
+		w.g.answerPreVote(Sender{}, m) // when it is answered is a matter of timing, which the library does not share
 	} else {
 		w.g.Step(Sender{Store: m.From, Incarnation: 1}, m)
 	}

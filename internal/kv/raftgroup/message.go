@@ -6,20 +6,21 @@ import "github.com/seamkv/seam/internal/kv/wire"
 // right half of a split from waiting for its first election to be retried.
 const maxEarly = 8
 
-type earlyMessage struct {
+// received is a message that is kept for later.
+type received struct {
 	*wire.Message
 	from Sender
 }
 
-// Sender is the store that a message came from, and its incarnation.
-type Sender struct{ Store, Incarnation uint64 }
+// Sender is the process that a message came from.
+type Sender struct{ Store, Incarnation, Boot uint64 }
 
 // Step takes a message from another of the range's replicas.
 func (g *Group) Step(from Sender, m *wire.Message) {
 	switch {
 	case g.run == nil:
 		if len(g.early) < maxEarly {
-			g.early = append(g.early, earlyMessage{m, from})
+			g.early = append(g.early, received{m, from})
 		}
 	case !g.recognize(from.Store, m.From):
 	case m.Kind != wire.Message_POKE && m.Kind != wire.Message_ADVANCE:
@@ -68,13 +69,13 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 	switch m.Kind {
 	case wire.Message_APPEND, wire.Message_HEARTBEAT:
 		if m.Term >= g.meta.Term {
-			g.stepFromLeader(m)
+			g.stepFromLeader(from, m)
 		} else { // the answer deposes the sender
-			g.sendAfterLog(&wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.meta.Term})
+			g.answer(from, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.meta.Term})
 		}
 	case wire.Message_NOTICE:
 		if m.Term == g.meta.Term && m.From == g.lead {
-			g.stepFromLeader(m)
+			g.stepFromLeader(from, m)
 		}
 	case wire.Message_APPEND_RESPONSE, wire.Message_HEARTBEAT_RESPONSE:
 		if g.enterTermOf(m) && g.leader != nil {
@@ -82,7 +83,7 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 		}
 	case wire.Message_PRE_VOTE:
 		g.hearCommitted(m)
-		g.stepPreVoteRequest(m)
+		g.stepPreVoteRequest(from, m)
 	case wire.Message_VOTE:
 		if g.hearCommitted(m); g.enterTermOf(m) {
 			g.answerVote(from, m)
@@ -124,12 +125,10 @@ func (g *Group) send(m *wire.Message) {
 	}
 }
 
-// sendAfterLog is send for a message that promises something, which must be durable first.
-func (g *Group) sendAfterLog(m *wire.Message) {
-	if store := g.storeOf(m.To); store != 0 {
-		m.Range, m.From = g.rangeID, g.id
-		g.host.SendAfterLog(store, m)
-	}
+// answer sends a message to the process that asked for it.
+func (g *Group) answer(to Sender, m *wire.Message) {
+	m.Range, m.From = g.rangeID, g.id
+	g.host.Answer(to, m)
 }
 
 // tell sends a control message to a store's replica of the range.

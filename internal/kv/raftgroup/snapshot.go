@@ -77,7 +77,7 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 		return nil
 	}
 	f.hold, f.holdUntil = g.applied.Index, g.clock.Now()+holdInFlight
-	return &wire.SnapshotHeader{From: g.id, To: f.replica, Term: g.meta.Term, Pressing: f.pressed}
+	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed}
 }
 
 // SnapshotEnded must be called after every OfferSnapshot. Whatever the outcome, a heartbeat

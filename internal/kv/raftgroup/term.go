@@ -9,7 +9,7 @@ func (g *Group) follow(term, lead uint64) {
 	g.takeRole(lead)
 }
 
-// promise sets the term and the vote. Any message that relies on them must wait for the log.
+// promise sets the term and the vote. The messages that rely on them wait for the log (R34).
 func (g *Group) promise(term, vote uint64) {
 	g.meta.Term, g.meta.Vote = term, vote
 	g.promised.Store(term)

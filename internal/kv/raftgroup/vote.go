@@ -22,7 +22,8 @@ func (g *Group) mayCampaign() bool {
 	return g.votes() && !slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.meta.Commit })
 }
 
-// seekVotes asks for votes in a new term.
+// seekVotes asks for votes in a new term. The requests wait for the log, so no restart
+// forgets the term, or the entries, that a vote may be given for (R34).
 func (g *Group) seekVotes() {
 	g.promise(g.meta.Term+1, g.id)
 	g.takeRole(0)
@@ -37,6 +38,11 @@ func (g *Group) seekPreVotes() {
 func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	g.ballot = ballot{kind: response, term: term}
 	run, last := g.run, g.lastEntry()
+	g.host.AfterLog(func() { // its own vote counts like any other
+		if g.run == run {
+			g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
+		}
+	})
 	for i, member := range g.members.Members {
 		if member.Replica != g.id && g.members.Voters().Has(i) {
 			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term}
@@ -45,11 +51,6 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 			g.send(m)
 		}
 	}
-	g.host.AfterLog(func() { // its own vote counts like any other
-		if g.run == run {
-			g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
-		}
-	})
 }
 
 // answerVote grants one vote in a term, and not even that one twice: the candidate
@@ -63,17 +64,17 @@ func (g *Group) answerVote(from Sender, m *wire.Message) {
 	if granted {
 		g.promise(m.Term, m.From)
 	}
-	g.respond(&wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation})
+	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation})
 }
 
 // answerPreVote says whether the replica would grant the vote. It promises nothing.
-func (g *Group) answerPreVote(m *wire.Message) {
+func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 	free := m.Term > g.meta.Term || m.Term == g.meta.Term && (g.meta.Vote == m.From || g.meta.Vote == 0 && g.lead == 0)
 	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term}
 	if !free || !g.upToDate(m) {
 		answer.Term, answer.Reject = g.meta.Term, true
 	}
-	g.respond(answer)
+	g.respond(from, answer)
 }
 
 // upToDate reports whether a candidate's log has all that this one may have helped to commit.
@@ -81,9 +82,9 @@ func (g *Group) upToDate(request *wire.Message) bool {
 	return !(&wire.Position{Index: request.Index, Term: request.LogTerm}).Before(g.lastEntry())
 }
 
-func (g *Group) respond(answer *wire.Message) {
+func (g *Group) respond(to Sender, answer *wire.Message) {
 	g.tellCommitted(answer)
-	g.sendAfterLog(answer)
+	g.answer(to, answer)
 }
 
 func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -39,7 +40,7 @@ func (h *idleHost) LogBatch() *raftlog.Batch              { return h.batch }
 func (h *idleHost) Post(func())                           { h.onPost() }
 func (h *idleHost) AfterLog(fn func())                    { fn() }
 func (*idleHost) Scratch() *Scratch                       { return new(Scratch) }
-func (*idleHost) SendAfterLog(uint64, *wire.Message)      {}
+func (*idleHost) Answer(raftgroup.Sender, *wire.Message)  {}
 func (*idleHost) AfterSync(func())                        {}
 func (*idleHost) Checkpoint(*Replica)                     {}
 func (*idleHost) Schedule(*Replica)                       {}

@@ -7,7 +7,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -30,11 +29,9 @@ func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
-func (w *worker) Send(store uint64, m *wire.Message)         { w.outbox.add(store, m) }
-func (w *worker) SendAfterLog(store uint64, m *wire.Message) { w.acks.add(store, m) }
-func (w *worker) AfterLog(fn func())                         { w.afterLog = append(w.afterLog, fn) }
-func (w *worker) Scratch() *replica.Scratch                  { return &w.scratch }
-func (w *worker) LogBatch() *raftlog.Batch                   { return w.logBatch }
+func (w *worker) AfterLog(fn func())        { w.afterLog = append(w.afterLog, fn) }
+func (w *worker) Scratch() *replica.Scratch { return &w.scratch }
+func (w *worker) LogBatch() *raftlog.Batch  { return w.logBatch }
 
 func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
 func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays, g) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -19,7 +20,7 @@ func (s forReads) CheckLeadership(r *replica.Replica) {
 }
 
 // answerReadIndex answers a peer's claims to lead. It is the other end of package readindex.
-func (s *Store) answerReadIndex(from uint64, c *wire.ReadIndexRequest) {
+func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest) {
 	answer := &wire.ReadIndexResponse{Round: c.Round}
 	s.index.mu.RLock()
 	for i := range len(c.Claims) / 3 {
@@ -29,7 +30,7 @@ func (s *Store) answerReadIndex(from uint64, c *wire.ReadIndexRequest) {
 		}
 	}
 	s.index.mu.RUnlock()
-	s.send(&wire.Batch{To: from, ReadIndexResponse: answer})
+	s.send(&wire.Batch{To: from.Store, ToBoot: from.Boot, ReadIndexResponse: answer})
 }
 
 // Witness answers a caller's question about a range, for a read that its leader has not confirmed (R2).

@@ -14,11 +14,10 @@ import (
 // maxInboxBytes bounds the messages waiting for a worker. Raft sends again what is dropped.
 const maxInboxBytes = 64 << 20
 
-// delivery is a message, and the boot of the store that it came from.
+// delivery is a message, and the process that it came from.
 type delivery struct {
 	*wire.Message
 	from raftgroup.Sender
-	boot uint64
 	// to is filled in by the worker, and is nil if it had no such replica.
 	to *replica.Replica
 }
@@ -55,6 +54,10 @@ func (s *Store) Refused(store uint64) {
 // Slack is how much longer than usual the network should wait for a store.
 func (s *Store) Slack(store uint64) time.Duration { return s.env.Peers.Slack(store) }
 
+func senderOf(b *wire.Batch) raftgroup.Sender {
+	return raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation, Boot: b.FromBoot}
+}
+
 func (s *Store) dispatch(b *wire.Batch) {
 	if len(b.Messages) > 0 {
 		for _, w := range s.workers {
@@ -62,10 +65,10 @@ func (s *Store) dispatch(b *wire.Batch) {
 		}
 	}
 	if b.ReadIndexRequest != nil {
-		s.answerReadIndex(b.From, b.ReadIndexRequest)
+		s.answerReadIndex(senderOf(b), b.ReadIndexRequest)
 	}
 	if b.ReadIndexResponse != nil {
-		s.confirmer.TakeAnswer(raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}, b.ReadIndexResponse)
+		s.confirmer.TakeAnswer(senderOf(b), b.ReadIndexResponse)
 	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
@@ -82,11 +85,11 @@ func (w *worker) accept(b *wire.Batch) {
 	if first < 0 {
 		return
 	}
-	from := raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation}
+	from := senderOf(b)
 	w.deposit(func(in *inbox) {
 		for _, m := range b.Messages[first:] {
 			if mine(m) && in.bytes < maxInboxBytes {
-				in.messages, in.bytes = append(in.messages, delivery{Message: m, from: from, boot: b.FromBoot}), in.bytes+weight(m)
+				in.messages, in.bytes = append(in.messages, delivery{Message: m, from: from}), in.bytes+weight(m)
 			}
 		}
 	})
@@ -110,10 +113,10 @@ func (w *worker) deliver(deliveries []delivery) {
 	w.store.index.addressees(deliveries)
 	var store, boot uint64
 	eachPrefetched(deliveries, func(d delivery) *replica.Replica { return d.to }, func(d delivery) {
-		if d.from.Store != store || d.boot != boot {
+		if d.from.Store != store || d.from.Boot != boot {
 			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
 		}
-		if d.boot == boot && d.WellFormed() {
+		if d.from.Boot == boot && d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}
 	})

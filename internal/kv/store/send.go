@@ -1,11 +1,38 @@
 package store
 
-import "github.com/seamkv/seam/internal/kv/wire"
+import (
+	"cmp"
+
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
 
 // batchBytes is the size of log entries at which a batch takes no more messages.
 const batchBytes = 1 << 20
 
-// outbox gathers messages by the store that they are for.
+// anyBoot stands for whichever process runs a store when a batch sets out.
+const anyBoot = 0
+
+func (w *worker) Send(store uint64, m *wire.Message) {
+	if m.IsAnswer() {
+		panic("an answer must name the process that it is for: " + m.Kind.String())
+	}
+	w.outboxFor(m).add(store, anyBoot, m)
+}
+
+func (w *worker) Answer(to raftgroup.Sender, m *wire.Message) {
+	w.outboxFor(m).add(to.Store, to.Boot, m)
+}
+
+// outboxFor is the one place that decides when a replica's message leaves (R34).
+func (w *worker) outboxFor(m *wire.Message) *outbox {
+	if m.WaitsForLog() {
+		return &w.promises
+	}
+	return &w.outbox
+}
+
+// outbox gathers messages by the store that they are for, and for answers by its boot.
 type outbox []outgoing
 
 type outgoing struct {
@@ -13,16 +40,22 @@ type outgoing struct {
 	bytes int
 }
 
-func (o *outbox) add(store uint64, m *wire.Message) {
+func (o *outbox) add(store, boot uint64, m *wire.Message) {
 	i := len(*o) - 1
 	for i >= 0 && (*o)[i].To != store {
 		i--
 	}
-	if i < 0 || (*o)[i].bytes >= batchBytes {
+	if i < 0 || (*o)[i].bytes >= batchBytes || !(*o)[i].takes(boot) {
 		i, *o = len(*o), append(*o, outgoing{Batch: &wire.Batch{To: store}})
 	}
 	b := &(*o)[i]
-	b.Messages, b.bytes = append(b.Messages, m), b.bytes+weight(m)
+	b.ToBoot, b.Messages, b.bytes = cmp.Or(b.ToBoot, boot), append(b.Messages, m), b.bytes+weight(m)
+}
+
+// takes reports whether a message for a boot can share the batch. One that is for any boot
+// is then lost with the rest if that boot has ended, as it would have been a moment earlier.
+func (b outgoing) takes(boot uint64) bool {
+	return boot == anyBoot || b.ToBoot == anyBoot || b.ToBoot == boot
 }
 
 // weight is roughly a message's size.
@@ -46,7 +79,7 @@ func (o *outbox) send(s *Store) {
 	*o = (*o)[:0]
 }
 
-// send reports whether the batch set out. None is sent to a silent peer.
+// send reports whether the batch set out. None is sent to a silent peer, or to a boot that has ended.
 func (s *Store) send(b *wire.Batch) bool {
 	if s.stopped.Load() {
 		return false

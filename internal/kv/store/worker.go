@@ -60,8 +60,8 @@ type worker struct {
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
 	outbox   outbox
-	// acks and afterLog wait for logBatch to be durable.
-	acks      outbox
+	// promises and afterLog wait for logBatch to be durable.
+	promises  outbox
 	afterLog  []func()
 	resubmits []replica.Call
 	exclusive []func() error
@@ -244,11 +244,11 @@ func (w *worker) resumeReplays() {
 func (w *worker) flush() {
 	s := w.store
 	if w.hasLogWork() { // first, since it takes the longest
-		acks, callbacks := w.acks, w.afterLog
-		w.acks, w.afterLog = nil, nil
+		promises, callbacks := w.promises, w.afterLog
+		w.promises, w.afterLog = nil, nil
 		w.beginWrite()
 		s.writeLog(w.logBatch, func() {
-			acks.send(s) // straight from the log's goroutine: a commit is waiting for these
+			promises.send(s) // straight from the log's goroutine: a commit is waiting for these
 			w.deposit(func(in *inbox) {
 				in.posts = append(in.posts, callbacks...)
 				w.writing--
@@ -274,7 +274,7 @@ func (w *worker) beginWrite() {
 	w.writing, w.gathering = w.writing+1, busy
 }
 
-func (w *worker) hasLogWork() bool { return len(w.acks)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
+func (w *worker) hasLogWork() bool { return len(w.promises)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
 
 func (w *worker) nextRound() time.Duration {
 	next := w.now + time.Hour

@@ -1483,7 +1483,9 @@ type SnapshotHeader struct {
 	// The sender's store, and those of its Lineage.
 	Sources []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	// As in Message.
-	Pressing      bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
+	Pressing bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
+	// The sender's boot, which the acknowledgement is for (R35).
+	FromBoot      uint64 `protobuf:"fixed64,7,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1574,13 @@ func (x *SnapshotHeader) GetPressing() bool {
 		return x.Pressing
 	}
 	return false
+}
+
+func (x *SnapshotHeader) GetFromBoot() uint64 {
+	if x != nil {
+		return x.FromBoot
+	}
+	return 0
 }
 
 // IDGrant gives one boot of a store the range IDs from first up to limit.
@@ -1796,7 +1805,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
 	"\aREFUSED\x10\x05\x12\b\n" +
-	"\x04WAIT\x10\x06\"\x8d\x02\n" +
+	"\x04WAIT\x10\x06\"\xaa\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1808,7 +1817,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"attachment\x18\x06 \x01(\fR\n" +
 	"attachment\x12\x18\n" +
 	"\asources\x18< \x03(\x04R\asources\x12\x1a\n" +
-	"\bpressing\x18F \x01(\bR\bpressing\"I\n" +
+	"\bpressing\x18F \x01(\bR\bpressing\x12\x1b\n" +
+	"\tfrom_boot\x18\a \x01(\x06R\bfromBoot\"I\n" +
 	"\aIDGrant\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +

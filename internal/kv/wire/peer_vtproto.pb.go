@@ -370,6 +370,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.RangeState = m.RangeState.CloneVT()
 	r.Progress = m.Progress.CloneVT()
 	r.Pressing = m.Pressing
+	r.FromBoot = m.FromBoot
 	if rhs := m.Attachment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -970,6 +971,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if string(this.Attachment) != string(that.Attachment) {
+		return false
+	}
+	if this.FromBoot != that.FromBoot {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -2338,6 +2342,12 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.FromBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FromBoot))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.Attachment) > 0 {
 		i -= len(m.Attachment)
 		copy(dAtA[i:], m.Attachment)
@@ -2944,6 +2954,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	l = len(m.Attachment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FromBoot != 0 {
+		n += 9
 	}
 	if len(m.Sources) > 0 {
 		l = 0
@@ -6294,6 +6307,16 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				m.Attachment = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromBoot", wireType)
+			}
+			m.FromBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType == 0 {
 				var v uint64
@@ -9822,6 +9845,16 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attachment = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromBoot", wireType)
+			}
+			m.FromBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType == 0 {
 				var v uint64

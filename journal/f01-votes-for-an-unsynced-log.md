@@ -1,0 +1,43 @@
+# F1: a vote for a log that was not yet durable
+
+## How it showed
+
+An acknowledged write was lost after slow syncs and two kills, though no disk lost anything that it had synced.
+
+A follower had the write in memory only, because its log was slow. The leader restarted, and the follower asked for votes, naming the entry.
+They were granted, and waited for the voters' disks. The follower was killed, and came back without the entry and without its new term, in
+the same incarnation. It campaigned for the same term. The old votes now left the voters, addressed to the new process, which counted them
+and led without a committed entry.
+
+## The cause
+
+There were two, and the loss needed both.
+
+- Each sender chose between `Send` and `SendAfterLog`, and the request for votes used the first.
+- A batch was addressed to a boot when it left, and not when it was made. An answer that waited for a sync went to whoever ran the store by then.
+
+## The fix
+
+Both are closed, each as a rule of [the architecture](../docs/architecture.md#what-leaves-a-store), which lists what every message relies on.
+
+- R34: senders no longer choose. The worker holds back every message until the log is durable, unless `Message.WaitsForLog` lists its kind
+  with the reason why it need not. A kind that is added later waits.
+- R35: Raft's answers can only be sent by `Answer`, which takes the process that asked. Their batch names that boot, and is dropped if another
+  has taken its place. The confirmation of a read names it too.
+
+## The tests
+
+`TestVoteForAnUnsyncedLogLosesNoWrite` and `TestSlowDisksAndTwoKillsLoseNoWrite` lose the write without the fix.
+`TestAnswerIsNotSentToTheNextProcess` shows the second cause alone.
+
+## What it cost
+
+An election takes two syncs one after the other, the candidate's and then the voters', where they used to overlap. That includes a
+transfer of leadership and the first election of a split's right half. Writes and reads are as they were. A snapshot's header has one more
+field, the sender's boot.
+
+## Changed tests
+
+One case of the script `recover_from_a_survivor` keeps the news of a merge's commit from the survivor. Its pattern named notices and
+heartbeats, but that news travels in an append with no entries, and the case passed only because the crash came first. The pattern now
+names such appends too. What the case expects has not changed.
