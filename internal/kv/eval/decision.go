@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -40,21 +41,31 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 			return blocked, err
 		}
 	}
-	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.held }) { // no coordinator sends one leg both ways
-		reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
+	decided := reply.Outcome
+	var beside []holds.Hold
+	if reply.Status == seampb.TxnReply_DONE {
+		for _, l := range c.Legs {
+			decided.JudgeIfEmpty(l)
+		}
+		decided.Merge(c.Outcome)
+		beside = a.holdsBeside()
+		held := slices.ContainsFunc(ballots, func(b ballot) bool { return b.held })
+		if held || writesTwice(appendLegs(slices.Clip(c.Legs), beside, math.MaxInt64), decided) { // no coordinator sends these (R26)
+			reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
+		}
 	}
 	if reply.Status != seampb.TxnReply_DONE {
 		a.remember(a.w.Key, holds.IDOf(a.w), nil) // or a copy might commit once the reason has passed
 		return false, nil
 	}
 
-	decided := reply.Outcome
-	for _, l := range c.Legs {
-		decided.JudgeIfEmpty(l)
-	}
-	decided.Merge(c.Outcome)
 	a.tick(decided.Timestamp)
 	decided.Timestamp = s.Closed
+	if len(beside) > 0 {
+		if err := a.release(s.Holds.Take(holds.IDOf(a.w), nil), decided); err != nil {
+			return false, err
+		}
+	}
 	for _, b := range ballots {
 		if err := a.applyLeg(b.leg, b.mode, decided); err != nil {
 			return false, err
@@ -66,6 +77,21 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		a.table().Decide(&seampb.Decision{Nonce: a.w.Nonce, Born: a.w.Born, Home: a.w.Key, Outcome: decided, Held: c.Held}, a.proposed.Applied)
 	}
 	return false, nil
+}
+
+// holdsBeside returns the attempt's holds in the range, if any has a key in common with one of its
+// Commit's legs, as a span that goes on into another range may. The Commit must then resolve them
+// itself, or a Resolve could name an earlier timestamp, and write beneath it (R26).
+func (a *attempt) holdsBeside() []holds.Hold {
+	set, id := a.s.Holds.Holds(), holds.IDOf(a.w)
+	for _, l := range a.w.Txn.Legs {
+		for h := range set.On(l) {
+			if h.Of(id) {
+				return slices.DeleteFunc(slices.Collect(set.All()), func(h holds.Hold) bool { return !h.Of(id) })
+			}
+		}
+	}
+	return nil
 }
 
 // inquire gives the decision, or makes sure that there will be none.

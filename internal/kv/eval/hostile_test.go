@@ -72,6 +72,79 @@ func TestACommitIsBarredIfItsPrepareHoldsItsOwnLeg(t *testing.T) {
 	}
 }
 
+// steps sends the steps of one attempt, whose home is "a".
+type steps struct {
+	*replica
+	nonce uint64
+}
+
+func (s steps) send(kind seampb.TxnCommand_Kind, outcome *seampb.Outcome, legs ...*seampb.Leg) *seampb.TxnReply {
+	s.t.Helper()
+	for i, l := range legs {
+		l.Index = uint32(i)
+	}
+	c := &seampb.TxnCommand{Kind: kind, Legs: legs, Outcome: outcome}
+	return s.apply(&seampb.Write{Key: []byte("a"), Nonce: s.nonce, Born: 1, Mutation: new(seampb.Mutation), Txn: c}).GetTxn()
+}
+
+func (s steps) prepare(legs ...*seampb.Leg) (vote int64) {
+	return s.send(seampb.TxnCommand_PREPARE, nil, legs...).Outcome.Timestamp
+}
+
+func (s steps) resolve(at int64) { s.send(seampb.TxnCommand_RESOLVE, &seampb.Outcome{Timestamp: at}) }
+
+func writing(key string, kind seampb.Step_Kind) *seampb.Leg {
+	return &seampb.Leg{Key: []byte(key), Writes: []*seampb.LegWrite{{Kind: kind, Value: []byte("new"), Delta: 1}}}
+}
+
+func spanning(l *seampb.Leg) *seampb.Leg {
+	l.End = []byte("z")
+	return l
+}
+
+func TestStepsThatWriteAKeyTwiceChangeNothing(t *testing.T) {
+	value, span := writing("b", seampb.Step_PUT), spanning(writing("a", seampb.Step_DELETE))
+	for name, play := range map[string]func(steps){
+		"in a Commit":              func(s steps) { s.send(seampb.TxnCommand_COMMIT, nil, span, value) },
+		"in a Prepare":             func(s steps) { s.resolve(s.prepare(span, value) + 1) },
+		"in two Prepares":          func(s steps) { s.prepare(value); s.resolve(s.prepare(span) + 1) },
+		"a Commit within its hold": func(s steps) { s.prepare(span); s.send(seampb.TxnCommand_COMMIT, nil, value) },
+		"a Commit around its hold": func(s steps) { s.prepare(value); s.send(seampb.TxnCommand_COMMIT, nil, span) },
+	} {
+		r := newReplica(t)
+		r.do("b", put("old"))
+		if play(steps{r, 1}); string(r.get("b").GetValue()) != "old" {
+			t.Errorf("%s: the key became %v", name, r.get("b"))
+		}
+	}
+}
+
+// Both delete the key, as a coordinator's may. But this one then names a timestamp beneath its Commit.
+func TestResolveCannotWriteBeneathItsOwnCommit(t *testing.T) {
+	s := steps{newReplica(t), 1}
+	s.do("b", put("old"))
+	s.do("c", put("old"))
+	vote := s.prepare(spanning(writing("a", seampb.Step_DELETE)))
+	decided := s.send(seampb.TxnCommand_COMMIT, &seampb.Outcome{Timestamp: vote + 5}, writing("b", seampb.Step_DELETE)).Outcome.Timestamp
+	s.resolve(vote + 1)
+	all := &seampb.Read{Shape: seampb.Read_COUNT}
+	if before, after := s.read(decided-1, all).Count, s.read(decided, all).Count; before != 2 || after != 0 {
+		t.Errorf("there are %d keys just before the Commit, and %d at it", before, after)
+	}
+}
+
+func TestEveryHoldHasARecordOfItsOwn(t *testing.T) {
+	r := newReplica(t)
+	steps{r, 1}.prepare(writing("a", seampb.Step_ADD), writing("b", seampb.Step_ADD)) // keeps the others from being written
+	s := steps{r, 2}
+	s.prepare(writing("a", seampb.Step_ADD))
+	s.resolve(s.prepare(writing("b", seampb.Step_ADD)) + 1)
+	saved := savedRecords{}
+	if r.Holds.Save(saved, nil); len(saved) != r.Holds.Holds().Len() {
+		t.Errorf("%d holds have %d records", r.Holds.Holds().Len(), len(saved))
+	}
+}
+
 // Votes are merged and searched by loops within loops, on every replica's worker.
 func TestStepsAreNoLargerThanATransactionMakesThem(t *testing.T) {
 	const many = 1 << 12

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"math"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -31,7 +29,7 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	case a.deletesSpan():
 		_, _, err = b.LiveKeys(keys.Span{Start: w.Key, End: w.Mutation.End}.Intersect(bounds), tombstones, maxPointDeletes)
 	default:
-		_, err = b.Get(w.Key, math.MaxInt64, tombstones)
+		_, err = b.Present(w.Key, tombstones)
 	}
 	return err
 }
@@ -47,7 +45,7 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, le
 				_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
 			}
 			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
-				_, err = b.Get(l.Key, math.MaxInt64, tombstones)
+				_, err = b.Present(l.Key, tombstones)
 			}
 		}
 	}

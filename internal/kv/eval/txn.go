@@ -26,7 +26,7 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 	case seampb.TxnCommand_COMMIT:
 		blocked, err = a.commit(&reply, out)
 	case seampb.TxnCommand_RESOLVE:
-		err = a.resolve()
+		err = a.resolve(a.w.Txn.Outcome)
 	case seampb.TxnCommand_INQUIRE:
 		err = a.inquire(&reply)
 	}
@@ -81,13 +81,32 @@ func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
 }
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).
-func (a *attempt) resolve() error {
+// An outcome that would write a key twice is no coordinator's, and counts as an abort (R26).
+func (a *attempt) resolve(outcome *seampb.Outcome) error {
 	var few [4]holds.Hold
-	taken, outcome := a.s.Holds.Take(holds.IDOf(a.w), few[:0]), a.w.Txn.Outcome
+	taken := a.s.Holds.Take(holds.IDOf(a.w), few[:0])
+	if outcome != nil && writesTwice(appendLegs(make([]*seampb.Leg, 0, 4), taken, outcome.Timestamp), outcome) {
+		outcome = nil
+	}
 	if len(taken) > 0 && outcome != nil {
 		// Even a leg that only read must keep later writes from landing beneath the transaction.
 		a.s.Closed = max(a.s.Closed+1, outcome.Timestamp)
 	}
+	return a.release(taken, outcome)
+}
+
+// appendLegs appends the legs of the holds that voted before a timestamp.
+func appendLegs(legs []*seampb.Leg, held []holds.Hold, before int64) []*seampb.Leg {
+	for _, h := range held {
+		if h.Timestamp < before {
+			legs = append(legs, h.Leg)
+		}
+	}
+	return legs
+}
+
+// release takes holds that have left the table. The outcome is nil if their attempt has aborted.
+func (a *attempt) release(taken []holds.Hold, outcome *seampb.Outcome) error {
 	for _, h := range taken {
 		// A later hold is from a copy of the Prepare, which came after the first was resolved.
 		if outcome != nil && h.Timestamp < outcome.Timestamp {

@@ -59,14 +59,14 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blocked bool, err error) {
 	l := b.leg
 	for h := range set.On(l) {
-		if h.ID() == holds.IDOf(a.w) && !h.Leg.IsSpan() && h.Undecided() {
+		if h.Of(holds.IDOf(a.w)) && !h.Leg.IsSpan() {
 			b.held, b.mode = true, h.Mode
 		}
 	}
 	if b.held && b.mode == seampb.Hold_RESERVED || !looksAtKey(l) {
 		return false, nil
 	}
-	present, err := a.b.Get(l.Key, a.s.Closed, a.s.Tombstones)
+	present, err := a.b.Present(l.Key, a.s.Tombstones)
 	if a.s.Handled += int64(len(present.Value)); err != nil {
 		return false, err
 	}
@@ -134,17 +134,43 @@ func obstacleTo(w *seampb.LegWrite, present mvcc.Version) (_ seampb.Decline_Reas
 	return seampb.Decline_UNSPECIFIED, 0
 }
 
+// chosenWrite returns the write of a leg that an outcome's checks lead to, or nil.
+func chosenWrite(l *seampb.Leg, decided *seampb.Outcome) *seampb.LegWrite {
+	for _, w := range l.Writes {
+		if decided.Takes(w.Guard) {
+			return w
+		}
+	}
+	return nil
+}
+
+// writesTwice reports whether an outcome would have some legs give a key a value and delete a span
+// around it, at one timestamp (R26). No two of the legs are of the same single key.
+func writesTwice(legs []*seampb.Leg, decided *seampb.Outcome) bool {
+	var deleted []*seampb.Leg
+	for _, l := range legs {
+		if l.IsSpan() && chosenWrite(l, decided) != nil {
+			deleted = append(deleted, l)
+		}
+	}
+	return slices.ContainsFunc(legs, func(l *seampb.Leg) bool {
+		if l.IsSpan() || !slices.ContainsFunc(deleted, l.Meets) {
+			return false
+		}
+		w := chosenWrite(l, decided)
+		return w != nil && w.Kind != seampb.Step_DELETE
+	})
+}
+
 // applyLeg does what a decision asks of a leg that has voted.
 func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb.Outcome) error {
 	if l.Name != nil {
 		a.recordName(l, decided)
 	}
-	i := slices.IndexFunc(l.Writes, func(w *seampb.LegWrite) bool { return decided.Takes(w.Guard) })
-	if i < 0 || decided.Declined() != nil {
-		return nil
-	}
-	w, ts := l.Writes[i], decided.Timestamp
+	w, ts := chosenWrite(l, decided), decided.Timestamp
 	switch {
+	case w == nil || decided.Declined() != nil:
+		return nil
 	case l.IsSpan():
 		return a.deleteKeys(keys.Span{Start: l.Key, End: l.End}, ts)
 	case mode == seampb.Hold_RESERVED && a.s.Holds.Holds() != nil && a.sharesKey(l):
@@ -155,16 +181,16 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 	case w.Kind == seampb.Step_ADD:
 		return a.add(l.Key, w.Delta, 1, ts)
 	}
-	present, err := a.b.Get(l.Key, ts, a.s.Tombstones)
+	present, err := a.b.Present(l.Key, a.s.Tombstones)
 	switch {
 	case err != nil:
 	case w.Kind == seampb.Step_PUT:
-		a.put(l.Key, present, w.Value, 1, ts)
+		return a.put(l.Key, present, w.Value, 1, ts)
 	case w.Kind == seampb.Step_TOUCH:
 		a.s.Handled += int64(len(present.Value))
-		a.put(l.Key, present, present.Value, 1, ts)
+		return a.put(l.Key, present, present.Value, 1, ts)
 	case present.Live():
-		a.delete(l.Key, mvcc.LiveSize(l.Key, present.Value), 0, ts)
+		return a.delete(l.Key, mvcc.LiveSize(l.Key, present.Value), 0, ts)
 	}
 	return err
 }
@@ -197,11 +223,11 @@ func (a *attempt) settle(l *seampb.Leg) error {
 
 // add writes some adds that are known to succeed.
 func (a *attempt) add(key []byte, sum, count, ts int64) error {
-	present, err := a.b.Get(key, ts, a.s.Tombstones)
-	if err == nil {
-		var digits [20]byte
-		counter, _ := counterOf(present)
-		a.put(key, present, strconv.AppendInt(digits[:0], counter+sum, 10), count, ts)
+	present, err := a.b.Present(key, a.s.Tombstones)
+	if err != nil {
+		return err
 	}
-	return err
+	var digits [20]byte
+	counter, _ := counterOf(present)
+	return a.put(key, present, strconv.AppendInt(digits[:0], counter+sum, 10), count, ts)
 }

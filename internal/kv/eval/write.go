@@ -25,7 +25,7 @@ type Proposal struct {
 
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
 // it was proposed, to which it raises s.Closed. It fills in out unless that is nil. An
-// error is a failure of the disk; a refusal is in out. A write that is blocked by a
+// error is a failure of the storage; a refusal is in out. A write that is blocked by a
 // transaction's hold has changed nothing, out included (R27).
 func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) (blocked bool, err error) {
 	grown := b.Grown()
@@ -70,7 +70,7 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 		return a.deleteSpan(out)
 	}
 	key, ts := a.w.Key, a.s.Closed
-	present, err := a.b.Get(key, ts, a.s.Tombstones)
+	present, err := a.b.Present(key, a.s.Tombstones)
 	if err != nil {
 		return err
 	}
@@ -83,18 +83,18 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 	}
 	switch o.change {
 	case seampb.Mutation_PUT:
-		a.put(key, present, o.value, 1, ts)
+		return a.put(key, present, o.value, 1, ts)
 	case seampb.Mutation_ADD:
 		var digits [20]byte
-		a.put(key, present, strconv.AppendInt(digits[:0], o.total, 10), 1, ts)
+		return a.put(key, present, strconv.AppendInt(digits[:0], o.total, 10), 1, ts)
 	case seampb.Mutation_DELETE:
-		a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce, ts)
+		return a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce, ts)
 	}
 	return nil
 }
 
 // put makes the version that some number of writes leave.
-func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts int64) {
+func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts int64) error {
 	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + writes, Nonce: a.nonce, Value: value}
 	if present.Live() {
 		v.Created = present.Created
@@ -103,14 +103,14 @@ func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts
 		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, value), 0)
 	}
 	a.s.LiveBytes += mvcc.LiveSize(key, value)
-	a.b.Put(key, v)
+	return a.b.Put(key, v)
 }
 
-func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) {
+func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) error {
 	a.s.retire(liveSize, ts)
 	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
 	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
-	a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
+	return a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
 }
 
 func (a *attempt) deleteSpan(out *seampb.Response) error {
@@ -129,7 +129,9 @@ func (a *attempt) deleteKeys(span keys.Span, ts int64) error {
 	}
 	if few {
 		for _, k := range live {
-			a.delete(k.Key, k.Size, 0, ts)
+			if err := a.delete(k.Key, k.Size, 0, ts); err != nil {
+				return err
+			}
 		}
 	} else {
 		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true

@@ -29,6 +29,9 @@ func (t *Table) putDecision(id ID, d decision) {
 	if t.decisions == nil {
 		t.decisions = map[ID]decision{}
 	}
+	if old, ok := t.decisions[id]; ok { // a caller had both halves of a merge decide it
+		t.bytes -= recordSize(len(old.encoded))
+	}
 	t.decisions[id], t.bytes = d, t.bytes+recordSize(len(d.encoded))
 	t.unsaved = append(t.unsaved, change{id: id, decision: d.encoded})
 }

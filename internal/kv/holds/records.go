@@ -33,10 +33,9 @@ func (c change) appendName(b []byte) []byte {
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, decisionRecord), uint64(c.id.Born)), c.id.Nonce)
 	}
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, holdRecord), uint64(h.Timestamp)), h.Nonce)
-	if b = binary.AppendUvarint(b, uint64(h.Leg.Index)); h.Leg.IsSpan() {
-		b = append(b, h.Leg.Key...) // a split and a merge leave two pieces of one hold
-	}
-	return b
+	// A caller chooses all that, and may choose the same for many keys.
+	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Born)), uint64(h.Leg.Index))
+	return append(b, h.Leg.Key...)
 }
 
 func (c change) appendRecord(b []byte) []byte {

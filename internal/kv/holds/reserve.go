@@ -35,7 +35,7 @@ func Compatible(a, b seampb.Hold_Mode) bool {
 
 // Blocks reports whether the hold keeps an attempt from having its key in a mode (R27).
 func (h Hold) Blocks(id ID, mode seampb.Hold_Mode) bool {
-	return !Compatible(h.Mode, mode) && (h.ID() != id || !h.Undecided())
+	return !Compatible(h.Mode, mode) && !h.Of(id)
 }
 
 // Admits reports whether a leg's add can join those that hold its counter, whose stored value is

@@ -75,6 +75,9 @@ func (h Hold) ID() ID { return ID{h.Nonce, h.Born} }
 // Undecided reports whether the range has yet to hear what became of the hold's attempt.
 func (h Hold) Undecided() bool { return h.Mode != seampb.Hold_COMMITTED }
 
+// Of reports whether the hold is one that an attempt has yet to resolve.
+func (h Hold) Of(id ID) bool { return h.ID() == id && h.Undecided() }
+
 // Set is some holds. The nil Set is empty.
 type Set struct {
 	// points are in the order of their keys, and then of their arrival.
@@ -204,7 +207,7 @@ func sizeOf(h Hold) int64 {
 
 // Take removes an attempt's undecided holds, and appends them to a list.
 func (t *Table) Take(id ID, taken []Hold) []Hold {
-	match := func(h *Hold) bool { return h.nonce == id.Nonce && h.Born == id.Born && h.Undecided() }
+	match := func(h *Hold) bool { return h.nonce == id.Nonce && h.Of(id) }
 	if t.Holds() != nil {
 		t.set.points, taken = t.remove(t.set.points, 0, len(t.set.points), match, taken)
 		t.set.spans, taken = t.remove(t.set.spans, 0, len(t.set.spans), match, taken)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,12 +27,19 @@ type Batch struct {
 	cleared []clearing
 	grown   int64
 	nonces  map[string]*nonceIndex
-	// vacant is the last key that was found to have no version, as of vacantAt.
-	vacant   []byte
-	vacantAt int64
+	last    lastSeen
 	finder
 	stored, encoded []byte   // scratch
 	hashes          []uint64 // scratch
+}
+
+// lastSeen is the key whose newest version was last looked up, so that Put seldom has to.
+type lastSeen struct {
+	valid bool
+	key   []byte
+	// newest is 0 if it has none, and vacant is set if the committed data said so.
+	newest int64
+	vacant bool
 }
 
 type clearing struct {
@@ -55,7 +63,7 @@ func (b *Batch) Grown() int64 { return b.grown }
 // Commit makes the changes visible, though not yet durable, and empties b. It is
 // cheap, unless b clears a span or the engine has fallen behind.
 func (b *Batch) Commit() (err error) {
-	b.nonces, b.vacantAt = nil, 0
+	b.nonces, b.last.valid = nil, false
 	switch {
 	case b.Empty():
 		return nil
@@ -134,16 +142,45 @@ func (b *Batch) changeMeta(op op, key, value []byte) {
 	b.add(op, pointread.Hash(b.stored), b.stored, value)
 }
 
-// Put adds a version, which must be the key's newest.
-func (b *Batch) Put(key []byte, v Version) {
+// ErrOutOfOrder refuses a version that is no later than its key's newest. The cache takes
+// the last version that was written for the newest, so it would differ from the disk.
+var ErrOutOfOrder = errors.New("a key's versions must be written in order")
+
+// Put adds a version that is later than all of its key's. If it fails it has changed nothing.
+func (b *Batch) Put(key []byte, v Version) error {
+	b.encoded = appendVersion(b.encoded[:0], v) // first, as the value may be from the last read
+	if !b.last.valid || !bytes.Equal(key, b.last.key) {
+		if _, err := b.newest(key, never); err != nil {
+			return err
+		}
+	}
+	if v.Timestamp <= b.last.newest {
+		return fmt.Errorf("%w: one at %d follows one at %d", ErrOutOfOrder, v.Timestamp, b.last.newest)
+	}
 	if x := b.nonces[string(key)]; x != nil {
 		x.latest[v.Nonce] = v.Timestamp
 	}
-	b.stored, b.encoded = appendVersionKey(b.stored[:0], key, v.Timestamp), appendVersion(b.encoded[:0], v)
+	b.addEncoded(key, v.Timestamp)
+	b.list[len(b.list)-1].first = b.last.vacant
+	b.last.newest, b.last.vacant = v.Timestamp, false
+	return nil
+}
+
+// Damage is Put without its check, for tests that must overwrite a version or put one out of order.
+func (b *Batch) Damage(key []byte, v Version) {
+	b.encoded, b.last.valid = appendVersion(b.encoded[:0], v), false
+	b.addEncoded(key, v.Timestamp)
+}
+
+func (b *Batch) addEncoded(key []byte, ts int64) {
+	b.stored = appendVersionKey(b.stored[:0], key, ts)
 	b.add(opSet, pointread.Hash(key), b.stored, b.encoded)
 	b.grown += entrySize(len(b.stored), len(b.encoded))
-	b.list[len(b.list)-1].first = v.Timestamp <= b.vacantAt && bytes.Equal(key, b.vacant)
-	b.vacantAt = 0
+}
+
+// Present is Get, for what key holds now.
+func (b *Batch) Present(key []byte, tombstones Tombstones) (Version, error) {
+	return b.Get(key, never, tombstones)
 }
 
 // Get returns what key held at a timestamp, or the zero Version. Its Value is
@@ -156,12 +193,15 @@ func (b *Batch) Get(key []byte, at int64, tombstones Tombstones) (Version, error
 func (b *Batch) newest(key []byte, at int64) (Version, error) {
 	hash := pointread.Hash(key)
 	b.Target = appendVersionKey(b.Target[:0], key, at)
-	if ts, settled, err := b.seekOwn(hash); settled {
-		return b.decode(ts, err)
+	ts, own, err := b.seekOwn(hash)
+	var v Version
+	if own {
+		v, err = b.decode(ts, err)
+	} else {
+		v, err = b.committed(b.e, hash, key, at)
 	}
-	v, err := b.committed(b.e, hash, key, at)
-	if err == nil && v.Timestamp == 0 {
-		b.vacant, b.vacantAt = append(b.vacant[:0], key...), at
+	if err == nil && at == never {
+		b.last = lastSeen{true, append(b.last.key[:0], key...), v.Timestamp, !own && v.Timestamp == 0}
 	}
 	return v, err
 }
@@ -231,7 +271,7 @@ func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, 
 
 // Clear deletes everything that is stored under span by now.
 func (b *Batch) Clear(span keys.Span) error {
-	b.nonces, b.vacantAt = nil, 0
+	b.nonces, b.last.valid = nil, false
 	lower, upper := storedSpan(span)
 	stored, size, err := b.survey(lower, upper)
 	if err != nil {

@@ -80,17 +80,17 @@ func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
 			check(t, e.drain())
 		}
 	}
-	for range 2 {
+	for round := range 2 {
 		for at := range int64(5) {
 			equal(t, must(e.Get(key, at, Tombstones{})).GetVersion(), at)
 		}
 		data, _, err := b.Record(key, RecordID{}, 0)
 		check(t, err)
 		equal(t, string(data), "4")
-		b.Put([]byte("new"), Version{Timestamp: 9, Created: 9, Count: 1, Value: make([]byte, 100)})
+		b.Put(numbered("new", round), Version{Timestamp: 9, Created: 9, Count: 1, Value: make([]byte, 100)})
 		check(t, b.Commit())
 		check(t, e.drain())
-		equal(t, must(e.Get([]byte("new"), 9, Tombstones{})).GetVersion(), 1)
+		equal(t, must(e.Get(numbered("new", round), 9, Tombstones{})).GetVersion(), 1)
 	}
 }
 

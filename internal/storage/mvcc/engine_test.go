@@ -248,3 +248,19 @@ func TestConcurrentReadsSeeWhatWasCommitted(t *testing.T) {
 	}
 	wg.Wait()
 }
+
+func TestVersionAtOrBeneathTheNewestIsRefused(t *testing.T) {
+	e, key := openEngine(t, vfs.NewMem()), []byte("k")
+	b := e.NewBatch()
+	check(t, b.Put(key, Version{Timestamp: 5, Created: 5, Count: 1, Value: []byte("first")}))
+	for _, settle := range []func() error{func() error { return nil }, b.Commit, func() error { return flush(e) }} {
+		check(t, settle())
+		for _, ts := range []int64{4, 5} {
+			must(b.Get(key, ts-1, Tombstones{})) // finds nothing, which says nothing of later versions
+			if err := b.Put(key, Version{Timestamp: ts}); !errors.Is(err, ErrOutOfOrder) {
+				t.Errorf("a deletion at %d follows a version at 5: %v", ts, err)
+			}
+		}
+		equal(t, string(must(b.Present(key, Tombstones{})).Value), "first")
+	}
+}

@@ -121,7 +121,11 @@ func TestDamagedFilterFailsTheEngine(t *testing.T) {
 func TestDirectReaderFindsANewerVersionInALowerLevel(t *testing.T) {
 	u := openUncached(t)
 	for _, ts := range []int64{9, 5} {
-		fill(t, u.Engine, "k", 10, ts)
+		b := u.NewBatch()
+		for i := range 10 {
+			b.Damage(numbered("k", i), Version{Timestamp: ts, Created: ts, Count: 1, Value: make([]byte, 100)})
+		}
+		check(t, b.Commit())
 		u.settle()
 	}
 	equal(t, u.read(5, never)+","+u.read(5, 8), "9,5")

@@ -166,7 +166,7 @@ func (n *Node) Corrupt(key []byte) error {
 		return err
 	}
 	v.Value = append([]byte(n.Name[:1]), v.Value[1:]...) // damage keeps the length
-	b.Put(key, v)
+	b.Damage(key, v)
 	return errors.Join(b.Commit(), n.Store().Engine().Sync())
 }
 

@@ -1,0 +1,322 @@
+package eval
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// What an entry does depends on nothing but the log (R26). Four replicas get one log of arbitrary
+// steps and writes, with splits, merges and rising thresholds. They must give the same answers,
+// count the same work and hold the same data, and nothing that could once be read may change.
+func TestArbitraryStepsLeaveUnlikeReplicasAlike(t *testing.T) {
+	seeds := uint64(150)
+	if testing.Short() {
+		seeds = 20
+	}
+	for seed := range seeds {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed) }) {
+			break
+		}
+	}
+}
+
+// habits are the ways in which replicas differ. Each is done between entries, now and then.
+var habits = []func(*twin){
+	func(*twin) {}, // keeps its garbage, its cache, and its batch for as long as it can
+	(*twin).collectGarbage,
+	(*twin).restart,
+	func(r *twin) { r.collectGarbage(); r.takeSnapshot() },
+}
+
+func playArbitraryLog(t *testing.T, seed uint64) {
+	log := &arbitraryLog{Rand: rand.New(rand.NewPCG(seed, 0)), onlyAdds: seed%5 == 0}
+	var twins []*twin
+	for range habits {
+		twins = append(twins, newTwin(t))
+	}
+	var story []string
+	everywhere := func(what string, do func(*twin) string) {
+		story = append(story, what)
+		want := do(twins[0])
+		for i, r := range twins[1:] {
+			if got := do(r); got != want {
+				t.Fatalf("replica %d has\n%s\nand replica 0 has\n%s\nafter\n%s", i+1, got, want, strings.Join(story, "\n"))
+			}
+		}
+	}
+	if seed%2 == 0 { // a replica that keeps these deletes spans by tombstones, and the others key by key
+		everywhere("garbage", (*twin).makeGarbage)
+	}
+	for range 150 {
+		switch log.now = twins[0].closed(); log.IntN(25) {
+		case 0:
+			everywhere("split or merge", (*twin).reshape)
+		case 1:
+			back := log.Int64N(20)
+			everywhere(fmt.Sprint("forget all but ", back), func(r *twin) string { return r.forget(back) })
+		case 2, 3, 4:
+			everywhere("look", (*twin).contents)
+		default:
+			w, proposal := log.write(), Proposal{At: log.now + log.Int64N(2), NamesFull: log.IntN(10) == 0}
+			if ValidateWrite(w) == nil {
+				everywhere(fmt.Sprintf("%.600v", w), func(r *twin) string { return r.take(proposal, w) })
+			}
+		}
+		for i, habit := range habits {
+			if log.IntN(15) == 0 {
+				habit(twins[i])
+			}
+		}
+	}
+	everywhere("look", (*twin).contents)
+}
+
+// arbitraryLog makes writes whose keys, nonces and timestamps are few, so that they meet.
+type arbitraryLog struct {
+	*rand.Rand
+	onlyAdds  bool
+	now, born int64
+}
+
+var arbitraryKeys = []string{"a", "b", "c"}
+
+func (g *arbitraryLog) key() []byte  { return []byte(arbitraryKeys[g.IntN(len(arbitraryKeys))]) }
+func (g *arbitraryLog) stamp() int64 { return max(g.now+2-g.Int64N(6), 1) }
+
+func (g *arbitraryLog) value() []byte {
+	if g.IntN(20) == 0 {
+		return make([]byte, 64<<10) // which the cache does not keep
+	}
+	return fmt.Append(nil, g.IntN(100))
+}
+
+func (g *arbitraryLog) write() *seampb.Write {
+	if g.born == 0 || g.IntN(12) == 0 {
+		g.born = g.stamp()
+	}
+	w := &seampb.Write{Key: g.key(), Nonce: 1 + g.Uint64N(2), Born: g.born + g.Int64N(6)/5, Replay: g.IntN(3) == 0, Mutation: new(seampb.Mutation)}
+	c := new(seampb.TxnCommand)
+	switch n := g.IntN(20); {
+	case n < 6:
+		c.Legs, c.Home, c.Insists = g.legs(), g.key(), g.IntN(2) == 0
+	case n < 10:
+		if c.Kind, c.Legs, c.Outcome = seampb.TxnCommand_COMMIT, g.legs(), g.outcome(); g.IntN(2) == 0 {
+			c.Held = []*seampb.Leg{{Key: g.key()}}
+		}
+	case n < 15:
+		c.Kind, c.Outcome = seampb.TxnCommand_RESOLVE, g.outcome()
+	case n < 16:
+		c.Kind = seampb.TxnCommand_INQUIRE
+	case n < 17:
+		c.Kind, c.Closed, c.Unrepeated = seampb.TxnCommand_CLOSE, []*seampb.Attempt{{Nonce: w.Nonce, Born: w.Born}}, g.IntN(2) == 0
+	default:
+		w.Mutation = []*seampb.Mutation{put(string(g.value())), add(1), deleteUpTo("d"), {Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_TOUCH}}[g.IntN(5)]
+		if w.WantPrevious = g.IntN(2) == 0; g.IntN(3) == 0 {
+			w.RequestId, w.Dated = g.key(), g.IntN(2) == 0
+		}
+		return w
+	}
+	w.Txn = c
+	return w
+}
+
+func (g *arbitraryLog) outcome() *seampb.Outcome {
+	switch g.IntN(8) {
+	case 0:
+		return nil
+	case 1:
+		return &seampb.Outcome{Timestamp: g.stamp(), Failed: []*seampb.CheckID{{Block: 1}}}
+	}
+	return &seampb.Outcome{Timestamp: g.stamp()}
+}
+
+func (g *arbitraryLog) legs() (legs []*seampb.Leg) {
+	for i := range uint32(1 + g.IntN(2)) {
+		l := &seampb.Leg{Key: g.key(), Index: i}
+		if legs = append(legs, l); g.onlyAdds {
+			l.Writes = []*seampb.LegWrite{{Kind: seampb.Step_ADD, Delta: 1 + g.Int64N(100)}}
+			continue
+		}
+		if g.IntN(3) == 0 {
+			l.End = append(g.key(), 'z')
+		} else if g.IntN(8) == 0 {
+			l.Name = &seampb.Name{Fingerprint: g.Uint64N(2), Date: g.Int64N(2) * g.born}
+		}
+		for range []int{0, 1, 1, 1, 1, 2}[g.IntN(6)] {
+			w := &seampb.LegWrite{Kind: seampb.Step_DELETE}
+			if l.Writes = append(l.Writes, w); !l.IsSpan() {
+				w.Kind, w.Value, w.Delta = seampb.Step_PUT+seampb.Step_Kind(g.IntN(4)), g.value(), g.Int64N(20)-5
+			}
+			if g.IntN(8) == 0 {
+				w.Floor, w.Guard = new(int64), []int32{g.Int32N(3) - 1}
+			}
+		}
+		if g.IntN(6) == 0 {
+			written := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER, Number: g.Int64N(3)}
+			l.Report, l.Checks = seampb.Leg_VALUE, []*seampb.LegCheck{{Id: &seampb.CheckID{Block: 1}, Condition: written}}
+		}
+	}
+	return legs
+}
+
+// A twin is one store's replicas of the whole keyspace, which is one range or two.
+type twin struct {
+	t      *testing.T
+	fs     vfs.FS
+	ranges []*replica
+	// past is all that it has read.
+	past map[string]string
+}
+
+func newTwin(t *testing.T) *twin {
+	r := &twin{t: t, fs: vfs.NewMem(), ranges: []*replica{{t: t}}, past: map[string]string{}}
+	r.open()
+	t.Cleanup(func() { check(t, r.ranges[0].engine.Close()) })
+	return r
+}
+
+func (r *twin) open() {
+	e, err := mvcc.Open(r.fs, "db", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 256 << 10})
+	check(r.t, err)
+	b := e.NewBatch()
+	for _, part := range r.ranges {
+		part.engine, part.batch = e, b
+	}
+}
+
+func (r *twin) rangeOf(key []byte) *replica {
+	return r.ranges[slices.IndexFunc(r.ranges, func(part *replica) bool { return part.bounds.Contains(key) })]
+}
+
+func (r *twin) closed() int64 { return max(r.ranges[0].Closed, r.ranges[len(r.ranges)-1].Closed) }
+
+func (r *twin) take(proposal Proposal, w *seampb.Write) string {
+	part := r.rangeOf(w.Key)
+	part.proposal, part.Handled = proposal, 0
+	answer, _ := part.apply(w).MarshalVT()
+	return fmt.Sprintf("the answer %x, closed at %d, having handled %d", answer, part.Closed, part.Handled)
+}
+
+func (r *twin) makeGarbage() string {
+	for i := range 2 * maxPointDeletes {
+		r.ranges[0].do("a"+numbered(i), put("v"))
+		r.ranges[0].do("a"+numbered(i), &seampb.Mutation{Kind: seampb.Mutation_DELETE})
+	}
+	return r.forget(0)
+}
+
+func (r *twin) forget(back int64) string {
+	for _, part := range r.ranges {
+		to := max(part.GCThreshold, part.Closed-back)
+		part.GCThreshold, part.RequestThreshold, part.DatedThreshold = to, to, to
+	}
+	return ""
+}
+
+func (r *twin) reshape() string {
+	left := r.ranges[0]
+	if len(r.ranges) == 2 {
+		left.Join(&r.ranges[1].State)
+		left.bounds, r.ranges = keys.Span{}, r.ranges[:1]
+		return ""
+	}
+	right := &replica{t: r.t, engine: left.engine, batch: left.batch, bounds: keys.Span{Start: []byte("b")}}
+	left.bounds = keys.Span{End: right.bounds.Start}
+	right.State, r.ranges = left.Divide(left.bounds, right.bounds, 0), append(r.ranges, right)
+	return ""
+}
+
+func (r *twin) collectGarbage() {
+	for _, part := range r.ranges {
+		part.collect(1, 0)
+	}
+}
+
+// savedRecords is a holds.Writer.
+type savedRecords map[string][]byte
+
+func (s savedRecords) SetMeta(key, value []byte) { s[string(key)] = slices.Clone(value) }
+func (s savedRecords) DeleteMeta(key []byte)     { delete(s, string(key)) }
+
+// restart empties the cache, puts the data in tables, and loads the holds from their records.
+func (r *twin) restart() {
+	first := r.ranges[0]
+	check(r.t, first.batch.Commit())
+	check(r.t, first.engine.Sync())
+	check(r.t, first.engine.Close())
+	r.open()
+	for _, part := range r.ranges {
+		saved := savedRecords{}
+		part.Holds.SaveAll(saved, nil)
+		part.Holds = new(holds.Table)
+		for _, name := range slices.Sorted(maps.Keys(saved)) {
+			check(r.t, part.Holds.Load(saved[name]))
+		}
+	}
+}
+
+// takeSnapshot replaces each range with what a snapshot of it carries.
+func (r *twin) takeSnapshot() {
+	for _, part := range r.ranges {
+		v, err := part.engine.Pin(part.bounds, part.Tombstones)
+		check(r.t, err)
+		received := part.engine.NewImport(part.bounds, "staged")
+		for done := false; !done; {
+			var chunk []byte
+			chunk, done, err = v.Export(1 << 20)
+			check(r.t, err)
+			check(r.t, received.Add(chunk))
+		}
+		v.Close()
+		check(r.t, received.Finish())
+		check(r.t, part.engine.Install(received, part.bounds, nil))
+		part.Tombstones, err = mvcc.DecodeTombstones(part.Tombstones.Encode())
+		check(r.t, err)
+		part.Holds, _, err = holds.Decode(part.Holds.Encode(nil))
+		check(r.t, err)
+	}
+}
+
+// contents describes the holds, and each key at the latest times at which it can be read.
+func (r *twin) contents() string {
+	var lines []string
+	for _, name := range arbitraryKeys {
+		key := []byte(name)
+		part := r.rangeOf(key)
+		latest := mvcc.Earliest(part.Closed, part.Holds.Holds().Doubt(&seampb.Leg{Key: key}))
+		for at := latest; at >= max(part.GCThreshold, latest-20, 1); at-- {
+			got := describeItem(part.read(at, &seampb.Read{Key: key}).Item)
+			scan := part.read(at, &seampb.Read{Shape: seampb.Read_SCAN, Key: key, End: keys.Next(key)})
+			when := fmt.Sprint(name, " at ", at)
+			if scanned := describeItem(append(scan.Items, nil)[0]); scanned != got {
+				r.t.Errorf("%s is %s to a get, and %s to a scan", when, got, scanned)
+			} else if was, ok := r.past[when]; ok && was != got {
+				r.t.Errorf("%s was %s, and is now %s", when, was, got)
+			}
+			r.past[when], lines = got, append(lines, when+" is "+got)
+		}
+	}
+	for _, part := range r.ranges {
+		for h := range part.Holds.Holds().All() {
+			lines = append(lines, fmt.Sprintf("%v hold of %v on %s at %d", h.Mode, h.ID(), h.Leg.Key, h.Timestamp))
+		}
+		lines = append(lines, fmt.Sprint(part.Holds.Decisions(), " decisions, in a table of ", part.Holds.Bytes()))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}
+
+func describeItem(item *seampb.Item) string {
+	return fmt.Sprintf("%.8q, version %d of %d, from %d", item.GetValue(), item.GetVersion(), item.GetCreated(), item.GetModified())
+}
