@@ -308,7 +308,7 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type InitRequest struct {
@@ -1038,7 +1038,9 @@ type InspectRequest struct {
 	// the node lists it as written off.
 	WriteOff uint64 `protobuf:"varint,30,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
 	// Leave the replicas out.
-	Brief         bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
+	// Also list the transactions that are under way, for an admin. The store pauses to do so.
+	Transactions  bool `protobuf:"varint,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1096,13 @@ func (x *InspectRequest) GetBrief() bool {
 	return false
 }
 
+func (x *InspectRequest) GetTransactions() bool {
+	if x != nil {
+		return x.Transactions
+	}
+	return false
+}
+
 type InspectResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1114,8 +1123,9 @@ type InspectResponse struct {
 	// How far the machine's clock is ahead of the cluster's.
 	ClockOffsetSeconds float64 `protobuf:"fixed64,43,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	// The keys that the node was lately asked for most, estimated from a sample.
-	HotKeys       []*HotKey `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	Lineage       []uint64  `protobuf:"fixed64,45,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	HotKeys       []*HotKey     `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	Lineage       []uint64      `protobuf:"fixed64,45,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Transactions  *Transactions `protobuf:"bytes,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1265,68 @@ func (x *InspectResponse) GetLineage() []uint64 {
 	return nil
 }
 
+func (x *InspectResponse) GetTransactions() *Transactions {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+// Transactions is what a store's replicas know, at one instant, of the attempts that are under way.
+type Transactions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that are undecided. One for a Prepare that is only logged has a timestamp that its vote cannot precede.
+	Holds []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Those that are not closed. One for a Commit that is only logged has no outcome, and the home's legs too.
+	Decisions     []*Decision `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transactions) Reset() {
+	*x = Transactions{}
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transactions) ProtoMessage() {}
+
+func (x *Transactions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
+func (*Transactions) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Transactions) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Transactions) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
 type HotKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1266,7 +1338,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1350,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1363,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1316,7 +1388,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1400,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1413,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 // Both lists are oldest first. Times are the machine's, in Unix nanoseconds.
@@ -1355,7 +1427,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1439,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1452,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryResponse) GetSamples() []*Sample {
@@ -1416,7 +1488,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1500,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1513,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sample) GetTime() int64 {
@@ -1506,7 +1578,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1590,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1603,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetTime() int64 {
@@ -1582,7 +1654,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1666,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1679,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -1692,7 +1764,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1776,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1789,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1744,7 +1816,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1828,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1841,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1789,7 +1861,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1873,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1886,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -1845,7 +1917,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1929,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1942,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -1916,7 +1988,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2000,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2013,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
@@ -1967,7 +2039,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2051,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2064,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverRequest) GetStore() uint64 {
@@ -2070,7 +2142,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2154,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2167,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rebuild) GetRange() *Descriptor {
@@ -2120,7 +2192,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2204,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,14 +2217,14 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\"#\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\"#\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"p\n" +
 	"\fInitResponse\x12\x18\n" +
@@ -2244,11 +2316,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05Cause\x12\v\n" +
 	"\aNETWORK\x10\x00\x12\b\n" +
 	"\x04DISK\x10\x01\x12\a\n" +
-	"\x03CPU\x10\x02\"Y\n" +
+	"\x03CPU\x10\x02\"}\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05brief\"\x8b\x04\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05brief\x12\"\n" +
+	"\ftransactions\x182 \x01(\bR\ftransactions\"\xc6\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2267,7 +2340,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fsync_seconds\x18* \x01(\x01R\vsyncSeconds\x120\n" +
 	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
 	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x12\x18\n" +
-	"\alineage\x18- \x03(\x06R\alineage\".\n" +
+	"\alineage\x18- \x03(\x06R\alineage\x129\n" +
+	"\ftransactions\x182 \x01(\v2\x15.seam.v1.TransactionsR\ftransactions\"d\n" +
+	"\fTransactions\x12#\n" +
+	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
+	"\tdecisions\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tdecisions\".\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\x10\n" +
@@ -2356,7 +2433,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
@@ -2373,22 +2450,25 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*Slowness)(nil),         // 12: seam.v1.Slowness
 	(*InspectRequest)(nil),   // 13: seam.v1.InspectRequest
 	(*InspectResponse)(nil),  // 14: seam.v1.InspectResponse
-	(*HotKey)(nil),           // 15: seam.v1.HotKey
-	(*HistoryRequest)(nil),   // 16: seam.v1.HistoryRequest
-	(*HistoryResponse)(nil),  // 17: seam.v1.HistoryResponse
-	(*Sample)(nil),           // 18: seam.v1.Sample
-	(*Event)(nil),            // 19: seam.v1.Event
-	(*Activity)(nil),         // 20: seam.v1.Activity
-	(*Histogram)(nil),        // 21: seam.v1.Histogram
-	(*DrainRequest)(nil),     // 22: seam.v1.DrainRequest
-	(*DrainResponse)(nil),    // 23: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),    // 24: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),   // 25: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),   // 26: seam.v1.RecoverRequest
-	(*Rebuild)(nil),          // 27: seam.v1.Rebuild
-	(*RecoverResponse)(nil),  // 28: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),      // 29: seam.v1.ReplicaInfo
-	(*Descriptor)(nil),       // 30: seam.v1.Descriptor
+	(*Transactions)(nil),     // 15: seam.v1.Transactions
+	(*HotKey)(nil),           // 16: seam.v1.HotKey
+	(*HistoryRequest)(nil),   // 17: seam.v1.HistoryRequest
+	(*HistoryResponse)(nil),  // 18: seam.v1.HistoryResponse
+	(*Sample)(nil),           // 19: seam.v1.Sample
+	(*Event)(nil),            // 20: seam.v1.Event
+	(*Activity)(nil),         // 21: seam.v1.Activity
+	(*Histogram)(nil),        // 22: seam.v1.Histogram
+	(*DrainRequest)(nil),     // 23: seam.v1.DrainRequest
+	(*DrainResponse)(nil),    // 24: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),    // 25: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),   // 26: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),   // 27: seam.v1.RecoverRequest
+	(*Rebuild)(nil),          // 28: seam.v1.Rebuild
+	(*RecoverResponse)(nil),  // 29: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),      // 30: seam.v1.ReplicaInfo
+	(*Hold)(nil),             // 31: seam.v1.Hold
+	(*Decision)(nil),         // 32: seam.v1.Decision
+	(*Descriptor)(nil),       // 33: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -2399,36 +2479,39 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	29, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	20, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	15, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	18, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	19, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	21, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	21, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	27, // 15: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	4,  // 16: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
-	30, // 17: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	30, // 18: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	5,  // 19: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	7,  // 20: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	13, // 21: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	16, // 22: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	22, // 23: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	24, // 24: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	26, // 25: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	6,  // 26: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	8,  // 27: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	14, // 28: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	17, // 29: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	23, // 30: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	25, // 31: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	28, // 32: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	21, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	16, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	15, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
+	31, // 12: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
+	32, // 13: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
+	19, // 14: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	20, // 15: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	22, // 16: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	22, // 17: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	28, // 18: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	4,  // 19: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
+	33, // 20: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	33, // 21: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	5,  // 22: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	7,  // 23: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	13, // 24: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	17, // 25: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	23, // 26: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	25, // 27: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	27, // 28: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	6,  // 29: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	8,  // 30: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	14, // 31: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	18, // 32: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	24, // 33: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	26, // 34: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	29, // 35: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	29, // [29:36] is the sub-list for method output_type
+	22, // [22:29] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2437,13 +2520,14 @@ func file_api_seampb_admin_proto_init() {
 		return
 	}
 	file_api_seampb_kv_proto_init()
+	file_api_seampb_legs_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -508,6 +508,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LoggedMemberChanges = m.LoggedMemberChanges
+	r.Complete = m.Complete
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1405,6 +1406,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.LoggedMemberChanges != that.LoggedMemberChanges {
+		return false
+	}
+	if this.Complete != that.Complete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2969,6 +2973,14 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Complete != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.LoggedMemberChanges != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedMemberChanges))
 		i--
@@ -4023,6 +4035,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.LoggedMemberChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedMemberChanges))
+	}
+	if m.Complete != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8107,6 +8122,16 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			m.Complete = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12757,6 +12782,16 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			m.Complete = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

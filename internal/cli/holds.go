@@ -78,11 +78,15 @@ func holdOf(h *seampb.Hold) hold {
 		shown.End = new(keys.Escape(h.Leg.End))
 	}
 	for _, w := range h.Leg.Writes {
-		text := strings.ToLower(w.Kind.String())
-		if w.Kind == seampb.Step_ADD {
-			text += fmt.Sprintf(" %+d", w.Delta)
-		}
-		shown.Writes = append(shown.Writes, text)
+		shown.Writes = append(shown.Writes, describeWrite(w))
 	}
 	return shown
+}
+
+func describeWrite(w *seampb.LegWrite) string {
+	text := strings.ToLower(w.Kind.String())
+	if w.Kind == seampb.Step_ADD {
+		text += fmt.Sprintf(" %+d", w.Delta)
+	}
+	return text
 }

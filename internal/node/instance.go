@@ -204,7 +204,7 @@ func (s served) Submit(reqs []*seampb.Request, to server.Responder) { s.Running.
 
 func (s served) Leaders() int { return s.Stats().Leaders }
 
-func (s served) Inspect(audit bool) (resp *seampb.InspectResponse, err error) {
+func (s served) Inspect(req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
 	stats := s.Stats()
 	resp = &seampb.InspectResponse{
 		Store: s.ID(), Replicas: s.Replicas(), StagedBytes: stats.StagedBytes, SyncSeconds: stats.Pace.Waits[peers.Disk].Seconds(),
@@ -214,8 +214,11 @@ func (s served) Inspect(audit bool) (resp *seampb.InspectResponse, err error) {
 			SnapshotsApplied: stats.SnapshotsApplied, ReplicasSubsumed: stats.ReplicasSubsumed,
 		},
 	}
-	if audit {
+	if req.Audit {
 		resp.Problems, err = s.Audit()
+	}
+	if req.Transactions && err == nil {
+		resp.Transactions, err = s.Transactions()
 	}
 	return resp, err
 }

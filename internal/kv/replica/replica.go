@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -205,6 +207,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	}
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
+	info.Complete = cmp.Or(v.Holds.Doubt(holds.Everything), v.Closed) // R28
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
+var errStopped = errors.New("the store has stopped")
+
 // ID names the store for as long as its disk lasts.
 func (s *Store) ID() uint64 { return s.env.Store }
 
@@ -68,6 +70,25 @@ func (s *Store) Replicas() []*seampb.ReplicaInfo {
 		}
 	}
 	return infos
+}
+
+// Transactions lists those that are under way in any replica. It stops the workers meanwhile,
+// or a split or a merge could carry a hold past the listing.
+func (s *Store) Transactions() (*seampb.Transactions, error) {
+	s.visitors.Add(1)
+	defer s.visitors.Add(-1)
+	s.world.Lock()
+	defer s.world.Unlock()
+	if s.stopped.Load() {
+		return nil, errStopped
+	}
+	list := &seampb.Transactions{}
+	for _, r := range s.index.all() {
+		if err := r.ListTransactions(list); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
 }
 
 // Stats are counts since the store was opened, and its present size.
@@ -169,7 +190,7 @@ func (s *Store) Audit() (problems []string, err error) {
 	s.visitors.Add(1)
 	defer s.visitors.Add(-1)
 	if s.stopped.Load() {
-		return nil, errors.New("the store has stopped")
+		return nil, errStopped
 	}
 	files, err := s.staging.Files()
 	if err != nil {

@@ -42,7 +42,7 @@ type Store interface {
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
 	Unrecorded() int
 	// Inspect fills in all but the address and the latencies.
-	Inspect(audit bool) (*seampb.InspectResponse, error)
+	Inspect(*seampb.InspectRequest) (*seampb.InspectResponse, error)
 }
 
 // Responder takes responses from any goroutine, and never blocks.

@@ -24,13 +24,18 @@ const recoverTimeout = time.Minute
 // ErrNoSurvivor is a recovery's refusal to start a span empty.
 var ErrNoSurvivor = errors.New("no replica is left")
 
-// PlanRecovery says what would have to be rebuilt if some stores were lost. It changes nothing.
+// PlanRecovery says what would have to be rebuilt if some stores were lost, and which writes could
+// go with them. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Recovery, *seampb.StatusResponse, error) {
+	return c.plan(ctx, lost, &seampb.InspectRequest{Transactions: true})
+}
+
+func (c *Client) plan(ctx context.Context, lost []uint64, ask *seampb.InspectRequest) (*inquiry.Recovery, *seampb.StatusResponse, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{})
+	canvass, err := c.canvass(ctx, status, ask)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,7 +47,7 @@ func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Reco
 // It starts a span empty only within those that it is allowed to. It returns once every
 // range has confirmed its descriptor, and is safe to repeat.
 func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.Span) error {
-	plan, status, err := c.PlanRecovery(ctx, lost)
+	plan, status, err := c.plan(ctx, lost, &seampb.InspectRequest{})
 	if err == nil {
 		err = c.awaitAgreement(ctx, status, lost)
 	}
@@ -58,7 +63,7 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.S
 	}
 	var before *inquiry.Recovery
 	for left, movedAt := -1, time.Now(); ; sleep.For(ctx, pollEvery) {
-		plan, status, err := c.PlanRecovery(ctx, lost)
+		plan, status, err := c.plan(ctx, lost, &seampb.InspectRequest{})
 		switch {
 		case err != nil: // stores that rebuild stop answering for a moment
 		case len(plan.Losses) == 0:

@@ -42,11 +42,19 @@ type Loss struct {
 	Stale bool
 }
 
+// Until is the time up to which the survivor has every write.
+func (l *Loss) Until() int64 { return l.Survivor.GetComplete() }
+
 // Recovery is what must be rebuilt if some stores are lost for good.
 type Recovery struct {
 	// Losses are in key order.
 	Losses []Loss
+	// Doubts and Stakes are complete only if the canvass asked for transactions. The first
+	// are oldest first, and the second in key order.
+	Doubts []*Doubt
+	Stakes []Stake
 
+	lost     *keys.Map[*Loss]
 	canvass  *Canvass
 	bearsOut func(*seampb.Descriptor, *seampb.Member) bool
 	newest   *keys.Map[*seampb.Descriptor]
@@ -92,6 +100,11 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 			r.Losses = append(r.Losses, loss)
 		}
 	}
+	r.lost = keys.NewMap[*Loss]()
+	for i, loss := range r.Losses {
+		r.lost = r.lost.Assign(loss.Span, &r.Losses[i])
+	}
+	r.findDoubts()
 	return r, nil
 }
 
@@ -188,15 +201,11 @@ func (r *Recovery) Same(other *Recovery) bool {
 // is passed over will be cleared, and may hold writes that the chosen one lacks: it may be newer
 // but diverged, or of another range whose log cannot be compared.
 func (r *Recovery) Copies() (requests []*seampb.RecoverRequest) {
-	lost := keys.NewMap[*Loss]()
-	for i, loss := range r.Losses {
-		lost = lost.Assign(loss.Span, &r.Losses[i])
-	}
 	for _, n := range r.canvass.Nodes {
 		req := &seampb.RecoverRequest{Store: n.Store}
 		for _, info := range r.canvass.Answers[n.Store].GetReplicas() {
 			d := info.Route.GetRange()
-			for p := range lost.Overlapping(d.Span()) {
+			for p := range r.lost.Overlapping(d.Span()) {
 				if len(d.GetMembers()) > 0 && p.Value != nil && p.Value.Survivor != info {
 					req.Keep = append(req.Keep, d.Id)
 					break

@@ -13,7 +13,14 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 	for _, n := range lost {
 		stores = append(stores, n.ID())
 	}
-	plan, err := inquiry.PlanRecovery(stores, c.canvass(via))
+	canvass := c.canvass(via)
+	for store, answer := range canvass.Answers {
+		var err error
+		if answer.Transactions, err = c.byID[store].node.Store().Transactions(); err != nil {
+			return nil, err
+		}
+	}
+	plan, err := inquiry.PlanRecovery(stores, canvass)
 	if err != nil {
 		return nil, err
 	}

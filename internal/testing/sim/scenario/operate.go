@@ -45,13 +45,34 @@ func (s *Script) recoverOnce(lost []*sim.Node, via *sim.Node, show bool) bool {
 		s.printOutcome(err)
 		return true
 	}
+	if show {
+		s.printPlan(plan)
+	}
+	return len(plan.Losses) == 0
+}
+
+func (s *Script) printPlan(plan *inquiry.Recovery) {
 	for _, loss := range plan.Losses {
 		switch d := loss.Survivor.GetRoute().GetRange(); {
-		case show && d == nil:
+		case d == nil:
 			s.printf("%v starts empty", loss.Span)
-		case show:
+		case loss.Until() < loss.Survivor.Closed:
+			s.printf("%v from %v on %d, up to a vote", loss.Span, d.Span(), loss.Store)
+		default:
 			s.printf("%v from %v on %d", loss.Span, d.Span(), loss.Store)
 		}
 	}
-	return len(plan.Losses) == 0
+	for _, stake := range plan.Stakes {
+		s.printf("%v may lose a write", stake.Span)
+	}
+	for _, d := range plan.Doubts {
+		state, legs := "undecided", []string{}
+		if d.Committed != 0 {
+			state = "committed"
+		}
+		for _, l := range d.Legs {
+			legs = append(legs, string(l.Key))
+		}
+		s.printf("may not stay whole: %s, with home %s and legs %v", state, d.Home, legs)
+	}
 }

@@ -1,0 +1,52 @@
+# A recovery lost writes that it did not show
+
+## How it showed
+
+Two nodes of five died under transactions, a few seconds after a third was cut off. After `seam range recover`, 11 acknowledged writes
+were gone from ranges that had kept their majority, and 2 from before the time that the command had shown. Of 19,572 transactions, 7,353
+were there in part, and the command had said nothing of transactions.
+
+## The cause
+
+- A rebuilt home has forgotten the decisions that never reached its survivor. It answers an Inquire with "barred", and the asker drops a hold that had committed.
+- The time that was shown was the survivor's closed timestamp. A held key can get a version beneath that (R28).
+
+## The fix
+
+The plan now asks each store for its holds and decisions, applied or only logged, at one instant (`replica/underway.go`). From those,
+`inquiry/doubt.go` finds, and the command shows before it asks:
+
+- for each lost span, the earlier of the closed timestamp and the first undecided vote;
+- each key of a living range that is held for a lost home with no decision, from the time of its vote;
+- each attempt whose decision or legs may go with the lost stores, with the keys and writes that have left a trace;
+- that any other transaction which touched a lost span after its time may be half applied.
+
+The list is complete. An attempt commits only after every leg has voted, so its holds were in the logs of a majority of each range before
+the home was lost, and a living range has one of those logs left. A hold that appears later belongs to an attempt that no home was left to
+commit. So when a rebuilt home says "barred", either the operator has agreed to lose that hold, or the attempt is known not to have committed.
+
+With `--json`, a run that fails halfway prints its plan too, since the next run will not show what this one has rebuilt.
+
+## What cannot be had (X7)
+
+**A transaction cannot always be kept whole.** Range R is on A, B and C, and C is cut off. In one history a transaction puts x in R and y in the
+living range L, is resolved and closed, and A and B are lost. In the other it puts only y, or puts y and another key of R. L and C have the same disks in
+all of them, so nothing can redo the right leg. Undoing y instead would lose an acknowledged write in a range that has its majority, and all that was
+computed from it since. Only logging every leg in every range that a transaction touches, and keeping that for as long as any replica may lag, would tell them apart.
+
+**A hold whose home is lost cannot be decided.** L holds a credit for a transfer whose debit is at its home R. In one history R commits it. In the
+other R declines it, for want of funds. Neither entry reaches C, and the caller dies. What is left is the same, so the hold is dropped and shown.
+
+## Tests
+
+The script `recover_with_transactions` forces five cases, and three mutants show that it notices a missing part. `TestRecoveryLosesOnlyWhatItShows`
+is the first report, on real processes.
+
+## What it cost
+
+`Inspect` and `ReplicaInfo` have new fields. A store's workers pause while it lists its transactions, once for each run of the command. Even `--dry-run` now needs an
+admin certificate, since the list has values. The command shows more than is lost: a follower that lags lists holds that have been resolved.
+
+## Changed tests
+
+The last transcript of `txn_reshaping` has two more lines, since the script's `recover` now prints the attempts in doubt. Its commands and its answers are the same.
