@@ -31,16 +31,19 @@ func main() {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.SetErrPrefix("seam-chaos:")
-	root.AddCommand(runCommand(), scenarioCommand(), recordCommand(), checkCommand())
+	root.AddCommand(runCommand(), replayCommand(), scenarioCommand(), recordCommand(), checkCommand())
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
 }
 
+// The default of --rate. In a replay it bounds only the storm's load, which runs beside the replay's own.
+const stormRate, replayRate = 2000, 100
+
 // player holds the flags of the commands that play scripts.
 type player struct{ chaos.Config }
 
-func newPlayer(cmd *cobra.Command) *player {
+func newPlayer(cmd *cobra.Command, rate int) *player {
 	p := &player{chaos.Config{Log: os.Stdout}}
 	self, _ := os.Executable()
 	flags := cmd.Flags()
@@ -48,12 +51,12 @@ func newPlayer(cmd *cobra.Command) *player {
 	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
 	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
 	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
-	flags.IntVar(&p.Rate, "rate", 2000, "the most operations a second")
+	flags.IntVar(&p.Rate, "rate", rate, "the most operations a second")
 	return p
 }
 
-func newLocalPlayer(cmd *cobra.Command) *player {
-	p := newPlayer(cmd)
+func newLocalPlayer(cmd *cobra.Command, rate int) *player {
+	p := newPlayer(cmd, rate)
 	cmd.Flags().StringArrayVar(&p.Settings, "set", nil, "a `NAME=VALUE` for every node")
 	return p
 }
@@ -86,7 +89,7 @@ func (p *player) play(ctx context.Context, name string, script chaos.Script) (er
 
 func runCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "run", Short: "Break a local cluster during a storm of splits and merges", Args: cobra.NoArgs}
-	p := newLocalPlayer(cmd)
+	p := newLocalPlayer(cmd, stormRate)
 	nodes := cmd.Flags().Int("nodes", 5, "the size of the cluster")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
 	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), `the faults to deal; "damage" and "slow-disk" are two more`)
@@ -96,6 +99,26 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		return p.play(cmd.Context(), "storm", script)
+	}
+	return cmd
+}
+
+func replayCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "replay", Short: "Play a storm that learns the fate of every write, and judges every field of every answer", Args: cobra.NoArgs}
+	p, flags := newLocalPlayer(cmd, replayRate), cmd.Flags()
+	var plan chaos.ReplayPlan
+	flags.IntVar(&plan.Nodes, "nodes", 5, "the size of the cluster")
+	flags.DurationVar(&plan.Duration, "duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
+	flags.StringSliceVar(&plan.Faults, "faults", chaos.FaultNames(), "the faults to deal: those of run, and "+strings.Join(chaos.FurtherFaultNames(), ", "))
+	flags.BoolVar(&plan.OddKeys, "odd-keys", false, "use keys that are prefixes of each other, full of zeros and ones, or of the greatest length")
+	flags.IntVar(&plan.LargestValue, "largest-value", 20000, "the size of the largest value, in `bytes`")
+	flags.StringSliceVar(&plan.Threads, "threads", nil, "delay threads at these `sites`, such as holds or replica/read.go:Read")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		script, err := chaos.Replay(plan)
+		if err != nil {
+			return err
+		}
+		return p.play(cmd.Context(), "replay", script)
 	}
 	return cmd
 }
@@ -111,7 +134,7 @@ func scenarioCommand() *cobra.Command {
 		cmd.Long += fmt.Sprintf("\n  %-29s %s", s.Name, s.About)
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
-	p := newLocalPlayer(cmd)
+	p := newLocalPlayer(cmd, stormRate)
 	small := cmd.Flags().Bool("small", false, "play what go test does: the scenarios that have a small size, at that size")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var errs []error
@@ -138,7 +161,7 @@ func recordCommand() *cobra.Command {
 			strings.Join(chaos.StormSettings, " --set "),
 		Args: cobra.NoArgs,
 	}
-	p := newPlayer(cmd)
+	p := newPlayer(cmd, stormRate)
 	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or a few, for a weaker verdict that says PARTIAL")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")

@@ -92,6 +92,8 @@ type run struct {
 	ledgerViaEtcd bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
 	lost []string
+	// findings, if the script sets it, gives those of a judge of its own, once the cluster has been examined.
+	findings func() []checker.Finding
 
 	// What repeat has started goes on while the script is playing.
 	playing    context.Context
@@ -116,16 +118,20 @@ func Run(ctx context.Context, cfg Config, script Script) (*checker.Verdict, erro
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Create(filepath.Join(cfg.Dir, HistoryFile))
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(history.Write(file), file.Close(), ctx.Err()); err != nil {
+	if err := errors.Join(writeFile(filepath.Join(cfg.Dir, HistoryFile), history.Write), ctx.Err()); err != nil {
 		return nil, err
 	}
 	verdict := checker.Judge(history, SearchLimit)
 	verdict.Print(cfg.Log)
 	return verdict, nil
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
 }
 
 func record(ctx context.Context, cfg Config, script Script) (*checker.History, error) {
@@ -165,6 +171,9 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 		if m.halted {
 			after.Exits = append(after.Exits, m.url+" had a replica halt at an entry that it could not apply")
 		}
+	}
+	if r.findings != nil {
+		after.Findings = r.findings()
 	}
 	n := after.Counters
 	r.note("%d operations; %d splits, %d merges, %d snapshots, %d subsumptions, %d follower reads; %d ranges and %d staged bytes remain",

@@ -22,6 +22,8 @@ const (
 	reopens  = "seam_store_reopens_total"
 )
 
+func diskImage(n *local.Node) string { return n.Dir + ".ext4" }
+
 // mountDisk moves a node's folder onto a new file system of its own.
 func (r *run) mountDisk(n *local.Node, mebibytes int) error {
 	r.kill(n)
@@ -29,7 +31,7 @@ func (r *run) mountDisk(n *local.Node, mebibytes int) error {
 	if err != nil {
 		return err
 	}
-	image := n.Dir + ".ext4"
+	image := diskImage(n)
 	r.cleanups = append(r.cleanups, func() {
 		command(context.Background(), "umount", n.Dir)
 		os.Remove(image)

@@ -44,26 +44,34 @@ var (
 // sitePattern matches the names of the sites in any of some packages, files and functions.
 func sitePattern(sites ...string) string { return "^(" + strings.Join(sites, "|") + ")[/:]" }
 
+const delayLog, delayStop = "delays.log", "delays.stop"
+
+// env gives the aim to the nodes of a run that has the given folder.
+func (a aim) env(dir string) string {
+	plan, _ := json.Marshal(delay.Plan{ // it always encodes
+		Sites: sitePattern(a.sites...), PerSecond: a.perSecond, Longest: a.longest,
+		Log: filepath.Join(dir, delayLog), Stop: filepath.Join(dir, delayStop),
+	})
+	return delay.Variable + "=" + string(plan)
+}
+
+// stopDelays ends the delays of threads, which are a fault too, and end with the others.
+func (r *run) stopDelays() error {
+	return os.WriteFile(filepath.Join(r.cfg.Dir, delayStop), nil, 0o644)
+}
+
 // threadsScript is a short storm, with more races to lose than most, on nodes that hold their threads.
 func threadsScript(a aim) Script {
-	const seconds, delayLog, stopFile = 20, "delays.log", "delays.stop"
+	const seconds = 20
 	demands := workloadDemands(seconds)
 	demands.Counters = map[string]int64{splits: seconds, merges: seconds, snapshots: 1, followerReads: 10 * seconds}
-	env := func(dir string) string {
-		plan, _ := json.Marshal(delay.Plan{ // it always encodes
-			Sites: sitePattern(a.sites...), PerSecond: a.perSecond, Longest: a.longest,
-			Log: filepath.Join(dir, delayLog), Stop: filepath.Join(dir, stopFile),
-		})
-		return delay.Variable + "=" + string(plan)
-	}
-	return Script{nodes: 4, direct: true, settings: StormSettings, demands: demands, build: buildDelayed, env: env, play: func(r *run) error {
+	return Script{nodes: 4, direct: true, settings: StormSettings, demands: demands, build: buildDelayed, env: a.env, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
 		r.startCrowd()
 		stopDraining := r.startDraining()
 		err := r.dealNamed([]string{"kill", "pause"}, seconds*time.Second)
-		// The delays are a fault too, and end with the others.
-		if err := errors.Join(err, os.WriteFile(filepath.Join(r.cfg.Dir, stopFile), nil, 0o644), stopDraining()); err != nil {
+		if err := errors.Join(err, r.stopDelays(), stopDraining()); err != nil {
 			return err
 		}
 		log, err := os.ReadFile(filepath.Join(r.cfg.Dir, delayLog))

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ const (
 	Progress   Check = "progress"
 	Sufficient Check = "sufficient"
 	Script     Check = "script"
+	Alarm      Check = "alarm"
 )
 
 // Violation is one failure of a check, with the operations that show it.
@@ -123,7 +125,7 @@ func (v *Verdict) Print(w io.Writer) {
 			if bad.Key != "" {
 				bad.What = "key " + bad.Key + ": " + bad.What
 			}
-			fmt.Fprintf(w, "  %s\n", bad.What)
+			fmt.Fprintf(w, "  %s\n", strings.ReplaceAll(bad.What, "\n", "\n    "))
 			for _, op := range bad.Evidence {
 				fmt.Fprintf(w, "    %v\n", op)
 			}

@@ -40,6 +40,14 @@ type Aftermath struct {
 	Holds int64 `json:"holds"`
 	// Decisions counts those that transactions' homes still keep, over all replicas.
 	Decisions int64 `json:"decisions"`
+	// Findings are those of another judge, whose record is not in this history.
+	Findings []Finding `json:"findings,omitempty"`
+}
+
+// Finding is one failure of a check, in words.
+type Finding struct {
+	Check Check  `json:"check"`
+	What  string `json:"what"`
 }
 
 // Range is the span of one range. Empty strings are the keyspace's open ends.
@@ -66,6 +74,9 @@ func (v *Verdict) checkRun(h *History) {
 		return
 	}
 	v.Unasked = after.Unasked
+	for _, f := range after.Findings {
+		v.fail(f.Check, f.What)
+	}
 	for _, name := range slices.Sorted(maps.Keys(h.Demands.Counters)) {
 		if got, want := after.Counters[name], h.Demands.Counters[name]; got < want {
 			v.fail(Sufficient, fmt.Sprintf("%s grew by %d, and the run needs %d", name, got, want))

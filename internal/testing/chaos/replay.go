@@ -1,0 +1,172 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/testing/checker"
+	"github.com/seamkv/seam/internal/testing/replay"
+)
+
+// replayedFile has the operations of a replay that failed.
+const replayedFile = "replay.txt"
+
+// ReplayPlan describes a storm for package replay.
+type ReplayPlan struct {
+	Nodes    int
+	Duration time.Duration
+	// Faults are any of a storm's, and of FurtherFaultNames.
+	Faults []string
+	// OddKeys and LargestValue are those of a replay.Config.
+	OddKeys      bool
+	LargestValue int
+	// Threads, if there are any, are the sites at which the nodes' threads are delayed.
+	Threads []string
+}
+
+// FurtherFaultNames lists the faults that only a replay has.
+func FurtherFaultNames() []string { return slices.Sorted(maps.Keys(furtherFaults)) }
+
+// Replay is a storm whose callers learn the fate of every write, so that each field of
+// each answer can be judged. A storm's own load runs beside them, and is judged as ever.
+func Replay(p ReplayPlan) (Script, error) {
+	if p.Nodes < 1 || len(p.Faults) == 0 || p.LargestValue < 1 {
+		return Script{}, errors.New("a replay needs a node, a fault, and a size for its largest value")
+	}
+	var deck []fault
+	for _, name := range p.Faults {
+		if do := furtherFaults[name]; do != nil {
+			deck = append(deck, fault{name, false, do})
+			continue
+		}
+		one, err := deckOf(name)
+		if err != nil {
+			return Script{}, fmt.Errorf("%w; a replay also has %v", err, FurtherFaultNames())
+		}
+		deck = append(deck, one...)
+	}
+	script := Script{nodes: p.Nodes, play: func(r *run) error { return p.play(r, deck) }}
+	script.settings = override(StormSettings, []string{"range.max-bytes=128KiB", "range.min-bytes=16KiB", "range.check-every=3s",
+		"history.keep=" + replay.HistoryKeep.String(), "request.keep=" + replay.RequestKeep.String()})
+	if p.has(damageName) {
+		script.settings = append(script.settings, damageSetting)
+	}
+	switch clocks := p.has("clock-one", "clock-most", "clock-all"); {
+	case clocks && len(p.Threads) > 0:
+		return Script{}, errors.New("no build has both wrong clocks and delayed threads")
+	case clocks:
+		script.build = buildWithSkew
+	case len(p.Threads) > 0:
+		script.build, script.env = buildDelayed, aim{p.Threads, 10, 50 * time.Millisecond}.env
+	}
+	return script, nil
+}
+
+func (p ReplayPlan) has(faults ...string) bool {
+	return slices.ContainsFunc(faults, func(name string) bool { return slices.Contains(p.Faults, name) })
+}
+
+func (p ReplayPlan) play(r *run, deck []fault) error {
+	cfg, err := p.config(r)
+	if err != nil {
+		return err
+	}
+	r.startWorkload()
+	recorder := replay.Start(r.ctx, cfg)
+	err = errors.Join(r.deal(deck, p.Duration), r.heal(), r.stopDelays())
+	recorder.Stop()
+	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
+	for _, addr := range r.endpoints {
+		if unread := await(r.ctx, settleLimit, func(ctx context.Context) error { return recorder.ReadBack(ctx, addr) }); unread != nil {
+			err = errors.Join(err, fmt.Errorf("reading back through %s: %w", addr, unread))
+			break
+		}
+	}
+	r.findings = func() []checker.Finding {
+		found := append(recorder.Judge(), r.alarms(p.has(damageName))...)
+		r.note("%s", recorder.Summary())
+		if len(found) > 0 {
+			if err := writeFile(filepath.Join(r.cfg.Dir, replayedFile), recorder.Write); err != nil {
+				r.note("the replayed operations are not saved: %v", err)
+			}
+		}
+		return found
+	}
+	return err
+}
+
+func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
+	cfg = replay.Config{
+		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
+		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.has("clock-most", "clock-all", "recover"),
+		Etcd: func(endpoint int, f func(etcdserverpb.KVClient)) {
+			if e := r.etcd[endpoint]; e.withdrawn.TryRLock() {
+				defer e.withdrawn.RUnlock()
+				f(etcdserverpb.NewKVClient(e.ClientConn))
+			}
+		},
+	}
+	for _, via := range r.goClients {
+		cfg.Clients = append(cfg.Clients, via.Client)
+	}
+	if r.secure == nil {
+		return cfg, nil
+	}
+	limited, err := r.dialLimited("limited", replay.Prefix)
+	if err != nil {
+		return cfg, err
+	}
+	cfg.Clients = append(cfg.Clients, limited)
+	cfg.Intruder, err = r.dialLimited("intruder", replay.EntryPrefix)
+	return cfg, err
+}
+
+// dialLimited returns a client with a new certificate, which allows only the keys with a prefix.
+func (r *run) dialLimited(name, prefix string) (*client.Client, error) {
+	dir := filepath.Join(r.cfg.Dir, name)
+	if err := certs.Issue(r.cfg.Certs, dir, certs.Grant{Role: certs.Client, Name: name, Prefixes: [][]byte{[]byte(prefix)}}); err != nil {
+		return nil, err
+	}
+	secure, err := certs.ClientTLS(dir, certs.Client)
+	if err != nil {
+		return nil, err
+	}
+	via, err := dialGo(r.endpoints, secure)
+	if err != nil {
+		return nil, err
+	}
+	r.cleanups = append(r.cleanups, func() { via.Close() })
+	return via.Client, nil
+}
+
+// alarms finds in the nodes' logs what no client sees, since it is rebuilt in silence: a replica
+// that went wrong, or a store that was called damaged though nothing had damaged it.
+func (r *run) alarms(damaged bool) (found []checker.Finding) {
+	signs := []string{"different data", "data is wrong"}
+	if !damaged {
+		signs = append(signs, "damaged", "corrupt")
+	}
+	for _, n := range r.cluster.Nodes() {
+		log, err := os.ReadFile(n.Log)
+		if err != nil {
+			found = append(found, checker.Finding{Check: checker.Alarm, What: err.Error()})
+		}
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, "level=ERROR") && slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(line, sign) }) {
+				found = append(found, checker.Finding{Check: checker.Alarm, What: fmt.Sprintf("%v: %s", n, strings.TrimSpace(line))})
+			}
+		}
+	}
+	return found
+}

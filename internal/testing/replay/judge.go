@@ -1,0 +1,223 @@
+package replay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/testing/checker"
+)
+
+// A model is the map that the writes are run through, with every version that it ever had.
+type model struct {
+	keys     []string // in order
+	versions map[string][]version
+	findings []checker.Finding
+}
+
+type version struct {
+	row
+	// commutes says that it is of an add that returns nothing. Only those may share a timestamp.
+	commutes bool
+	by       *op
+}
+
+// judge requires each answer to be what the model gives, and one order of them all that agrees with real time.
+func judge(ops []*op) []checker.Finding {
+	m := &model{versions: map[string][]version{}}
+	for _, o := range ops {
+		for _, s := range slices.Concat(o.txn.GetThen(), o.txn.GetOtherwise()) {
+			m.keys = append(m.keys, string(s.Key))
+		}
+	}
+	slices.Sort(m.keys)
+	m.keys = slices.Compact(m.keys)
+	slices.SortStableFunc(ops, func(a, b *op) int { return cmp.Compare(a.ts, b.ts) })
+	for _, o := range ops {
+		if o.kind == read {
+			continue
+		}
+		if want := m.run(o); o.answered && o.got != want {
+			m.fail(checkWrite, "%v\n%s", o, difference(o.got, want))
+		}
+	}
+	for _, o := range ops {
+		if o.kind == read {
+			m.checkRead(o)
+		}
+	}
+	m.checkOrder(ops)
+	return m.findings
+}
+
+func (m *model) fail(check checker.Check, format string, args ...any) {
+	m.findings = append(m.findings, checker.Finding{Check: check, What: fmt.Sprintf(format, args...)})
+}
+
+func (m *model) within(s span) []string {
+	return m.keys[sort.SearchStrings(m.keys, s.start):sort.SearchStrings(m.keys, s.end)]
+}
+
+// upTo is how many versions a key has at a timestamp.
+func (m *model) upTo(key string, ts int64) int {
+	v := m.versions[key]
+	return sort.Search(len(v), func(i int) bool { return v[i].modified > ts })
+}
+
+func (m *model) at(key string, ts int64) row {
+	if n := m.upTo(key, ts); n > 0 && m.versions[key][n-1].live() {
+		return m.versions[key][n-1].row
+	}
+	return row{key: key}
+}
+
+func (m *model) rows(s span, ts int64) (rows []row) {
+	for _, key := range m.within(s) {
+		if r := m.at(key, ts); r.live() {
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+func (m *model) checkRead(o *op) {
+	seen, rows := o.span, m.rows(o.span, o.ts)
+	if o.limit > 0 && len(rows) > o.limit {
+		seen.end = rows[o.limit-1].key + "\x00"
+	}
+	o.reads = []span{seen}
+	if want := o.want(rows); o.got != want {
+		m.fail(checkRead, "%v\n%s", o, difference(o.got, want))
+	}
+}
+
+// run applies a write, and returns the answer that it should have had.
+func (m *model) run(o *op) string {
+	steps, answer := o.txn.Then, "then: "
+	switch failed := m.firstFalseCheck(o); {
+	case failed < 0:
+	case o.kind == single:
+		return "else: " + m.at(string(steps[0].Key), o.ts-1).text(steps[0].WantValue)
+	case o.kind == etcdTxn:
+		steps, answer = o.txn.Otherwise, "else: "
+	default:
+		steps, answer = o.txn.Otherwise, fmt.Sprintf("else %d: ", failed)
+	}
+	for _, s := range steps {
+		if s.Kind != seampb.Step_ADD {
+			continue
+		}
+		if total, isCounter := m.total(s.Key, o.ts-1); !isCounter || s.Floor != nil && total+s.Delta < *s.Floor {
+			o.reads = append(o.reads, spanOf(s.Key, nil))
+			return declined(s.Key, isCounter, total)
+		}
+	}
+	for _, s := range steps {
+		answer += m.step(o, s) + "; "
+	}
+	return answer
+}
+
+// firstFalseCheck returns -1 if all of a write's checks hold.
+func (m *model) firstFalseCheck(o *op) int {
+	failed := -1
+	for i, c := range o.txn.Checks {
+		s := spanOf(c.Key, c.End)
+		o.reads = append(o.reads, s)
+		rows := m.rows(s, o.ts-1)
+		if len(rows) == 0 {
+			rows = []row{{}}
+		}
+		if failed < 0 && slices.ContainsFunc(rows, func(r row) bool { return !holds(c.Condition, r) }) {
+			failed = i
+		}
+	}
+	return failed
+}
+
+func holds(c *seampb.Condition, r row) bool {
+	var order int
+	switch c.Target {
+	case seampb.Condition_VALUE:
+		if !r.live() {
+			return false
+		}
+		order = strings.Compare(r.value, string(c.Value))
+	case seampb.Condition_VERSION:
+		order = cmp.Compare(r.version, c.Number)
+	case seampb.Condition_CREATED:
+		order = cmp.Compare(r.created, c.Number)
+	case seampb.Condition_MODIFIED:
+		order = cmp.Compare(r.modified, c.Number)
+	}
+	switch c.Relation {
+	case seampb.Condition_NOT_EQUAL:
+		return order != 0
+	case seampb.Condition_LESS:
+		return order < 0
+	case seampb.Condition_GREATER:
+		return order > 0
+	}
+	return order == 0
+}
+
+func (m *model) total(key []byte, ts int64) (total int64, isCounter bool) {
+	total, err := strconv.ParseInt(cmp.Or(m.at(string(key), ts).value, "0"), 10, 64)
+	return total, err == nil
+}
+
+// step applies one step of a write, and returns its part of the answer.
+func (m *model) step(o *op, s *seampb.Step) string {
+	key, covered, before := string(s.Key), spanOf(s.Key, s.End), o.ts-1
+	blind := s.Kind == seampb.Step_ADD && !s.WantValue && o.kind == commit
+	if !blind {
+		o.reads = append(o.reads, covered)
+	}
+	was := m.at(key, before).text(s.WantValue)
+	switch s.Kind {
+	case seampb.Step_READ:
+		if o.kind == etcdTxn { // whose reads see its earlier writes
+			return textOf(m.rows(covered, o.ts), true)
+		}
+		return textOf(m.rows(covered, before), true)
+	case seampb.Step_PUT:
+		m.put(o, key, string(s.Value), false)
+		return was
+	case seampb.Step_ADD:
+		total, _ := m.total(s.Key, o.ts) // after any other add of this timestamp
+		m.put(o, key, strconv.FormatInt(total+s.Delta, 10), blind)
+		if blind {
+			return ""
+		}
+		return fmt.Sprint(was, " ", total+s.Delta)
+	}
+	gone := m.rows(covered, before)
+	for _, r := range gone {
+		m.append(version{row: row{key: r.key, modified: o.ts}, by: o})
+	}
+	switch {
+	case o.kind == etcdTxn:
+		return fmt.Sprint(len(gone), " ", textOf(gone, true))
+	case s.End == nil:
+		return was
+	}
+	return ""
+}
+
+func (m *model) put(o *op, key, value string, commutes bool) {
+	old := m.at(key, o.ts)
+	m.append(version{row{key, value, o.ts, cmp.Or(old.created, o.ts), old.version + 1}, commutes, o})
+}
+
+func (m *model) append(v version) {
+	if all := m.versions[v.key]; len(all) > 0 {
+		if last := all[len(all)-1]; last.modified == v.modified && !(last.commutes && v.commutes) {
+			m.fail(checkTimestamps, "two writes to %q share a timestamp:\n%v\n%v", v.key, last.by, v.by)
+		}
+	}
+	m.versions[v.key] = append(m.versions[v.key], v)
+}

@@ -1,0 +1,97 @@
+package replay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/testing/checker"
+)
+
+// A story is a correct record: two puts, a transfer, one that is declined, a transaction
+// that takes its other branch, a span delete, and reads between them.
+type story struct{ putA, putB, transfer, overdraft, otherwise, archive, scan, snapshot, past, last *op }
+
+func newStory() *story {
+	write := func(kind kind, ts int64, got string, steps ...*seampb.Step) *op {
+		return &op{kind: kind, ts: ts, got: got, answered: kind != piece, txn: &seampb.Txn{Then: steps}}
+	}
+	put := func(key, value string) *seampb.Step {
+		return &seampb.Step{Kind: seampb.Step_PUT, Key: []byte(key), Value: []byte(value)}
+	}
+	move := func(amount int64) []*seampb.Step {
+		return []*seampb.Step{
+			{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: -amount, Floor: new(int64(0))},
+			{Kind: seampb.Step_ADD, Key: []byte("b"), Delta: amount},
+		}
+	}
+	s := &story{
+		putA:      write(single, 10, "then: -; ", put("a", "100")),
+		putB:      write(single, 20, "then: -; ", put("b", "5")),
+		transfer:  write(commit, 30, "then: ; ; ", move(70)...),
+		overdraft: write(commit, 40, declined([]byte("a"), true, 30), move(31)...),
+		otherwise: write(commit, 50, "else 0: -; ", put("c", "then")),
+		archive:   write(piece, 60, "", &seampb.Step{Kind: seampb.Step_DELETE, Key: []byte("a"), End: []byte("c")}),
+		scan:      scanAt(35, paidA, paidB),
+		snapshot:  scanAt(36, paidA, paidB),
+		past:      scanAt(25, firstA, firstB),
+		last:      scanAt(70, row{"c", "else", 50, 50, 1}),
+	}
+	s.otherwise.txn.Checks = []*seampb.Check{{Key: []byte("a"), Condition: client.VersionIs(1)}}
+	s.otherwise.txn.Otherwise = []*seampb.Step{put("c", "else")}
+	s.scan.current, s.scan.complete, s.snapshot.complete, s.last.current, s.last.complete = true, true, true, true, true
+	for i, o := range s.ops() {
+		o.id, o.call, o.ret = int64(i), time.Duration(2*i), time.Duration(2*i+1)
+	}
+	return s
+}
+
+var (
+	firstA, firstB = row{"a", "100", 10, 10, 1}, row{"b", "5", 20, 20, 1}
+	paidA, paidB   = row{"a", "30", 30, 10, 2}, row{"b", "75", 30, 20, 2}
+)
+
+func scanAt(ts int64, got ...row) *op {
+	return &op{kind: read, ts: ts, span: span{"a", "z"}, got: textOf(got, true), want: func(rows []row) string { return textOf(rows, true) }}
+}
+
+// ops returns the story in the order in which it was told.
+func (s *story) ops() []*op {
+	return []*op{s.putA, s.putB, s.transfer, s.scan, s.snapshot, s.overdraft, s.past, s.otherwise, s.archive, s.last}
+}
+
+func TestCorrectRecordPasses(t *testing.T) {
+	if found := judge(newStory().ops()); len(found) > 0 {
+		t.Error(found)
+	}
+}
+
+func TestFlawedRecordsFail(t *testing.T) {
+	stale := func(o *op) { o.ts, o.got = 25, textOf([]row{firstA, firstB}, true) }
+	for _, c := range []struct {
+		name string
+		want checker.Check
+		flaw func(*story)
+	}{
+		{"half a transfer", checkRead, func(s *story) { s.scan.got = textOf([]row{paidA, firstB}, true) }},
+		{"a lost write", checkRead, func(s *story) { s.last.got = "" }},
+		{"a key that outlives its span", checkRead, func(s *story) { s.last.got = textOf([]row{paidB}, true) + s.last.got }},
+		{"a wrong version", checkRead, func(s *story) { s.past.got = textOf([]row{firstA, {"b", "5", 20, 20, 2}}, true) }},
+		{"a floor that is passed", checkWrite, func(s *story) { s.overdraft.got = "then: ; ; " }},
+		{"a decline for no reason", checkWrite, func(s *story) { s.transfer.got = declined([]byte("a"), true, 100) }},
+		{"the wrong branch", checkWrite, func(s *story) { s.otherwise.got = "then: -; " }},
+		{"two versions at one timestamp", checkTimestamps, func(s *story) { s.putB.ts = 30 }},
+		{"a stale current read", checkOrder, func(s *story) { stale(s.scan) }},
+		{"a read of a write that had not been sent", checkOrder, func(s *story) { s.scan.call, s.scan.ret = s.putB.call, s.putB.ret }},
+		{"a stale snapshot", checkSnapshot, func(s *story) { stale(s.snapshot) }},
+		{"a stale revision", checkRevision, func(s *story) { stale(s.snapshot); s.snapshot.continued = true }},
+	} {
+		s := newStory()
+		c.flaw(s)
+		if found := judge(s.ops()); !slices.ContainsFunc(found, func(f checker.Finding) bool { return f.Check == c.want }) {
+			t.Errorf("%s does not fail %s: %v", c.name, c.want, found)
+		}
+	}
+}
