@@ -20,7 +20,7 @@ var (
 	errNotAdmin = status.Error(codes.PermissionDenied, "this needs an admin certificate")
 	errLimited  = status.Error(codes.PermissionDenied, "this needs a certificate that is not limited to some keys")
 	errRangeOp  = errors.New("changing a range needs an admin certificate")
-	// Whoever knows an attempt's nonce can read its outcome and resolve its holds, on whatever keys.
+	// A hold names its home, which may be any key.
 	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read and a range's operation")
 )

@@ -155,6 +155,9 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 		case err != nil:
 			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
 		case req.Write != nil:
+			if req.Write.Txn != nil {
+				st.admitStep(req.Write)
+			}
 			writes = append(writes, req)
 		case req.Read.GetRelay() && st.s.cfg.Relay != nil:
 			if t := st.admit(reqs[i:i+1], false); t != nil {
