@@ -2,6 +2,8 @@ package seampb
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -44,6 +46,23 @@ func (l *Leg) Clip(s keys.Span) *Leg {
 	}
 	s = s.Intersect(keys.Span{Start: l.Key, End: l.End})
 	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes}
+}
+
+// Fingerprint returns that of a transaction with this scope and a request ID. No other scope can be
+// found that has the same. It is stored, so it does not rest on a protobuf encoding, which may change.
+func (s *Scope) Fingerprint(requestID []byte) uint64 {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), s.GetDigest())
+	b = append(binary.AppendUvarint(b, uint64(len(requestID))), requestID...)
+	for _, l := range s.GetLegs() {
+		b = append(binary.AppendUvarint(b, uint64(len(l.Key))), l.Key...)
+		if l.IsSpan() {
+			b = append(binary.AppendUvarint(b, uint64(len(l.End))+1), l.End...)
+		} else {
+			b = append(b, 0)
+		}
+	}
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // Merge adds what other legs found.

@@ -131,7 +131,7 @@ func (x Leg_Report) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leg_Report.Descriptor instead.
 func (Leg_Report) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type TxnReply_Status int32
@@ -208,7 +208,7 @@ func (x TxnReply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnReply_Status.Descriptor instead.
 func (TxnReply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Hold_Mode int32
@@ -264,7 +264,7 @@ func (x Hold_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Mode.Descriptor instead.
 func (Hold_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // TxnCommand is one step of an attempt at a transaction. Each is safe to repeat.
@@ -290,7 +290,9 @@ type TxnCommand struct {
 	// CLOSE, or riding on any other step.
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
-	Unrepeated    bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	// Comes with a leg that has a name. It is for the node that checks access, and goes no further.
+	Scope         *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,69 @@ func (x *TxnCommand) GetUnrepeated() bool {
 	return false
 }
 
+func (x *TxnCommand) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// Scope shows which keys a name's fingerprint stands for. The record of a request ID
+// speaks for them all, so a caller must be allowed them all to read it or to make it.
+type Scope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the whole transaction.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// All its legs, with only their keys and ends.
+	Legs          []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scope) Reset() {
+	*x = Scope{}
+	mi := &file_api_seampb_legs_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scope) ProtoMessage() {}
+
+func (x *Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_legs_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scope.ProtoReflect.Descriptor instead.
+func (*Scope) Descriptor() ([]byte, []int) {
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Scope) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Scope) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -412,7 +477,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_seampb_legs_proto_msgTypes[1]
+	mi := &file_api_seampb_legs_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +489,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[1]
+	mi := &file_api_seampb_legs_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +502,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{1}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -473,7 +538,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_api_seampb_legs_proto_msgTypes[2]
+	mi := &file_api_seampb_legs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +550,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[2]
+	mi := &file_api_seampb_legs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +563,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{2}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leg) GetKey() []byte {
@@ -552,7 +617,7 @@ func (x *Leg) GetName() *Name {
 
 type Name struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the whole transaction.
+	// A hash of the request ID and the transaction's Scope.
 	Fingerprint   uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Date          int64  `protobuf:"fixed64,2,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -561,7 +626,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_api_seampb_legs_proto_msgTypes[3]
+	mi := &file_api_seampb_legs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +638,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[3]
+	mi := &file_api_seampb_legs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +651,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{3}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Name) GetFingerprint() uint64 {
@@ -614,7 +679,7 @@ type CheckID struct {
 
 func (x *CheckID) Reset() {
 	*x = CheckID{}
-	mi := &file_api_seampb_legs_proto_msgTypes[4]
+	mi := &file_api_seampb_legs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +691,7 @@ func (x *CheckID) String() string {
 func (*CheckID) ProtoMessage() {}
 
 func (x *CheckID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[4]
+	mi := &file_api_seampb_legs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +704,7 @@ func (x *CheckID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckID.ProtoReflect.Descriptor instead.
 func (*CheckID) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckID) GetBlock() uint32 {
@@ -666,7 +731,7 @@ type LegCheck struct {
 
 func (x *LegCheck) Reset() {
 	*x = LegCheck{}
-	mi := &file_api_seampb_legs_proto_msgTypes[5]
+	mi := &file_api_seampb_legs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +743,7 @@ func (x *LegCheck) String() string {
 func (*LegCheck) ProtoMessage() {}
 
 func (x *LegCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[5]
+	mi := &file_api_seampb_legs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +756,7 @@ func (x *LegCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegCheck.ProtoReflect.Descriptor instead.
 func (*LegCheck) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LegCheck) GetId() *CheckID {
@@ -724,7 +789,7 @@ type LegWrite struct {
 
 func (x *LegWrite) Reset() {
 	*x = LegWrite{}
-	mi := &file_api_seampb_legs_proto_msgTypes[6]
+	mi := &file_api_seampb_legs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +801,7 @@ func (x *LegWrite) String() string {
 func (*LegWrite) ProtoMessage() {}
 
 func (x *LegWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[6]
+	mi := &file_api_seampb_legs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +814,7 @@ func (x *LegWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegWrite.ProtoReflect.Descriptor instead.
 func (*LegWrite) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LegWrite) GetKind() Step_Kind {
@@ -811,7 +876,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_seampb_legs_proto_msgTypes[7]
+	mi := &file_api_seampb_legs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +888,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[7]
+	mi := &file_api_seampb_legs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +901,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetTimestamp() int64 {
@@ -887,7 +952,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_api_seampb_legs_proto_msgTypes[8]
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +964,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[8]
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +977,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Obstacle) GetGuard() []int32 {
@@ -954,7 +1019,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1031,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1044,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sighting) GetLeg() uint32 {
@@ -1015,7 +1080,7 @@ type TxnReply struct {
 
 func (x *TxnReply) Reset() {
 	*x = TxnReply{}
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1092,7 @@ func (x *TxnReply) String() string {
 func (*TxnReply) ProtoMessage() {}
 
 func (x *TxnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1105,7 @@ func (x *TxnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnReply.ProtoReflect.Descriptor instead.
 func (*TxnReply) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TxnReply) GetStatus() TxnReply_Status {
@@ -1086,7 +1151,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1163,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1176,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetMode() Hold_Mode {
@@ -1191,7 +1256,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1268,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1281,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetNonce() uint64 {
@@ -1258,7 +1323,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xae\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xd4\x03\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1274,14 +1339,18 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06closed\x18\b \x03(\v2\x10.seam.v1.AttemptR\x06closed\x12\x1e\n" +
 	"\n" +
 	"unrepeated\x18\t \x01(\bR\n" +
-	"unrepeated\"D\n" +
+	"unrepeated\x12$\n" +
+	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\"D\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x01\x12\v\n" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
-	"\x05CLOSE\x10\x04\"3\n" +
+	"\x05CLOSE\x10\x04\"A\n" +
+	"\x05Scope\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
+	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x10R\x04born\"\xa2\x02\n" +
@@ -1384,59 +1453,62 @@ func file_api_seampb_legs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_legs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_seampb_legs_proto_goTypes = []any{
 	(TxnCommand_Kind)(0), // 0: seam.v1.TxnCommand.Kind
 	(Leg_Report)(0),      // 1: seam.v1.Leg.Report
 	(TxnReply_Status)(0), // 2: seam.v1.TxnReply.Status
 	(Hold_Mode)(0),       // 3: seam.v1.Hold.Mode
 	(*TxnCommand)(nil),   // 4: seam.v1.TxnCommand
-	(*Attempt)(nil),      // 5: seam.v1.Attempt
-	(*Leg)(nil),          // 6: seam.v1.Leg
-	(*Name)(nil),         // 7: seam.v1.Name
-	(*CheckID)(nil),      // 8: seam.v1.CheckID
-	(*LegCheck)(nil),     // 9: seam.v1.LegCheck
-	(*LegWrite)(nil),     // 10: seam.v1.LegWrite
-	(*Outcome)(nil),      // 11: seam.v1.Outcome
-	(*Obstacle)(nil),     // 12: seam.v1.Obstacle
-	(*Sighting)(nil),     // 13: seam.v1.Sighting
-	(*TxnReply)(nil),     // 14: seam.v1.TxnReply
-	(*Hold)(nil),         // 15: seam.v1.Hold
-	(*Decision)(nil),     // 16: seam.v1.Decision
-	(*Condition)(nil),    // 17: seam.v1.Condition
-	(Step_Kind)(0),       // 18: seam.v1.Step.Kind
-	(Decline_Reason)(0),  // 19: seam.v1.Decline.Reason
-	(*Item)(nil),         // 20: seam.v1.Item
+	(*Scope)(nil),        // 5: seam.v1.Scope
+	(*Attempt)(nil),      // 6: seam.v1.Attempt
+	(*Leg)(nil),          // 7: seam.v1.Leg
+	(*Name)(nil),         // 8: seam.v1.Name
+	(*CheckID)(nil),      // 9: seam.v1.CheckID
+	(*LegCheck)(nil),     // 10: seam.v1.LegCheck
+	(*LegWrite)(nil),     // 11: seam.v1.LegWrite
+	(*Outcome)(nil),      // 12: seam.v1.Outcome
+	(*Obstacle)(nil),     // 13: seam.v1.Obstacle
+	(*Sighting)(nil),     // 14: seam.v1.Sighting
+	(*TxnReply)(nil),     // 15: seam.v1.TxnReply
+	(*Hold)(nil),         // 16: seam.v1.Hold
+	(*Decision)(nil),     // 17: seam.v1.Decision
+	(*Condition)(nil),    // 18: seam.v1.Condition
+	(Step_Kind)(0),       // 19: seam.v1.Step.Kind
+	(Decline_Reason)(0),  // 20: seam.v1.Decline.Reason
+	(*Item)(nil),         // 21: seam.v1.Item
 }
 var file_api_seampb_legs_proto_depIdxs = []int32{
 	0,  // 0: seam.v1.TxnCommand.kind:type_name -> seam.v1.TxnCommand.Kind
-	6,  // 1: seam.v1.TxnCommand.legs:type_name -> seam.v1.Leg
-	11, // 2: seam.v1.TxnCommand.outcome:type_name -> seam.v1.Outcome
-	6,  // 3: seam.v1.TxnCommand.held:type_name -> seam.v1.Leg
-	5,  // 4: seam.v1.TxnCommand.closed:type_name -> seam.v1.Attempt
-	9,  // 5: seam.v1.Leg.checks:type_name -> seam.v1.LegCheck
-	10, // 6: seam.v1.Leg.writes:type_name -> seam.v1.LegWrite
-	1,  // 7: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
-	7,  // 8: seam.v1.Leg.name:type_name -> seam.v1.Name
-	8,  // 9: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
-	17, // 10: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
-	18, // 11: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
-	8,  // 12: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
-	12, // 13: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
-	13, // 14: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
-	19, // 15: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
-	20, // 16: seam.v1.Sighting.item:type_name -> seam.v1.Item
-	2,  // 17: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
-	11, // 18: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
-	3,  // 19: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
-	6,  // 20: seam.v1.Hold.leg:type_name -> seam.v1.Leg
-	11, // 21: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
-	6,  // 22: seam.v1.Decision.held:type_name -> seam.v1.Leg
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 1: seam.v1.TxnCommand.legs:type_name -> seam.v1.Leg
+	12, // 2: seam.v1.TxnCommand.outcome:type_name -> seam.v1.Outcome
+	7,  // 3: seam.v1.TxnCommand.held:type_name -> seam.v1.Leg
+	6,  // 4: seam.v1.TxnCommand.closed:type_name -> seam.v1.Attempt
+	5,  // 5: seam.v1.TxnCommand.scope:type_name -> seam.v1.Scope
+	7,  // 6: seam.v1.Scope.legs:type_name -> seam.v1.Leg
+	10, // 7: seam.v1.Leg.checks:type_name -> seam.v1.LegCheck
+	11, // 8: seam.v1.Leg.writes:type_name -> seam.v1.LegWrite
+	1,  // 9: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
+	8,  // 10: seam.v1.Leg.name:type_name -> seam.v1.Name
+	9,  // 11: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
+	18, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
+	19, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
+	9,  // 14: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
+	13, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
+	14, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
+	20, // 17: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
+	21, // 18: seam.v1.Sighting.item:type_name -> seam.v1.Item
+	2,  // 19: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
+	12, // 20: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
+	3,  // 21: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
+	7,  // 22: seam.v1.Hold.leg:type_name -> seam.v1.Leg
+	12, // 23: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
+	7,  // 24: seam.v1.Decision.held:type_name -> seam.v1.Leg
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_legs_proto_init() }
@@ -1446,15 +1518,15 @@ func file_api_seampb_legs_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_txn_proto_init()
-	file_api_seampb_legs_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_seampb_legs_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_seampb_legs_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_seampb_legs_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_legs_proto_rawDesc), len(file_api_seampb_legs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,12 +2,15 @@ package node_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/credentials"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
@@ -99,5 +102,63 @@ func TestLimitedClientCannotHalveAnothersTransfer(t *testing.T) {
 		if done, atHome, elsewhere := decision.Txn.Status == seampb.TxnReply_DONE, found(home), found(held); atHome != done || elsewhere != done {
 			t.Errorf("after %s the transaction is %v: written at its home %v, and elsewhere %v", name, decision.Txn.Status, atHome, elsewhere)
 		}
+	}
+}
+
+// A planner is a coordinator's cluster and caller. It only keeps the step that is sent first.
+type planner struct {
+	txn.Cluster
+	step *seampb.TxnCommand
+}
+
+func (p *planner) Send(w *seampb.Write, _ func(*seampb.Response, error)) { p.step = w.Txn }
+func (*planner) Range([]byte) *seampb.Descriptor                         { return &seampb.Descriptor{Id: 1} }
+func (*planner) Now() int64                                              { return 1 }
+func (*planner) Mono() time.Duration                                     { return 1 }
+func (*planner) Random() uint64                                          { return 1 }
+func (*planner) Expired() error                                          { return nil }
+func (*planner) Done(*seampb.TxnResult, error)                           {}
+
+// A client that is limited to "journal/" knows just what another's transaction asks for. Under its request
+// ID it must neither leave a record that the transaction would take for its own, nor read the true one.
+func TestRequestIDTellsALimitedClientNothingOfOtherKeys(t *testing.T) {
+	t.Parallel()
+	s, ctx := startSecured(t), t.Context()
+	root, alice, id := connect(t, s.Endpoints(), s.TLS(certs.Admin)), []byte("balance/alice"), []byte("journal/17")
+	_, config := s.issue(certs.Client, []byte("journal/"))
+	_, err := root.Put(ctx, alice, []byte("100"))
+	must(t, err)
+	payment := &seampb.Txn{RequestId: id, Then: []*seampb.Step{{Kind: seampb.Step_ADD, Key: alice, Delta: -70, WantValue: true}}}
+	guess := new(planner)
+	txn.New(guess).Run(payment, guess)
+
+	archiver, nonce, scope := s.stepper(config), uint64(0), guess.step.Scope
+	forge := func(when string) {
+		for _, shown := range []*seampb.Scope{nil, scope, {Digest: scope.Digest, Legs: scope.Legs[1:]}} {
+			nonce++
+			step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: guess.step.Legs[1:], Scope: shown}
+			if answer := archiver.send(string(id), nonce, root.Now(), step); answer.Error == nil {
+				t.Errorf("%s the payment, a step with its request ID and the scope %v is answered %v", when, shown, answer.Txn)
+			}
+		}
+	}
+	forge("before")
+	if paid, err := root.Transact(ctx, payment); err != nil || paid.Replayed {
+		t.Errorf("the payment is answered %v, %v", paid, err)
+	}
+	forge("after")
+
+	// Its own request IDs work, in one range and across two.
+	limited := connect(t, s.Endpoints(), config)
+	for _, own := range []string{"journal/18", "journal/19"} {
+		for _, repeat := range []bool{false, true} {
+			if got, err := limited.Commit(ctx, client.NewTxn().Add([]byte("journal/count"), 1), client.RequestID(own)); err != nil || got.Replayed != repeat {
+				t.Errorf("the limited client's own transaction is answered %v, %v", got, err)
+			}
+		}
+		must(t, root.Split(ctx, []byte("journal/c")))
+	}
+	if _, err := limited.Transact(ctx, payment); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the limited client's repeat of the payment ends in %v", err)
 	}
 }

@@ -124,6 +124,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
 		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists = part, a.home, a.since, a.insists
+		w.Txn.Scope = a.scopeFor(part)
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)
 		}
@@ -181,7 +182,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	a.votes.Obstacles = append(a.votes.Obstacles, a.failures...)
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
-	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
+	w.Txn.Scope, w.Txn.Closed, w.Txn.Unrepeated = a.scopeFor(a.own), a.co.closer.take(a.homeRange), true
 	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
 }
 

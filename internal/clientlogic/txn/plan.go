@@ -30,6 +30,8 @@ type plan struct {
 	stepLegs []*seampb.Leg
 	// empty has the checks of spans that have no keys.
 	empty *seampb.Leg
+	// scope is nil unless it has a request ID.
+	scope *seampb.Scope
 	// failures are the steps that decline the transaction if they are reached.
 	failures       []*seampb.Obstacle
 	blocks, checks uint32
@@ -55,11 +57,23 @@ func (p *plan) make(t *seampb.Txn) error {
 	if err := p.checkWrittenOnce(); err != nil {
 		return err
 	}
+	var named *seampb.Leg
 	if len(t.RequestId) > 0 {
-		p.legOf(t.RequestId, nil).Name = &seampb.Name{Fingerprint: fingerprintOf(t), Date: t.Date}
+		named = p.legOf(t.RequestId, nil)
 	}
-	p.detach()
+	if p.detach(); named != nil {
+		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
+		named.Name = &seampb.Name{Fingerprint: p.scope.Fingerprint(t.RequestId), Date: t.Date}
+	}
 	slices.SortStableFunc(p.legs, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
+	return nil
+}
+
+// scopeFor returns what a step with some of the legs must show.
+func (p *plan) scopeFor(legs []*seampb.Leg) *seampb.Scope {
+	if slices.ContainsFunc(legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
+		return p.scope
+	}
 	return nil
 }
 

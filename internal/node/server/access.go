@@ -22,6 +22,7 @@ var (
 	errRangeOp  = errors.New("changing a range needs an admin certificate")
 	// A hold names its home, which may be any key.
 	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
+	errScope     = errors.New("the certificate is limited to some keys, and the step does not show which its request ID stands for")
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read and a range's operation")
 )
 
@@ -59,7 +60,7 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 	if home := w.Txn.GetHome(); home != nil && err == nil {
 		err = g.Allows(keys.Only(home), true)
 	}
-	for _, legs := range [][]*seampb.Leg{w.Txn.GetLegs(), w.Txn.GetHeld()} {
+	for _, legs := range [][]*seampb.Leg{w.Txn.GetLegs(), w.Txn.GetHeld(), w.Txn.GetScope().GetLegs()} {
 		for _, leg := range legs {
 			span := keys.Only(leg.Key)
 			if leg.End != nil {
@@ -70,7 +71,25 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 			}
 		}
 	}
+	if err == nil && !showsScope(w.Txn) {
+		return errScope
+	}
 	return err
+}
+
+// showsScope reports whether a step's request ID, if it has one, stands for just the keys in its
+// scope. The ID's record tells of all those keys, and makes a repeat leave them all alone (R32).
+func showsScope(step *seampb.TxnCommand) bool {
+	names := 0
+	for _, l := range step.GetLegs() {
+		if l.Name == nil {
+			continue
+		}
+		if names++; names > 1 || l.Name.Fingerprint != step.Scope.Fingerprint(l.Key) {
+			return false
+		}
+	}
+	return true
 }
 
 // guardAdmin lets only an admin change the cluster, and logs each attempt with who made it.

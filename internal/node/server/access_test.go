@@ -29,7 +29,11 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own, End: key}}})
 		},
 		"a held leg": func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Held: []*seampb.Leg{{Key: key}}}) },
-		"a home":     func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Home: key}) },
+		"a request ID's scope": func(key []byte) *seampb.Request {
+			scope := &seampb.Scope{Legs: []*seampb.Leg{{Key: own}, {Key: key}}}
+			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own, Name: &seampb.Name{Fingerprint: scope.Fingerprint(own)}}}, Scope: scope})
+		},
+		"a home": func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Home: key}) },
 	} {
 		if err := permit(g, request([]byte("a/2"))); err != nil {
 			t.Errorf("%s within the prefix: %v", name, err)

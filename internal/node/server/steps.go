@@ -18,7 +18,7 @@ func (st *stream) recovers() bool { return st.grant.Role == certs.Node || st.s.c
 
 // admitStep makes a step that was permitted into what the ranges are given.
 func (st *stream) admitStep(w *seampb.Write) {
-	if st.recovers() {
+	if w.Txn.Scope = nil; st.recovers() {
 		return
 	}
 	w.Nonce = publicNonce(w.Nonce, w.Born)
