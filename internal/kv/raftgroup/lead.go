@@ -109,7 +109,9 @@ func (g *Group) followerChanged(c peers.Change) {
 		return
 	}
 	if c.Health == peers.Silent || c.Restarted {
-		f.interrupt()
+		if f.interrupt(); !f.offered {
+			f.holdUntil = 0
+		}
 	}
 	if c.Health != peers.Silent {
 		f.unanswered = 0

@@ -185,7 +185,7 @@ func (g *Group) Truncate() {
 		kept := g.meta.Commit
 		for _, f := range g.leader.followers {
 			kept = min(kept, f.match)
-			if g.clock.Now() < f.holdUntil || roomy && f.offered && f.holdUntil != 0 {
+			if g.clock.Now() < f.holdUntil || roomy && f.holdUntil != 0 {
 				index = min(index, max(f.hold, f.match))
 			}
 		}

@@ -184,11 +184,13 @@ func (g *Group) takeRejection(f *follower, m *wire.Message) {
 }
 
 func (g *Group) takeAck(f *follower, index uint64) {
-	if index > f.match {
-		f.advancedAt = g.clock.Now()
-	}
+	advanced := index > f.match
 	if f.accepted(index); index+1 >= g.log.FirstIndex() {
 		f.neededAt = 0
+	}
+	if advanced {
+		f.advancedAt = g.clock.Now()
+		g.renewHold(f)
 	}
 	if index > g.meta.Commit {
 		g.countAcks()

@@ -31,6 +31,9 @@ type Receiver struct {
 	window window
 	// overdue are the last few transfers that were given up on while a chunk was owed.
 	overdue []*incoming
+	// patience is how long one step of its own may take before it stops asking the sender to wait.
+	// It follows the disk, so that only a step that hangs, and never one that is just slow, is given up on for good.
+	patience time.Duration
 
 	// Refused counts snapshots that were offered and not installed.
 	Refused atomic.Uint64
@@ -46,6 +49,8 @@ type incoming struct {
 	sequence uint64
 	lent     bool
 	deadline time.Duration
+	// lentAt is when its present step began, and slowest is the longest that one has taken.
+	lentAt, slowest time.Duration
 
 	priority Priority
 	// bytes is the most that it holds, and received how much has come.
@@ -63,6 +68,7 @@ func (t *incoming) inLine() bool { return !t.lent && t.staged == nil }
 const (
 	// learnerYields is how long a learner's snapshot lets those of voters pass it.
 	learnerYields = 30 * time.Second
+	leastPatience = 15 * time.Second
 	maxOverdue    = 64
 	never         = time.Duration(math.MaxInt64)
 )
@@ -76,7 +82,7 @@ var (
 
 // NewReceiver returns an idle Receiver.
 func NewReceiver(host Host, area *staging.Area, installer Installer) *Receiver {
-	return &Receiver{host: host, area: area, installer: installer, window: newWindow()}
+	return &Receiver{host: host, area: area, installer: installer, window: newWindow(), patience: leastPatience}
 }
 
 // Step takes a sender's message.
@@ -112,7 +118,8 @@ func (r *Receiver) consider(t *incoming) {
 		r.verdict(t, errNoSlot)
 		return
 	}
-	t.toldAt, t.turn = r.host.Now(), r.host.Now()+time.Duration(t.priority)*learnerYields
+	now := r.host.Now()
+	t.toldAt, t.lentAt, t.turn = now, now, now+time.Duration(t.priority)*learnerYields
 	r.active, t.lent = append(r.active, t), true
 	slices.SortStableFunc(r.active, func(a, b *incoming) int { return cmp.Compare(a.turn, b.turn) })
 	r.installer.Check(h, func(err error) {
@@ -153,12 +160,19 @@ func (t *incoming) shareOfReserve() float64 {
 
 // resume takes a transfer back from whoever it was lent to.
 func (r *Receiver) resume(t *incoming, err error) {
-	if err != nil {
+	if r.timeStep(t); err != nil {
 		r.end(t, err)
 		return
 	}
 	t.lent, t.deadline = false, never
 	r.advance()
+}
+
+// timeStep is called when a step of the receiver's own has ended.
+func (r *Receiver) timeStep(t *incoming) {
+	now := r.host.Now()
+	t.slowest, t.lentAt = max(t.slowest, now-t.lentAt), now
+	r.patience = max(r.patience, 2*t.slowest)
 }
 
 // advance lets in those in line who now fit, and asks for the chunks that the window allows.
@@ -195,7 +209,7 @@ func (r *Receiver) advance() {
 func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
 	size := int64(len(m.Chunk) + len(m.Header.GetAttachment()))
 	r.window.arrived(size, r.host.Now()-t.askedAt)
-	t.lent, t.asked = true, 0
+	t.lent, t.lentAt, t.asked = true, r.host.Now(), 0
 	t.sequence++
 	t.received += size
 	if m.Header != nil {
@@ -210,10 +224,20 @@ func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
 		}
 	}, func() {
 		if err == nil && m.Last {
-			r.installer.Install(t.header, t.staged, func(err error) { r.end(t, err) })
+			r.install(t)
 		} else {
 			r.resume(t, err)
 		}
+	})
+}
+
+func (r *Receiver) install(t *incoming) {
+	r.timeStep(t)
+	r.installer.Install(t.header, t.staged, func(err error) {
+		if r.timeStep(t); err == nil {
+			r.patience = max(leastPatience, 2*t.slowest)
+		}
+		r.end(t, err)
 	})
 }
 
@@ -251,7 +275,7 @@ func (r *Receiver) Tick() {
 				r.overdue = append(r.overdue[max(0, len(r.overdue)+1-maxOverdue):], &incoming{from: t.from, id: t.id, askedAt: t.askedAt})
 			}
 			r.end(t, errStalled)
-		} else if !t.lent && r.host.Now() >= t.toldAt+waitEvery {
+		} else if hung := t.lent && r.host.Now() >= t.lentAt+r.patience; !hung && r.host.Now() >= t.toldAt+waitEvery {
 			t.toldAt = r.host.Now()
 			r.host.Send(t.from, &wire.Transfer{Kind: wire.Transfer_WAIT, Id: t.id})
 		}

@@ -10,7 +10,9 @@
 //
 // The receiver decides whose chunk comes next, and how large it is: voters first,
 // since a range may be unable to commit until one has caught up, and then the oldest.
-// It sends WAIT to those whom it keeps waiting, or whose chunk is still on its way.
+// It sends WAIT to those whom it keeps waiting, also while it stages and installs, or
+// whose chunk is still on its way. A sender that gave up would let go of the log that
+// the snapshot needs next.
 //
 // A range's span deletes have no bound in bytes. If they outgrow a chunk, they are
 // left out of the offer, and the first CHUNKs each bring a header with a part of them.

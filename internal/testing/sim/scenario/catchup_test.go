@@ -1,0 +1,123 @@
+//go:build !race
+
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/testing/sim"
+)
+
+// levelRanges counts the ranges in which a node has all but the last few seconds of the writes.
+func levelRanges(s *Script, n *sim.Node) (level int) {
+	closed := map[uint64]int64{}
+	for _, info := range s.Nodes[0].Store().Replicas() {
+		closed[info.Route.GetRange().GetId()] = info.Closed
+	}
+	for _, info := range n.Store().Replicas() {
+		if info.Closed > closed[info.Route.GetRange().GetId()]-int64(5*time.Second) {
+			level++
+		}
+	}
+	return level
+}
+
+// writeInTurn writes each of the keys in turn, for as long as the script runs.
+func writeInTurn(s *Script, keys []string, every time.Duration, bytes int) {
+	var write func()
+	turn := 0
+	write = func() {
+		turn++
+		put := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: fmt.Appendf(nil, "%0*d", bytes, turn)}
+		s.Do(&seampb.Request{Write: &seampb.Write{Key: []byte(keys[turn%len(keys)]), Mutation: put}}, time.Second, nil)
+		s.After(every, write)
+	}
+	write()
+}
+
+// paceSnapshots lets a node take one step of a snapshot in each period. A small one has two:
+// it is staged, and then installed.
+func paceSnapshots(s *Script, n *sim.Node, period time.Duration) {
+	steps := n.Hold(func(w sim.Work) bool { return w.Task == "snapshot" })
+	var step func()
+	step = func() {
+		steps.Step()
+		s.After(period, step)
+	}
+	step()
+}
+
+// catchUpSlowly has C return to a busy range whose log is too short for it.
+func catchUpSlowly(t *testing.T, step time.Duration, then string) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries = 64
+	s := start(t, config)
+	do(t, s, "transfer a A", "crash C kill")
+	writeInTurn(s, []string{"a"}, step/200, 10)
+	c := s.Nodes[2]
+	paceSnapshots(s, c, step)
+	s.RunFor(step * 5 / 4)
+	do(t, s, "start C", then)
+	if installed := c.Store().Stats().SnapshotsApplied; installed > 3 || levelRanges(s, c) != 1 {
+		t.Errorf("C has installed %d snapshots of one range:\n%s", installed, s.Status())
+	}
+}
+
+// A sender that gave up on an install would let go of the log, and the snapshot would be too old once installed.
+func TestFollowerCatchesUpThoughAnInstallTakesEightSeconds(t *testing.T) {
+	catchUpSlowly(t, 4*time.Second, "run 3m")
+}
+
+// The first snapshot is given up on as hung. The receiver then knows how slow it is.
+func TestFollowerCatchesUpThoughEachStepTakesHalfAMinute(t *testing.T) {
+	catchUpSlowly(t, 30*time.Second, "run 10m")
+}
+
+// The log is held until the follower has replayed it, and not only for a moment after the install.
+func TestFollowerCatchesUpThoughItIsSlowToResumeAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries = 8
+	s := start(t, config)
+	do(t, s, "transfer a A", "crash C kill")
+	writeInTurn(s, []string{"a"}, 20*time.Millisecond, 10)
+	do(t, s, `
+		run 5s
+		watch installed snapshot INSTALLED
+		start C
+		until-held installed
+		drop late ^C>A r1
+		run 5s
+		release late
+		run 5s`)
+	if c := s.Nodes[2]; c.Store().Stats().SnapshotsApplied != 1 || levelRanges(s, c) != 1 {
+		t.Errorf("C has installed %d snapshots:\n%s", c.Store().Stats().SnapshotsApplied, s.Status())
+	}
+}
+
+// C installs three snapshots a second, as a loaded node does, and keeps up with the log until it is down for
+// 10 s. It then takes 32 at once, so each waits for seconds behind the others.
+func TestFollowerCatchesUpAtThreeSnapshotsASecond(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Still = false // so that leaders spread
+	config.Settings.HistoryKeep, config.Settings.NodeMemory = 5*time.Second, 16<<20
+	s := start(t, config)
+	keys, c := config.Keys[:100], s.Nodes[2]
+	for _, key := range keys[1:] {
+		do(t, s, "split "+key)
+	}
+	paceSnapshots(s, c, 160*time.Millisecond)
+	writeInTurn(s, keys, 5*time.Millisecond, 1000)
+	if do(t, s, "run 30s"); levelRanges(s, c) != len(keys) {
+		t.Fatalf("C is behind before any fault:\n%s", s.Status())
+	}
+	do(t, s, "crash C kill", "run 10s", "start C", "run 3m")
+	if level := levelRanges(s, c); level != len(keys) {
+		t.Errorf("3 minutes after its restart C has installed %d snapshots, and is level in %d ranges of %d", c.Store().Stats().SnapshotsApplied, level, len(keys))
+	}
+}
