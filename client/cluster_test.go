@@ -115,6 +115,22 @@ func TestRangesOnACluster(t *testing.T) {
 	}
 }
 
+// A request ID belongs to the key at which its span starts, and says nothing of those at which later pieces do.
+func TestSpanDeleteIsNotTakenForAPieceOfAnother(t *testing.T) {
+	c, key := books(t)
+	ctx, id := t.Context(), client.RequestID("archive")
+	must(c.Put(ctx, key("t"), nil, id))
+	first := must(c.DeleteSpan(ctx, key("a"), key("z"), id))
+	must(c.Put(ctx, key("p"), nil))
+	if again := must(c.DeleteSpan(ctx, key("a"), key("z"), id)); again != first || !must(c.Get(ctx, key("p"))).Found {
+		t.Errorf("the delete at %d ran again, at %d", first, again)
+	}
+	must(c.DeleteSpan(ctx, key("h"), key("z"), id))
+	if must(c.Get(ctx, key("p"))).Found {
+		t.Error("the delete of another span was acknowledged, and its key is still there")
+	}
+}
+
 func TestNodesRelayOnRequest(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -26,7 +27,7 @@ type Piece struct {
 //
 // The ranges are deleted in parallel, unless the write has a [RequestID]: then
 // they go one by one, so that a retry finds the same pieces whatever has split
-// or merged since.
+// or merged since. The ID belongs to the key at which the span starts.
 func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...WriteOption) (timestamp int64, err error) {
 	span, err := spanOf(start, end)
 	d := &spanDelete{c: c, options: mergeWriteOptions(options)}
@@ -76,11 +77,19 @@ func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 			return err
 		}
 		d.take(rest, resp)
+		d.options.requestID = nextPieceID(d.options.requestID, rest.Start, resp.Timestamp)
 		if rest, more, err = scan.Remainder(rest, resp); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// nextPieceID names the piece that follows one which was deleted. The caller's request ID belongs to
+// the span's first key alone: at any other, it may have been used for another write.
+func nextPieceID(id string, start []byte, timestamp int64) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "the piece after %q %q %d", id, start, timestamp))
+	return string(sum[:])
 }
 
 func (d *spanDelete) take(_ keys.Span, resp *seampb.Response) bool {
