@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,16 @@ var (
 	ErrOverflow = fmt.Errorf("%w: the total would overflow 64 bits", ErrInvalid)
 	// ErrNotCounter means that the key holds something other than a decimal number.
 	ErrNotCounter = fmt.Errorf("%w: the value is not a counter", ErrInvalid)
+)
+
+var (
+	// ErrReadsTooLarge means that a transaction with a [RequestID] would read more than can be kept for its
+	// repeats: 2 MiB, counting both branches and 256 bytes for each key, or 3.6 MiB with its own size. It is also an ErrInvalid.
+	ErrReadsTooLarge = fmt.Errorf("%w: the transaction reads too much to be kept with its request ID", ErrInvalid)
+	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
+	// which it read could not be fetched. It comes with the rest of the result, and with the [LegError] if a
+	// condition failed. It is also an ErrUnknownOutcome, since any other error would say that nothing has changed.
+	ErrReadsLost = fmt.Errorf("%w in part: what the transaction read could not be fetched", ErrUnknownOutcome)
 )
 
 // A LegError names the leg for which a transaction did not happen. It is an answer, not
@@ -52,7 +63,7 @@ type LegResult struct {
 	Found bool
 	// Total is the counter after an add that was made WithTotal.
 	Total int64
-	// Items is what a scan found.
+	// Items is what a scan found, or what a span held that was deleted [WithPrevious].
 	Items []Item
 }
 
@@ -100,7 +111,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 		go func() {
 			if err := c.fetch(ctx, &result, unread); err != nil {
 				// The cause is not wrapped: its kind would say that nothing has changed.
-				failure = fmt.Errorf("%w: the transaction was decided at %d, but what it read could not be fetched: %v", ErrUnknownOutcome, result.Timestamp, err)
+				failure = errors.Join(fmt.Errorf("%w, though it was decided at %d: %v", ErrReadsLost, result.Timestamp, err), failure)
 			}
 			done(result, failure)
 		}()
@@ -122,7 +133,9 @@ type unreadLeg struct {
 func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLeg, failure error) {
 	r = TxnResult{Timestamp: answer.Timestamp, Replayed: answer.Replayed, Legs: make([]LegResult, t.legs)}
 	steps, legs := t.branch(answer.Branch.GetSucceeded())
-	if d := answer.Decline; d != nil {
+	if d := answer.Decline; d.GetReason() == seampb.Decline_READS_TOO_LARGE {
+		return r, nil, ErrReadsTooLarge
+	} else if d != nil {
 		i := slices.IndexFunc(steps, func(s *seampb.Step) bool { return s.Kind == seampb.Step_ADD && string(s.Key) == string(d.Key) })
 		return r, nil, &LegError{Leg: legs[i], Key: d.Key, Err: declines[d.Reason], Total: d.Counter}
 	}
@@ -134,7 +147,7 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 		if leg.Total, leg.Found = got.Total, got.Before != nil; leg.Found {
 			leg.Item = itemOf(step.Key, got.Before)
 		}
-		if got.ValueOmitted || step.Kind == seampb.Step_READ && step.End != nil {
+		if leg.Items = appendItems(nil, got.Items); got.ValueOmitted {
 			unread = append(unread, unreadLeg{legs[i], step})
 		}
 	}

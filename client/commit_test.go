@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 // books gives a test keys of its own, in three ranges: "a", "m" and "z" are apart.
@@ -137,5 +141,83 @@ func TestTheLargestTransactionCommits(t *testing.T) {
 		if r := must(c.Transact(t.Context(), txn)); r.Replayed != replayed || r.Decline != nil || len(r.Branch.Steps[0].Before.Value) != 4<<10 {
 			t.Fatalf("replayed is %v, and the decline is %v", r.Replayed, r.Decline)
 		}
+	}
+}
+
+// A caller that is told "unknown" repeats until the request ID is forgotten, and then pays again.
+func TestRepeatGetsTheFirstAnswerAfterTheHistoryHasGone(t *testing.T) {
+	t.Parallel()
+	brief := func(s *settings.Settings) { s.HistoryKeep, s.RangeMergeAfter = time.Second, time.Hour }
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: brief}), t.Context()
+	c, document := clientOf(t, cluster.Endpoints()...), []byte("document")
+	check(t, c.Split(ctx, []byte("rate/2")))
+	must(c.Commit(ctx, client.NewTxn().Put(document, make([]byte, client.MaxValueSize)).
+		Put([]byte("queue/1"), []byte("a")).Put([]byte("rate/1"), []byte("b")).Put([]byte("rate/2"), []byte("c"))))
+	txn := client.NewTxn().Transfer([]byte("alice"), []byte("zoe"), 70).
+		Put(document, nil, client.WithPrevious()).
+		DeleteSpan([]byte("queue/"), []byte("queue0"), client.WithPrevious()).
+		Scan([]byte("rate/"), []byte("rate0"))
+	first := must(c.Commit(ctx, txn, client.RequestID("rent")))
+	if l := first.Legs; len(l[2].Value) != client.MaxValueSize || len(l[3].Items) != 1 || len(l[4].Items) != 2 || string(l[4].Items[1].Key) != "rate/2" {
+		t.Fatalf("it found %d bytes, %v and %v", len(l[2].Value), l[3].Items, l[4].Items)
+	}
+
+	// What it reads has since grown too large for a new transaction, which must not hide the old one.
+	must(c.Put(ctx, []byte("rate/3"), make([]byte, client.MaxValueSize)))
+	must(c.Put(ctx, []byte("rate/4"), make([]byte, client.MaxValueSize)))
+	for deadline := time.Now().Add(time.Minute); must(c.Describe(ctx, document)).GCThreshold <= first.Timestamp; time.Sleep(50 * time.Millisecond) {
+		if must(c.Put(ctx, document, make([]byte, 64<<10))); time.Now().After(deadline) {
+			t.Fatal("the history was not collected")
+		}
+	}
+	again, err := c.Commit(ctx, txn, client.RequestID("rent"))
+	if first.Replayed = true; err != nil || !reflect.DeepEqual(again, first) {
+		t.Errorf("the repeat got another answer: %v", err)
+	}
+}
+
+func TestNamedTransactionThatReadsTooMuchToKeepChangesNothing(t *testing.T) {
+	c, key := books(t)
+	ctx, large := t.Context(), make([]byte, client.MaxValueSize)
+	for _, name := range []string{"b", "c", "m", "u"} {
+		must(c.Put(ctx, key(name), large))
+	}
+	pay := func() *client.Txn { return client.NewTxn().Add(key("a"), 1) }
+	for name, txn := range map[string]*client.Txn{
+		"beside its values": pay().Put(key("d"), large).Put(key("e"), large).Get(key("u")),
+		"at the home":       pay().Get(key("b")).Get(key("c")),
+		"a span":            pay().Scan(key("b"), key("d")),
+		"in two votes":      pay().Get(key("m")).Get(key("u")),
+		"with the home's":   pay().Get(key("b")).Put(key("m"), nil, client.WithPrevious()),
+		"a span that's cut": pay().DeleteSpan(key("c"), key("z"), client.WithPrevious()),
+	} {
+		for _, repeat := range []bool{false, true} {
+			if r, err := c.Commit(ctx, txn, client.RequestID(string(key("a "+name)))); !errors.Is(err, client.ErrReadsTooLarge) || r.Replayed != repeat {
+				t.Errorf("%s: replayed is %v, and the error %v", name, r.Replayed, err)
+			}
+		}
+	}
+	r := must(c.Commit(ctx, client.NewTxn().Scan(key(""), key("~"))))
+	if items := r.Legs[0].Items; len(items) != 4 || len(items[2].Value) != client.MaxValueSize {
+		t.Errorf("%d keys are left", len(items))
+	}
+}
+
+func TestDeleteSpanWithPreviousReturnsWhatItDeleted(t *testing.T) {
+	c, key := books(t)
+	must(c.Commit(t.Context(), client.NewTxn().Put(key("a"), []byte("x")).Put(key("m"), []byte("y"))))
+	r := must(c.Commit(t.Context(), client.NewTxn().DeleteSpan(key("a"), key("z"), client.WithPrevious())))
+	if items := r.Legs[0].Items; len(items) != 2 || string(items[1].Value) != "y" {
+		t.Errorf("two keys were deleted, and it returns %+v", items)
+	}
+}
+
+func TestTotalOfAPaddedCounter(t *testing.T) {
+	c, key := books(t)
+	padded := []byte(strings.Repeat("0", 5000) + "100")
+	must(c.Commit(t.Context(), client.NewTxn().Put(key("a"), padded).Put(key("z"), padded)))
+	r := must(c.Commit(t.Context(), client.NewTxn().Transfer(key("a"), key("z"), 5, client.WithTotal())))
+	if r.Legs[0].Total != 95 || r.Legs[1].Total != 105 {
+		t.Errorf("the totals are %d and %d", r.Legs[0].Total, r.Legs[1].Total)
 	}
 }

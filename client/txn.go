@@ -64,7 +64,7 @@ func (t *Txn) Delete(key []byte, options ...WriteOption) *Txn {
 }
 
 // DeleteSpan removes the keys from start up to end. An open side must be asked for, with
-// [FromStart] or [ToEnd].
+// [FromStart] or [ToEnd]. [WithPrevious] returns them as [LegResult.Items].
 func (t *Txn) DeleteSpan(start, end []byte, options ...WriteOption) *Txn {
 	if o := mergeWriteOptions(options); len(start) == 0 && !o.fromStart || len(end) == 0 && !o.toEnd {
 		t.refuse("an open side of a span that is deleted needs FromStart or ToEnd")
@@ -81,7 +81,7 @@ func (t *Txn) Get(key []byte) *Txn {
 // Scan reads all the keys from start up to end.
 func (t *Txn) Scan(start, end []byte) *Txn {
 	start, end = bounds(start, end)
-	return t.step(&seampb.Step{Kind: seampb.Step_READ, Key: start, End: end})
+	return t.step(&seampb.Step{Kind: seampb.Step_READ, Key: start, End: end, WantValue: true})
 }
 
 // If makes the transaction depend on a key that it need not write.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -45,7 +46,7 @@ func (l *Leg) Clip(s keys.Span) *Leg {
 		return nil
 	}
 	s = s.Intersect(keys.Span{Start: l.Key, End: l.End})
-	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes}
+	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes, Report: l.Report}
 }
 
 // Fingerprint returns that of a transaction with this scope and a request ID. No other scope can be
@@ -80,6 +81,26 @@ func (o *Outcome) Merge(other *Outcome) {
 		}
 	}
 	o.Obstacles, o.Sightings = append(o.Obstacles, other.Obstacles...), append(o.Sightings, other.Sightings...)
+	if o.SawTooMuch = o.SawTooMuch || other.SawTooMuch || o.Seen() > MaxSeen; o.SawTooMuch {
+		o.Sightings = nil
+	}
+}
+
+// MaxSeen bounds an outcome's sightings, which go into the home's log and into the record of a request ID.
+// It has room for the largest value.
+const MaxSeen = 2 << 20
+
+// Seen is the weight of all the sightings.
+func (o *Outcome) Seen() (weight int) {
+	for _, s := range o.GetSightings() {
+		weight += s.Weight()
+	}
+	return weight
+}
+
+// Weight is what a sighting counts towards MaxSeen.
+func (s *Sighting) Weight() int {
+	return len(s.GetItem().GetKey()) + len(s.GetItem().GetValue()) + 2*PartBytes
 }
 
 // Fail notes that a check does not hold. Only the first of each block is kept.
@@ -141,6 +162,9 @@ func (o *Outcome) Declined() (first *Obstacle) {
 		if o.Takes(b.Guard) && (first == nil || b.Step < first.Step) {
 			first = b
 		}
+	}
+	if first == nil && o.SawTooMuch {
+		return &Obstacle{Step: math.MaxUint32, Reason: Decline_READS_TOO_LARGE}
 	}
 	return first
 }

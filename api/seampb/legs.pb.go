@@ -90,7 +90,10 @@ type Leg_Report int32
 const (
 	Leg_NOTHING  Leg_Report = 0
 	Leg_METADATA Leg_Report = 1
-	Leg_VALUE    Leg_Report = 2
+	// A large value is left out.
+	Leg_VALUE Leg_Report = 2
+	// The value however large, or all the items of a span.
+	Leg_WHOLE Leg_Report = 3
 )
 
 // Enum value maps for Leg_Report.
@@ -99,11 +102,13 @@ var (
 		0: "NOTHING",
 		1: "METADATA",
 		2: "VALUE",
+		3: "WHOLE",
 	}
 	Leg_Report_value = map[string]int32{
 		"NOTHING":  0,
 		"METADATA": 1,
 		"VALUE":    2,
+		"WHOLE":    3,
 	}
 )
 
@@ -528,7 +533,7 @@ type Leg struct {
 	Index  uint32      `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Checks []*LegCheck `protobuf:"bytes,4,rep,name=checks,proto3" json:"checks,omitempty"`
 	Writes []*LegWrite `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
-	// What the vote says of a key's item.
+	// What the vote says of the items that it finds.
 	Report Leg_Report `protobuf:"varint,6,opt,name=report,proto3,enum=seam.v1.Leg_Report" json:"report,omitempty"`
 	// Set if the key is spelled like the transaction's request ID.
 	Name          *Name `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
@@ -869,7 +874,9 @@ type Outcome struct {
 	// The live keys among the legs that report.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// The legs whose spans have checks, and some live key.
-	Occupied      []uint32 `protobuf:"varint,5,rep,packed,name=occupied,proto3" json:"occupied,omitempty"`
+	Occupied []uint32 `protobuf:"varint,5,rep,packed,name=occupied,proto3" json:"occupied,omitempty"`
+	// The sightings came to more than MaxSeen, and were dropped. That declines the transaction.
+	SawTooMuch    bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +944,13 @@ func (x *Outcome) GetOccupied() []uint32 {
 		return x.Occupied
 	}
 	return nil
+}
+
+func (x *Outcome) GetSawTooMuch() bool {
+	if x != nil {
+		return x.SawTooMuch
+	}
+	return false
 }
 
 // Obstacle is a write that cannot be done. It declines the transaction if its guard holds.
@@ -1009,10 +1023,11 @@ func (x *Obstacle) GetCounter() int64 {
 }
 
 type Sighting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leg           uint32                 `protobuf:"varint,1,opt,name=leg,proto3" json:"leg,omitempty"`
-	Item          *Item                  `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
-	ValueOmitted  bool                   `protobuf:"varint,3,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Leg   uint32                 `protobuf:"varint,1,opt,name=leg,proto3" json:"leg,omitempty"`
+	// It has its key only if the leg is a span.
+	Item          *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	ValueOmitted  bool  `protobuf:"varint,3,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,7 +1368,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x10R\x04born\"\xa2\x02\n" +
+	"\x04born\x18\x02 \x01(\x10R\x04born\"\xad\x02\n" +
 	"\x03Leg\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x14\n" +
@@ -1361,11 +1376,12 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06checks\x18\x04 \x03(\v2\x11.seam.v1.LegCheckR\x06checks\x12)\n" +
 	"\x06writes\x18\x05 \x03(\v2\x11.seam.v1.LegWriteR\x06writes\x12+\n" +
 	"\x06report\x18\x06 \x01(\x0e2\x13.seam.v1.Leg.ReportR\x06report\x12!\n" +
-	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\".\n" +
+	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\"9\n" +
 	"\x06Report\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\f\n" +
 	"\bMETADATA\x10\x01\x12\t\n" +
-	"\x05VALUE\x10\x02B\x06\n" +
+	"\x05VALUE\x10\x02\x12\t\n" +
+	"\x05WHOLE\x10\x03B\x06\n" +
 	"\x04_end\"<\n" +
 	"\x04Name\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x12\n" +
@@ -1383,13 +1399,15 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x05 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\rR\x04stepB\b\n" +
-	"\x06_floor\"\xcf\x01\n" +
+	"\x06_floor\"\xf1\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
 	"\tobstacles\x18\x03 \x03(\v2\x11.seam.v1.ObstacleR\tobstacles\x12/\n" +
 	"\tsightings\x18\x04 \x03(\v2\x11.seam.v1.SightingR\tsightings\x12\x1a\n" +
-	"\boccupied\x18\x05 \x03(\rR\boccupied\"\x7f\n" +
+	"\boccupied\x18\x05 \x03(\rR\boccupied\x12 \n" +
+	"\fsaw_too_much\x18\x14 \x01(\bR\n" +
+	"sawTooMuch\"\x7f\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05guard\x18\x01 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12/\n" +

@@ -248,6 +248,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	}
 	r := new(Outcome)
 	r.Timestamp = m.Timestamp
+	r.SawTooMuch = m.SawTooMuch
 	if rhs := m.Failed; rhs != nil {
 		tmpContainer := make([]*CheckID, len(rhs))
 		for k, v := range rhs {
@@ -798,6 +799,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SawTooMuch != that.SawTooMuch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1564,6 +1568,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SawTooMuch {
+		i--
+		if m.SawTooMuch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Occupied) > 0 {
 		var pksize2 int
 		for _, num := range m.Occupied {
@@ -2221,6 +2237,9 @@ func (m *Outcome) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SawTooMuch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3899,6 +3918,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Occupied", wireType)
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawTooMuch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawTooMuch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6279,6 +6318,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Occupied", wireType)
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawTooMuch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawTooMuch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

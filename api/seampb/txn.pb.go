@@ -99,6 +99,8 @@ const (
 	Decline_ABSENT Decline_Reason = 4
 	// A FAIL step was reached.
 	Decline_FAILED Decline_Reason = 5
+	// The values that must come with the answer, for both branches, are over 2 MiB. No step is named.
+	Decline_READS_TOO_LARGE Decline_Reason = 6
 )
 
 // Enum value maps for Decline_Reason.
@@ -110,14 +112,16 @@ var (
 		3: "NOT_A_COUNTER",
 		4: "ABSENT",
 		5: "FAILED",
+		6: "READS_TOO_LARGE",
 	}
 	Decline_Reason_value = map[string]int32{
-		"UNSPECIFIED":   0,
-		"BELOW_FLOOR":   1,
-		"OVERFLOW":      2,
-		"NOT_A_COUNTER": 3,
-		"ABSENT":        4,
-		"FAILED":        5,
+		"UNSPECIFIED":     0,
+		"BELOW_FLOOR":     1,
+		"OVERFLOW":        2,
+		"NOT_A_COUNTER":   3,
+		"ABSENT":          4,
+		"FAILED":          5,
+		"READS_TOO_LARGE": 6,
 	}
 )
 
@@ -307,7 +311,7 @@ type Step struct {
 	// If an ADD's total would be lower, the whole transaction is declined.
 	Floor *int64 `protobuf:"zigzag64,6,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
 	// Return the value that the key had before, not only its metadata. An ADD without it
-	// returns nothing at all, and in exchange need not wait for other such adds.
+	// returns nothing at all, and in exchange need not wait for other such adds. Of a span, return its items.
 	WantValue     bool `protobuf:"varint,7,opt,name=want_value,json=wantValue,proto3" json:"want_value,omitempty"`
 	Nested        *Txn `protobuf:"bytes,8,opt,name=nested,proto3" json:"nested,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,7 +409,7 @@ type TxnResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All its writes carry this timestamp. No other write to a key or span that it names
 	// does, but for adds that return nothing. So reads at timestamp - 1 show the state before
-	// it, and reads at timestamp the state after. That is how the contents of spans are fetched.
+	// it, and reads at timestamp the state after. That is how whatever was omitted is fetched.
 	Timestamp int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// An earlier call with the same request ID got this answer, and this one did nothing.
 	Replayed bool    `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
@@ -543,11 +547,14 @@ type StepResult struct {
 	// What the key held before the transaction, even if an earlier step wrote it; unset
 	// if nothing, and for a span. Its key is left out.
 	Before *Item `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
-	// The value was wanted, but is too large to come with a vote. Read it at timestamp - 1.
+	// A large value was wanted, or the items of a span. Read them at timestamp - 1. Nothing is
+	// omitted from a transaction with a request ID, whose repeats may outlast the history.
 	ValueOmitted bool `protobuf:"varint,2,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
 	// The counter after an ADD that wanted the value.
-	Total         int64   `protobuf:"zigzag64,3,opt,name=total,proto3" json:"total,omitempty"`
-	Nested        *Branch `protobuf:"bytes,4,opt,name=nested,proto3" json:"nested,omitempty"`
+	Total  int64   `protobuf:"zigzag64,3,opt,name=total,proto3" json:"total,omitempty"`
+	Nested *Branch `protobuf:"bytes,4,opt,name=nested,proto3" json:"nested,omitempty"`
+	// What a span held before the transaction, in order.
+	Items         []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +613,13 @@ func (x *StepResult) GetTotal() int64 {
 func (x *StepResult) GetNested() *Branch {
 	if x != nil {
 		return x.Nested
+	}
+	return nil
+}
+
+func (x *StepResult) GetItems() []*Item {
+	if x != nil {
+		return x.Items
 	}
 	return nil
 }
@@ -728,18 +742,19 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06Branch\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12!\n" +
 	"\ffailed_check\x18\x02 \x01(\rR\vfailedCheck\x12)\n" +
-	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\x97\x01\n" +
+	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\xbc\x01\n" +
 	"\n" +
 	"StepResult\x12%\n" +
 	"\x06before\x18\x01 \x01(\v2\r.seam.v1.ItemR\x06before\x12#\n" +
 	"\rvalue_omitted\x18\x02 \x01(\bR\fvalueOmitted\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
-	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\"\xdf\x01\n" +
+	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\x12#\n" +
+	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xf4\x01\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x12R\acounter\"c\n" +
+	"\acounter\x18\x04 \x01(\x12R\acounter\"x\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -748,7 +763,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06FAILED\x10\x05\x12\x13\n" +
+	"\x0fREADS_TOO_LARGE\x10\x06B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_txn_proto_rawDescOnce sync.Once
@@ -789,12 +805,13 @@ var file_api_seampb_txn_proto_depIdxs = []int32{
 	7,  // 8: seam.v1.Branch.steps:type_name -> seam.v1.StepResult
 	10, // 9: seam.v1.StepResult.before:type_name -> seam.v1.Item
 	6,  // 10: seam.v1.StepResult.nested:type_name -> seam.v1.Branch
-	1,  // 11: seam.v1.Decline.reason:type_name -> seam.v1.Decline.Reason
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 11: seam.v1.StepResult.items:type_name -> seam.v1.Item
+	1,  // 12: seam.v1.Decline.reason:type_name -> seam.v1.Decline.Reason
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_txn_proto_init() }

@@ -180,6 +180,9 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 		a.votes.JudgeIfEmpty(a.empty)
 	}
 	a.votes.Obstacles = append(a.votes.Obstacles, a.failures...)
+	if a.size+a.votes.Seen() > maxCommitBytes { // only the home may refuse it, since it may be a repeat
+		a.votes.Sightings, a.votes.SawTooMuch = nil, true
+	}
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
 	w.Txn.Scope, w.Txn.Closed, w.Txn.Unrepeated = a.scopeFor(a.own), a.co.closer.take(a.homeRange), true
@@ -217,7 +220,7 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 	if len(a.txn.RequestId) > 0 && len(o.Sightings) > 0 {
 		return o.CloneVT()
 	}
-	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles}
+	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch}
 }
 
 // refused takes a range's word that the attempt will never commit.

@@ -18,6 +18,8 @@ const (
 	// maxBytes is enough to swap the largest value for another.
 	maxBytes         = 2*keys.MaxValueSize + 64<<10
 	maxRequestIDSize = 256
+	// maxCommitBytes bounds it together with what its votes saw, so that its Commit fits in a request.
+	maxCommitBytes = maxBytes + 576<<10
 )
 
 // A plan is a transaction cut into legs.
@@ -163,7 +165,7 @@ func (p *plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 		} else if l == nil {
 			continue
 		}
-		p.stepLegs[number], l.Report = l, max(l.Report, reportOf(s))
+		p.stepLegs[number], l.Report = l, max(l.Report, p.reportOf(s))
 		if s.Kind != seampb.Step_READ {
 			l.Writes = append(l.Writes, &seampb.LegWrite{Kind: s.Kind, Value: s.Value, Delta: s.Delta, Floor: s.Floor, Guard: guard, Step: number})
 		}
@@ -185,9 +187,15 @@ func checkStep(s *seampb.Step) error {
 	return nil
 }
 
-func reportOf(s *seampb.Step) seampb.Leg_Report {
+// reportOf says what a step needs of its leg's vote. What is too large for that can be read from the
+// history, except by a repeat, which may come later than that lasts (R32), and except for an add's total.
+func (p *plan) reportOf(s *seampb.Step) seampb.Leg_Report {
 	switch {
-	case s.End != nil, s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
+	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
+		return seampb.Leg_NOTHING
+	case s.WantValue && (len(p.txn.RequestId) > 0 || s.Kind == seampb.Step_ADD):
+		return seampb.Leg_WHOLE
+	case s.End != nil:
 		return seampb.Leg_NOTHING
 	case s.WantValue:
 		return seampb.Leg_VALUE

@@ -1,7 +1,10 @@
 package txn
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,8 +25,8 @@ type reader struct {
 func (p *plan) resultOf(outcome *seampb.Outcome, replayed bool) *seampb.TxnResult {
 	r := reader{plan: p, outcome: outcome, obstacle: outcome.Declined()}
 	result := &seampb.TxnResult{Timestamp: outcome.Timestamp, Replayed: replayed, Branch: r.branch(p.txn)}
-	if result.Decline = r.decline; r.decline != nil {
-		result.Branch.Steps = nil
+	if r.obstacle != nil {
+		result.Decline, result.Branch.Steps = cmp.Or(r.decline, &seampb.Decline{Reason: r.obstacle.Reason}), nil
 	}
 	return result
 }
@@ -50,13 +53,30 @@ func (r *reader) steps(steps []*seampb.Step) []*seampb.StepResult {
 		if b := r.obstacle; b != nil && b.Step == number {
 			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter}
 		}
-		if s.Kind == seampb.Step_NESTED {
+		switch l := r.stepLegs[number]; {
+		case s.Kind == seampb.Step_NESTED:
 			result.Nested = r.branch(s.Nested)
-		} else if reportOf(s) != seampb.Leg_NOTHING {
-			r.report(s, r.stepLegs[number], result)
+		case l == nil:
+		case r.reportOf(s) == seampb.Leg_NOTHING:
+			result.ValueOmitted = s.WantValue
+		case l.IsSpan():
+			result.Items = r.itemsOf(l)
+		default:
+			r.report(s, l, result)
 		}
 	}
 	return list
+}
+
+// itemsOf puts together what the ranges of a span saw.
+func (r *reader) itemsOf(l *seampb.Leg) (items []*seampb.Item) {
+	for _, seen := range r.outcome.Sightings {
+		if seen.Leg == l.Index && seen.Item != nil {
+			items = append(items, seen.Item)
+		}
+	}
+	slices.SortFunc(items, func(a, b *seampb.Item) int { return bytes.Compare(a.Key, b.Key) })
+	return items
 }
 
 func (r *reader) report(s *seampb.Step, l *seampb.Leg, result *seampb.StepResult) {

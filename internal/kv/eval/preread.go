@@ -52,11 +52,11 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, le
 	return err
 }
 
-// prereadSpan reads the first megabyte of a leg that is checked. The leg may be nil.
+// prereadSpan reads the first megabyte of a leg that is checked or listed. The leg may be nil.
 func prereadSpan(b *mvcc.Batch, tombstones mvcc.Tombstones, l *seampb.Leg) (err error) {
 	span, room := keys.Span{Start: l.GetKey(), End: l.GetEnd()}, maxScanBytes
 	switch {
-	case len(l.GetChecks()) > 0:
+	case l != nil && readsSpan(l):
 		err = b.Scan(span, tombstones, func(key []byte, v mvcc.Version) bool {
 			room -= len(key) + len(v.Value) + itemOverhead
 			return room > 0

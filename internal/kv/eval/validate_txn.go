@@ -14,8 +14,8 @@ const (
 	// maxParts bounds a transaction's checks, and likewise its steps. maxGuard is how deep they can be nested.
 	maxParts = 1024
 	maxGuard = 32 + 1
-	// maxVoteBytes is about twice what all the legs can report.
-	maxVoteBytes = 2 * maxLegs * maxReportedValue
+	// maxVoteBytes is what all the legs can report, and ample room for the rest.
+	maxVoteBytes = seampb.MaxSeen + 512<<10
 )
 
 // validateTxn checks only what applying a step relies on. The coordinator has told
@@ -69,7 +69,7 @@ func tooManyParts(c *seampb.TxnCommand) bool {
 		guard = max(guard, len(b.Guard))
 	}
 	return max(checks+len(o.GetFailed()), writes+len(o.GetObstacles())) > maxParts || len(c.Legs)+len(o.GetOccupied()) > maxLegs ||
-		guard > maxGuard || c.Kind == seampb.TxnCommand_COMMIT && o.SizeVT() > maxVoteBytes
+		guard > maxGuard || c.Kind == seampb.TxnCommand_COMMIT && (o.Seen() > seampb.MaxSeen || o.SizeVT() > maxVoteBytes)
 }
 
 func validateLeg(l *seampb.Leg) *seampb.Error {

@@ -10,8 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// maxReportedValue is the largest value that comes with a vote. Votes go into the home's
-// log and into the record of a request ID, so they must stay small.
+// maxReportedValue is the largest value that comes with a vote, unless its leg must have it whole.
+// Votes go into the home's log, so they had better stay small.
 const maxReportedValue = 4 << 10
 
 // A ballot is a leg that is about to vote.
@@ -91,12 +91,21 @@ func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blo
 	}
 	if l.Report != seampb.Leg_NOTHING && present.Live() {
 		omit := l.Report == seampb.Leg_VALUE && len(present.Value) > maxReportedValue
-		if omit || l.Report != seampb.Leg_VALUE {
+		if omit || l.Report == seampb.Leg_METADATA {
 			present.Value = nil
 		}
-		found.Sightings = append(found.Sightings, &seampb.Sighting{Leg: l.Index, Item: present.Item(), ValueOmitted: omit})
+		a.sight(found, &seampb.Sighting{Leg: l.Index, Item: present.Item(), ValueOmitted: omit})
 	}
 	return false, nil
+}
+
+// sight adds to what a vote has seen, unless that is too much.
+func (a *attempt) sight(found *seampb.Outcome, s *seampb.Sighting) {
+	if a.seen += s.Weight(); a.seen > seampb.MaxSeen {
+		found.Sightings, found.SawTooMuch = nil, true
+	} else {
+		found.Sightings = append(found.Sightings, s)
+	}
 }
 
 // looksAtKey reports whether a leg's vote depends on what its key holds.

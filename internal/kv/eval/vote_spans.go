@@ -17,13 +17,26 @@ type spanPoll struct {
 	occupied bool
 }
 
-// pollSpans tries the checks of the legs that are spans. The range waits meanwhile, so
-// it reads each key once, however many of them have it.
+// readsSpan reports whether a leg is a span whose vote depends on its keys.
+func readsSpan(l *seampb.Leg) bool {
+	return l.IsSpan() && (len(l.Checks) > 0 || l.Report == seampb.Leg_WHOLE)
+}
+
+// lists reports whether the span's keys are still being added to the vote.
+func (p *spanPoll) lists(found *seampb.Outcome) bool {
+	return p.leg.Report == seampb.Leg_WHOLE && !found.SawTooMuch
+}
+
+// done reports whether the span's other keys could make no difference.
+func (p *spanPoll) done(found *seampb.Outcome) bool { return len(p.standing) == 0 && !p.lists(found) }
+
+// pollSpans tries the checks of the legs that are spans, and lists those that report. The range
+// waits meanwhile, so it reads each key once, however many of them have it.
 func (a *attempt) pollSpans(ballots []ballot, found *seampb.Outcome) error {
 	var polls []*spanPoll
 	var cuts [][]byte
 	for _, b := range ballots {
-		if l := b.leg; l.IsSpan() && len(l.Checks) > 0 {
+		if l := b.leg; readsSpan(l) {
 			polls, cuts = append(polls, &spanPoll{leg: l, standing: slices.Clone(l.Checks)}), append(cuts, l.Key, l.End)
 		}
 	}
@@ -34,17 +47,23 @@ func (a *attempt) pollSpans(ballots []ballot, found *seampb.Outcome) error {
 		if i+1 < len(cuts) {
 			piece.End = cuts[i+1]
 		}
-		within := slices.DeleteFunc(slices.Clone(polls), func(p *spanPoll) bool { return len(p.standing) == 0 || !p.leg.Overlaps(piece) })
+		within := slices.DeleteFunc(slices.Clone(polls), func(p *spanPoll) bool { return p.done(found) || !p.leg.Overlaps(piece) })
 		if len(within) == 0 {
 			continue
 		}
 		if err := a.b.Scan(piece, a.s.Tombstones, func(key []byte, v mvcc.Version) (more bool) {
 			size := mvcc.GarbageSize(key, v.Value)
 			for _, p := range within {
-				if len(p.standing) > 0 {
-					a.s.Handled += size
-					more = p.try(v, found) || more
+				if p.done(found) {
+					continue
 				}
+				a.s.Handled += size
+				if p.try(v, found); p.lists(found) {
+					item := v.Item()
+					item.Key = bytes.Clone(key)
+					a.sight(found, &seampb.Sighting{Leg: p.leg.Index, Item: item})
+				}
+				more = more || !p.done(found)
 			}
 			return more
 		}); err != nil {
@@ -54,8 +73,8 @@ func (a *attempt) pollSpans(ballots []ballot, found *seampb.Outcome) error {
 	return nil
 }
 
-// try takes one live key, and reports whether any check still stands.
-func (p *spanPoll) try(v mvcc.Version, found *seampb.Outcome) bool {
+// try applies the checks to one live key.
+func (p *spanPoll) try(v mvcc.Version, found *seampb.Outcome) {
 	if !p.occupied {
 		p.occupied, found.Occupied = true, append(found.Occupied, p.leg.Index)
 	}
@@ -65,5 +84,4 @@ func (p *spanPoll) try(v mvcc.Version, found *seampb.Outcome) bool {
 			p.standing = slices.Delete(p.standing, i, i+1)
 		}
 	}
-	return len(p.standing) > 0
 }

@@ -54,6 +54,7 @@ type attempt struct {
 	proposed Proposal
 	w        *seampb.Write
 	nonce    uint64 // what its version is marked with
+	seen     int    // the weight of its vote's sightings
 }
 
 func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }
