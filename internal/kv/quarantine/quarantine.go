@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 // rereads is how often a read must fail again for its place to count as lost.
@@ -37,10 +38,11 @@ func Disowned(cause error) *Verdict { return &Verdict{cause} }
 
 // Diagnose returns nil unless an error of a store, which has stopped, shows that this
 // disk does not hold what it was given. A disk that merely refuses is no such proof,
-// nor is anything that the other replicas could meet too.
+// nor is anything that the other replicas could meet too. If all that cannot be read is
+// what a failed write left, Diagnose mends that, and the store may be opened again.
 func (f Folder) Diagnose(cause error) *Verdict {
 	if read, ok := errors.AsType[*store.ReadError](cause); ok {
-		if !f.lost(read) {
+		if !f.lost(read) || read.Replaying && !f.beyondMending(read) {
 			return nil
 		}
 	} else if !errors.Is(cause, store.ErrCorrupt) {
@@ -81,7 +83,7 @@ func (f Folder) read(path string, offset, length int64) error {
 	return err
 }
 
-// works reports whether a new file can be written, synced and read.
+// works reports whether a new file can be written, synced and read back from the disk itself.
 func (f Folder) works() bool {
 	const text = "probe\n"
 	path := f.Store + ".probe"
@@ -90,7 +92,9 @@ func (f Folder) works() bool {
 		return false
 	}
 	_, err = file.Write([]byte(text))
-	return errors.Join(err, file.Sync(), file.Close(), f.read(path, 0, int64(len(text))), f.FS.Remove(path)) == nil
+	err = errors.Join(err, file.Sync())
+	pagecache.ForgetFile(file)
+	return errors.Join(err, file.Close(), f.read(path, 0, int64(len(text))), f.FS.Remove(path)) == nil
 }
 
 // SetAside renames the store's folder, and returns the new path, or "" if an earlier try

@@ -5,11 +5,20 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/storage/enginefs"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
+)
+
+// The two halves of a store.
+const (
+	logFolder   = "log"
+	stateFolder = "state"
 )
 
 // The log and the engine can each find a hole in themselves, but neither can tell a lost
@@ -28,10 +37,45 @@ func (s *Store) checkHalves(id uint64) error {
 	if owner := log.RecoveredStamp().Store; owner != 0 && owner != id {
 		return fmt.Errorf("%w: its log is store %d's, and its state is store %d's", ErrCorrupt, owner, id)
 	}
-	if synced := s.env.Engine.RecoveredStamp(); log.Sequence() < synced {
-		return fmt.Errorf("%w: its log ends at sync %d, though it had reached %d", ErrCorrupt, log.Sequence(), synced)
+	return checkLogEnd(log.Sequence(), s.env.Engine.RecoveredStamp())
+}
+
+func checkLogEnd(sequence, synced uint64) error {
+	if sequence < synced {
+		return fmt.Errorf("%w: its log ends at sync %d, though it had reached %d", ErrCorrupt, sequence, synced)
 	}
 	return nil
+}
+
+// Prove returns ErrCorrupt unless both halves of the store in dir are whole, and reach as
+// far as the other vouches. It writes nothing.
+func Prove(disk vfs.FS, dir string) error {
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder))
+	if err != nil {
+		return classify(err)
+	}
+	synced, err := mvcc.Prove(disk, disk.PathJoin(dir, stateFolder), stamp.Step)
+	if err != nil {
+		return classify(err)
+	}
+	return checkLogEnd(sequence, synced)
+}
+
+// Replayed returns the paths of the files that Open reads from end to end: the logs and
+// the manifests. Only these can end in a write that failed.
+func Replayed(disk vfs.FS, dir string) (paths []string, err error) {
+	for _, folder := range []string{logFolder, stateFolder} {
+		names, err := disk.List(disk.PathJoin(dir, folder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range names {
+			if enginefs.IsReplayed(name) {
+				paths = append(paths, disk.PathJoin(dir, folder, name))
+			}
+		}
+	}
+	return paths, nil
 }
 
 // ReadError is a disk's failure to read. It may pass, or the place may be lost for good.
@@ -39,7 +83,10 @@ type ReadError struct {
 	Path string
 	// Length is 0 if the file could not even be opened, or is a folder.
 	Offset, Length int64
-	Err            error
+	// Replaying is set if the store was reading on to find where a file ends. Any
+	// other read is of something that it knows to have been synced.
+	Replaying bool
+	Err       error
 }
 
 func (e *ReadError) Error() string {
@@ -103,19 +150,19 @@ type watchedFile struct {
 
 func (f *watchedFile) Read(p []byte) (int, error) {
 	n, err := f.File.Read(p)
-	f.check(f.offset, len(p), err)
+	f.check(f.offset, len(p), true, err)
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	f.check(offset, len(p), err)
+	f.check(offset, len(p), false, err)
 	return n, err
 }
 
-func (f *watchedFile) check(offset int64, length int, err error) {
+func (f *watchedFile) check(offset int64, length int, replaying bool, err error) {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrClosed) {
-		f.fail(&ReadError{Path: f.path, Offset: offset, Length: int64(length), Err: err})
+		f.fail(&ReadError{Path: f.path, Offset: offset, Length: int64(length), Replaying: replaying && enginefs.IsReplayed(filepath.Base(f.path)), Err: err})
 	}
 }

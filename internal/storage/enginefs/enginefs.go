@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 // ErrDamaged means that the files do not hold what was written to them.
@@ -73,19 +75,24 @@ func (fs *FS) AllowDeleting() {
 // any has been since the last call.
 func (fs *FS) DropSpareLog() (reused bool) { return fs.logs.dropSpare(fs.dir) }
 
-// SyncRecoverable syncs the logs and manifests that a killed process may have left in
-// the page cache. Pebble builds on what it reads there, so a power cut that took it
-// away later would look like damage.
+// IsReplayed reports whether a file is a log or a manifest, which only Open reads.
+func IsReplayed(base string) bool { return isLog(base) || strings.HasPrefix(base, "MANIFEST-") }
+
+// SyncRecoverable makes the logs and manifests read as they are on the disk. The page cache
+// may hold more: what a killed process wrote, and what a failed sync left there and called
+// clean. Pebble builds on what it reads, so losing that later would look like damage.
 func SyncRecoverable(disk vfs.FS, dir string) error {
 	names, err := disk.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range names {
-		if err == nil && (isLog(name) || strings.HasPrefix(name, "MANIFEST-")) {
+		if err == nil && IsReplayed(name) {
 			var f vfs.File
 			if f, err = disk.Open(disk.PathJoin(dir, name)); err == nil {
-				err = errors.Join(f.Sync(), f.Close())
+				err = f.Sync()
+				pagecache.ForgetFile(f)
+				err = errors.Join(err, f.Close())
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -13,30 +14,40 @@ import (
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
-// Open opens the engine in dir, and creates it if there is none. Nothing else may be
-// using dir. If the error is ErrDamaged, no file has been deleted.
-func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
+// newEngine prepares an engine for openPebble. The caller must then let go of e.tuning.Cache.
+func newEngine(disk vfs.FS, dir string, opts Options) *Engine {
 	opts = opts.withDefaults()
 	e := &Engine{disk: disk, dir: dir, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
 	e.fs, e.wedged = enginefs.New(disk, dir, opts.KeepFree, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
-	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
 		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
 	})
+	return e
+}
+
+// Open opens the engine in dir, and creates it if there is none. Nothing else may be
+// using dir. If the error is ErrDamaged, no file has been deleted.
+func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
+	e := newEngine(disk, dir, opts)
+	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	err := enginefs.SyncRecoverable(disk, dir)
 	if err == nil {
 		e.db, err = e.openPebble()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w", dir, err)
+		return nil, openError(dir, err)
 	}
 	if err = e.err(); err == nil {
 		err = e.checkTwins()
 	}
+	var slips []uint64
 	if err == nil {
-		err = e.checkReceipts()
+		slips, err = e.checkReceipts()
+	}
+	if err == nil {
+		err = e.withdrawSlips(slips)
 	}
 	if err == nil {
 		err = e.packs.load(e.db)
@@ -49,11 +60,35 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		err = errors.Join(e.settleRecovered(), e.leaveFirstLog())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, e.closePebble()))
+		return nil, openError(dir, errors.Join(err, e.closePebble()))
 	}
 	e.tables.Refresh(e.db) // a store that returns is busiest in its first second
 	e.janitor.start(e.db)
 	return e, nil
+}
+
+// Prove returns ErrDamaged unless the engine in dir is whole up to the step vouched, and
+// otherwise what RecoveredStamp would. It writes nothing.
+func Prove(disk vfs.FS, dir string, vouched uint64) (stamp uint64, err error) {
+	e := newEngine(disk, dir, Options{Vouched: vouched})
+	defer e.tuning.Cache.Unref()
+	e.tuning.ReadOnly = true
+	if e.db, err = e.openPebble(); err == nil {
+		_, err = e.checkReceipts()
+		err = errors.Join(cmp.Or(e.err(), err), e.closePebble())
+	}
+	if err != nil {
+		return 0, openError(dir, err)
+	}
+	return e.RecoveredStamp(), nil
+}
+
+// openError calls a bad table damage whoever met it, which may be one of Pebble's goroutines.
+func openError(dir string, err error) error {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return fmt.Errorf("opening %s: %w", dir, err)
 }
 
 // openPebble gives up on a Pebble that is wedged, and leaves it behind.

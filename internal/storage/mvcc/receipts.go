@@ -90,10 +90,11 @@ func (e *Engine) beginIngest() (slip []byte, end func(), err error) {
 }
 
 // checkReceipts returns ErrDamaged unless the engine is whole up to Options.Vouched at least.
-func (e *Engine) checkReceipts() error {
+// Otherwise it returns the slips of the ingests that a crash cut short.
+func (e *Engine) checkReceipts() (slips []uint64, err error) {
 	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{receiptPrefix}, UpperBound: []byte{receiptPrefix + 1}})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	steps, note := map[byte][]uint64{}, make([]byte, 8)
 	for ok := it.First(); ok; ok = it.Next() {
@@ -103,7 +104,7 @@ func (e *Engine) checkReceipts() error {
 		}
 	}
 	if err := it.Close(); err != nil {
-		return err
+		return nil, err
 	}
 	r, found := &e.receipts, steps[kindReceipt]
 	if len(found) > 0 {
@@ -111,22 +112,24 @@ func (e *Engine) checkReceipts() error {
 	}
 	switch {
 	case len(found) > 1, len(found) != len(steps[kindOrigin]):
-		return fmt.Errorf("%w: writes are missing from the middle, as its receipts are %v", ErrDamaged, found)
+		return nil, fmt.Errorf("%w: writes are missing from the middle, as its receipts are %v", ErrDamaged, found)
 	case r.last.Load() < e.opts.Vouched:
-		return fmt.Errorf("%w: it ends at step %d, though step %d had been synced", ErrDamaged, r.last.Load(), e.opts.Vouched)
+		return nil, fmt.Errorf("%w: it ends at step %d, though step %d had been synced", ErrDamaged, r.last.Load(), e.opts.Vouched)
 	}
 	r.recoveredStamp = binary.BigEndian.Uint64(note)
-	return e.withdrawSlips(steps[kindSlip], note[8:])
+	listed := slices.Collect(slices.Chunk(note[8:], 8))
+	for _, slip := range steps[kindSlip] {
+		if !slices.ContainsFunc(listed, func(l []byte) bool { return binary.BigEndian.Uint64(l) == slip }) {
+			return nil, fmt.Errorf("%w: the table that was installed at step %d is missing", ErrDamaged, slip)
+		}
+	}
+	return steps[kindSlip], nil
 }
 
-// withdrawSlips deletes those of the ingests that a crash cut short, which are listed.
-func (e *Engine) withdrawSlips(slips []uint64, listed []byte) error {
+func (e *Engine) withdrawSlips(slips []uint64) error {
 	b := e.db.NewBatch()
 	defer b.Close()
 	for _, slip := range slips {
-		if !slices.ContainsFunc(slices.Collect(slices.Chunk(listed, 8)), func(l []byte) bool { return binary.BigEndian.Uint64(l) == slip }) {
-			return fmt.Errorf("%w: the table that was installed at step %d is missing", ErrDamaged, slip)
-		}
 		_ = b.Delete(appendReceiptKey(nil, kindSlip, slip), nil)
 	}
 	if b.Empty() {

@@ -37,6 +37,21 @@ func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
 	return disk
 }
 
+// Pebble's goroutine for statistics races with Open to the table.
+func TestUnreadableTableIsDamagedWhoeverFindsIt(t *testing.T) {
+	t.Parallel()
+	whole := largeValues(t, "abcde", false)
+	for i := range 500 {
+		disk := whole.CrashClone(vfs.CrashCloneCfg{})
+		for _, name := range tables(disk) {
+			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[len(b)-1]++; return b })
+		}
+		if _, err := Open(disk, "db", Options{}); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("try %d: %v", i, err)
+		}
+	}
+}
+
 func TestTableOfAnotherStoreIsFound(t *testing.T) {
 	own, other := largeValues(t, "a", false), largeValues(t, "b", false)
 	largest := func(disk *vfs.MemFS) (name string, data []byte) {
@@ -72,7 +87,7 @@ func TestTableInAnothersPlaceIsFound(t *testing.T) {
 				}
 				twins++
 				disk := whole.CrashClone(vfs.CrashCloneCfg{})
-				rewrite(t, disk, "db/"+to, func([]byte) []byte { return data })
+				rewrite(t, disk, "db/"+to, func([]byte) []byte { return slices.Clone(data) }) // a write may change its buffer
 				e, err := Open(disk, "db", Options{})
 				if err == nil {
 					t.Errorf("%s: it opened with %s in place of %s, and has %d keys", keys, from, to, len(scan(t, must(e.Pin(everything, Tombstones{})), never)))

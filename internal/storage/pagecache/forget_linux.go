@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,9 +16,16 @@ func Forget(dir string) {
 			return nil
 		}
 		if f, err := os.Open(path); err == nil {
-			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+			ForgetFile(f)
 			f.Close()
 		}
 		return nil
 	})
+}
+
+// ForgetFile is Forget for one open file.
+func ForgetFile(f interface{ Fd() uintptr }) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
+	}
 }

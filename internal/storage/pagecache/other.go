@@ -10,3 +10,6 @@ func readUncached(uintptr, []byte, int64) int { return 0 }
 
 // Forget does nothing here.
 func Forget(string) {}
+
+// ForgetFile does nothing here.
+func ForgetFile(interface{ Fd() uintptr }) {}

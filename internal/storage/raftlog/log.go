@@ -103,16 +103,20 @@ type Log struct {
 	demand     demand
 }
 
-// Open recovers the log in dir, or creates one. Everything that it recovers is
-// durable when it returns.
-func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
+func newLog(fs vfs.FS, dir string, opts Options) *Log {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
-	l := &Log{
+	return &Log{
 		fs: fs, path: dir, opts: opts,
 		ranges:   map[uint64]*Range{},
 		dropping: map[*Range]struct{}{},
 	}
+}
+
+// Open recovers the log in dir, or creates one. Everything that it recovers is
+// durable when it returns.
+func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
+	l := newLog(fs, dir, opts)
 	var err error
 	if l.dir, err = openDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("opening raft log: %w", err)
@@ -125,8 +129,9 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 
 // Close closes the files, and abandons whatever has not been flushed. Nothing
 // else may be using the log.
-func (l *Log) Close() error {
-	err := l.dir.Close()
+func (l *Log) Close() error { return errors.Join(l.dir.Close(), l.closeSegments()) }
+
+func (l *Log) closeSegments() (err error) {
 	for _, s := range slices.Concat(l.segments, l.spares) {
 		err = errors.Join(err, s.file.Close())
 	}

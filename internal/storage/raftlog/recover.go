@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // recovery is the state of reading the segment files in order.
@@ -31,34 +33,51 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	var rec recovery
+	rec, err := l.readSegments(numbers)
+	if err != nil {
+		return err
+	}
+	l.end.Store(rec.end)
+	l.demand.seen = rec.end
+	l.nextNumber = numbers[len(numbers)-1] + 1
+	return l.settle(rec)
+}
+
+// Prove returns ErrCorrupt unless the log in dir is whole, and otherwise what Sequence and
+// RecoveredStamp would. It writes nothing.
+func Prove(fs vfs.FS, dir string) (sequence uint64, stamp Stamp, err error) {
+	l := newLog(fs, dir, Options{})
+	numbers, err := l.listSegments()
+	if err == nil {
+		_, err = l.readSegments(numbers)
+	}
+	return l.Sequence(), l.recovered, errors.Join(err, l.closeSegments())
+}
+
+// readSegments fills the log's memory from its files, and leaves them open and unchanged.
+func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
+	rec := new(recovery)
 	for _, number := range numbers {
 		file, err := l.fs.OpenReadWrite(l.segmentPath(number), writeCategory)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		s := &segment{number: number, file: file}
 		l.segments = append(l.segments, s)
 		if err := rec.read(s); err != nil {
-			return fmt.Errorf("segment %016x: %w", number, err)
+			return nil, fmt.Errorf("segment %016x: %w", number, err)
 		}
 	}
 	switch {
 	case rec.damaged != nil:
-		return corrupt("segment %016x is damaged before its tail", rec.damaged.number)
+		return nil, corrupt("segment %016x is damaged before its tail", rec.damaged.number)
 	case len(rec.chain) == 0:
-		return corrupt("no segment has a sound frame")
+		return nil, corrupt("no segment has a sound frame")
 	case rec.chain[0].start > rec.replay.start:
-		return corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
+		return nil, corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
 	}
-	if err := rec.replay.install(l); err != nil {
-		return err
-	}
-	l.end.Store(rec.end)
 	l.sequence.Store(rec.sequence)
-	l.demand.seen = rec.end
-	l.nextNumber = numbers[len(numbers)-1] + 1
-	return l.settle(&rec)
+	return rec, rec.replay.install(l)
 }
 
 // create makes the first segment, with an empty frame. The file gets its name

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -53,6 +55,12 @@ func (n *Node) setAside(cause error) bool {
 	n.c.Logf("%s: set its store aside: %v", n.Name, cause)
 	n.c.counts.note(storesSetAside)
 	return true
+}
+
+// mended reports whether an error that has set nothing aside was for the end of a log.
+func (n *Node) mended(cause error) bool {
+	read, ok := errors.AsType[*store.ReadError](cause)
+	return ok && n.damaged && read.Replaying
 }
 
 // replace follows the failure of a store on a damaged disk. It waits a little, to give

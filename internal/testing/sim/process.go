@@ -86,7 +86,8 @@ func (n *Node) Start() {
 	if c.config.Still {
 		config.Settings.NodeSlowFactor = 0
 	}
-	if p.store, err = p.open(config); n.setAside(err) {
+	p.store, err = p.open(config)
+	for try := 0; try < 2 && (n.setAside(err) || n.mended(err)); try++ {
 		p.failure.Store(nil)
 		config.Seed = c.rnd.Uint64()
 		p.store, err = p.open(config)

@@ -1,0 +1,129 @@
+package quarantine
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+// A write that fails may leave sectors that can never be read, as on ext4, and a log then
+// seems to have lost them. Nothing was acknowledged on such a write, so they are only a torn
+// tail. The store's proof that it is whole (R21) tells that from a loss, as it does for
+// sectors that read wrongly.
+
+const sectorBytes = 512
+
+var errDiskAway = errors.New("the disk does not work")
+
+// beyondMending mends the store if it can, and reports whether it has proved that it cannot.
+func (f Folder) beyondMending(read *store.ReadError) bool {
+	err := f.mend()
+	return errors.Is(err, store.ErrCorrupt) || err == nil && f.lost(read)
+}
+
+// mend puts zeros for the unreadable sectors of the store's logs, if it is whole without
+// them. If it is not, mend changes nothing and returns store.ErrCorrupt.
+func (f Folder) mend() error {
+	paths, err := store.Replayed(f.FS, f.Store)
+	if err != nil {
+		return err
+	}
+	trial := patchedFS{f.FS, map[string][]byte{}}
+	for _, path := range paths {
+		if content, patched, err := f.salvage(path); err != nil {
+			return err
+		} else if patched {
+			trial.files[path] = content
+		}
+	}
+	if err := store.Prove(trial, f.Store); err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(trial.files)) {
+		if err := f.replace(path, trial.files[path]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// salvage returns a file with zeros for the sectors that are lost, by the same test as lost.
+func (f Folder) salvage(path string) (content []byte, patched bool, err error) {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		if f.lost(&store.ReadError{Path: path}) {
+			err = errors.Join(store.ErrCorrupt, err)
+		}
+		return nil, false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, false, err
+	}
+	content = make([]byte, info.Size())
+	if n, _ := file.ReadAt(content, 0); n == len(content) {
+		return content, false, nil
+	}
+	var unread []int
+	for at := 0; at < len(content); at += sectorBytes {
+		unread = append(unread, at)
+	}
+	for try := 0; ; try++ {
+		unread = slices.DeleteFunc(unread, func(at int) bool {
+			sector := content[at:min(at+sectorBytes, len(content))]
+			n, failure := file.ReadAt(sector, int64(at))
+			if n == len(sector) {
+				return true
+			}
+			if clear(sector); !ofTheMedium(failure) {
+				err = failure
+			}
+			return false
+		})
+		if err != nil || len(unread) == 0 || try == rereads {
+			return content, len(unread) > 0, err
+		}
+		if !f.works() {
+			return nil, false, errDiskAway
+		}
+	}
+}
+
+// replace gives a file new sectors, durably and in one step.
+func (f Folder) replace(path string, content []byte) error {
+	temporary := f.FS.PathJoin(f.FS.PathDir(path), "MENDED")
+	file, err := f.FS.Create(temporary, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, f.FS.Remove(temporary))
+	}
+	if err := f.FS.Rename(temporary, path); err != nil {
+		return err
+	}
+	return f.syncDir(f.FS.PathDir(path))
+}
+
+// patchedFS is a disk on which some files read otherwise.
+type patchedFS struct {
+	vfs.FS
+	files map[string][]byte
+}
+
+func (fs patchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if content, ok := fs.files[name]; ok {
+		return vfs.NewMemFile(content), nil
+	}
+	return fs.FS.Open(name, opts...)
+}
+
+func (fs patchedFS) OpenReadWrite(name string, _ vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return fs.Open(name, opts...)
+}
