@@ -134,7 +134,6 @@ One node with 8,034 ranges and 2.0 GiB on disk answered 0.77 and 0.74 s after it
 - Damage on two nodes at once sets both aside, though they may have lost different blocks. Refilling reads all of the
   senders' data, so that is when a second node's rot is most likely to be found.
 - No command reads a store that was set aside.
-- A table in another's place is found only at start-up, by its size or its first entry. That can miss one that is alike in both.
 - A table's block is checked when it is read. The consistency check reads all live data, but only now and then.
 - The storms on real processes cannot make a block unreadable. The simulator and `TestStoreThatCannotBeReadIsRebuilt` do.
 - Runs of the simulator with a bad disk do not replay exactly, since what a file holds depends on Pebble's own goroutines.

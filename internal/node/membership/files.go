@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -183,6 +184,7 @@ func (f Folder) Install(id, saved *Identity, st Store) (*Identity, error) {
 func (id *Identity) complete() bool { return id.GetCluster() != "" && len(id.Key) == keySize }
 
 type message interface {
+	proto.Message
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }
@@ -211,7 +213,11 @@ func decodeFile(data []byte, m message) error {
 	case data[4] > fileVersion:
 		return ErrNewerFormat
 	}
-	return m.UnmarshalVT(data[5:])
+	if err := m.UnmarshalVT(data[5:]); err != nil { // it has the other file's sectors
+		proto.Reset(m)
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil
 }
 
 func encodeFile(version byte, body []byte) []byte {

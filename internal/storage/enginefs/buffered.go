@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
 // transferBytes is how much of a table is written, or read in sequence, at a time.
@@ -17,9 +15,6 @@ const transferBytes = 256 << 10
 
 // bufferedFS spares flushes and compactions a system call for each block.
 type bufferedFS struct{ vfs.FS }
-
-// Buffered returns a disk that writes tables in large pieces, for those that are made outside Pebble.
-func Buffered(disk vfs.FS) vfs.FS { return bufferedFS{disk} }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
@@ -35,13 +30,12 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return &tableWriter{File: f, w: w}, nil
 }
 
-// Open buffers the files that Pebble opens for one iterator that goes straight ahead. The kernel
-// is kept from reading further ahead: it may ask for megabytes at once, and a request would wait behind them.
+// Open buffers the files that Pebble opens for one iterator that goes straight ahead.
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
 		return fs.FS.Open(name, opts...)
 	}
-	f, err := fs.FS.Open(name, vfs.RandomReadsOption)
+	f, err := fs.FS.Open(name, opts...)
 	if err != nil {
 		return nil, err
 	}
@@ -98,12 +92,14 @@ type tableReader struct {
 
 func (f *tableReader) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) > transferBytes/2 {
-		return pagecache.ReadOnce(f.File, p, offset)
+		return f.File.ReadAt(p, offset)
 	}
 	if offset < f.offset || offset+int64(len(p)) > f.offset+int64(len(f.held)) {
-		n, err := pagecache.ReadOnce(f.File, f.buffer[:], offset)
-		if f.held, f.offset = f.buffer[:n], offset; n < len(p) {
-			return copy(p, f.held), err
+		before := int(offset % pageBytes)
+		f.offset = offset - int64(before)
+		n, err := f.File.ReadAt(f.buffer[:], f.offset)
+		if f.held = f.buffer[:n]; n < before+len(p) {
+			return copy(p, f.held[min(before, n):]), err
 		}
 	}
 	return copy(p, f.held[offset-f.offset:]), nil

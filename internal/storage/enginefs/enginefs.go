@@ -2,9 +2,11 @@
 // a disk that fails or fills, and cheaper on one that works. From the top down:
 //
 //   - FS puts off deleting files until the engine is known to be whole.
+//   - maskedFS ties the bytes of logs and manifests to their places.
 //   - logFS writes over one old write-ahead log, and keeps no others.
 //   - failStopFS leaves the folder as a crash would have, from the first error on.
 //   - bufferedFS moves tables in large pieces.
+//   - sealedFS ties the pages of tables to their places.
 //   - roomFS keeps compactions from taking the last of the disk.
 package enginefs
 
@@ -38,12 +40,17 @@ type FS struct {
 }
 
 // New wraps a disk for the engine in dir. Compactions leave keepFree bytes of it free.
-func New(disk vfs.FS, dir string, keepFree int64, failure *Failure) *FS {
+func New(disk vfs.FS, dir string, key Key, keepFree int64, failure *Failure) *FS {
 	fs := &FS{dir: dir}
-	buffered := bufferedFS{roomFS{disk, dir, keepFree, &fs.Backoff}}
-	fs.logs = &logFS{FS: newFailStopFS(buffered, failure, &fs.Backoff), failure: failure}
-	fs.FS = fs.logs
+	tables := Sealed(roomFS{disk, dir, keepFree, &fs.Backoff}, key, failure)
+	fs.logs = &logFS{FS: newFailStopFS(tables, failure, &fs.Backoff), failure: failure}
+	fs.FS = maskedFS{fs.logs, key}
 	return fs
+}
+
+// Sealed returns a disk that stores tables as an engine does, for those that are made or read outside Pebble.
+func Sealed(disk vfs.FS, key Key, failure *Failure) vfs.FS {
+	return bufferedFS{sealedFS{disk, key, failure}}
 }
 
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }

@@ -108,7 +108,9 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 		}
 	}
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		return nil, fs.failure.Set(err)
+	} else if err != nil {
 		return nil, err
 	}
 	return storedFile{f, name, fs.failure}, nil

@@ -65,6 +65,7 @@ type Engine struct {
 	disk    vfs.FS
 	fs      *enginefs.FS // the disk, as Pebble sees it
 	dir     string
+	key     enginefs.Key
 	failure *enginefs.Failure
 
 	// Writing.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -49,7 +50,7 @@ type Import struct {
 // NewImport prepares to receive a span. The names of all the files that the
 // import makes begin with path. It must be installed or discarded.
 func (e *Engine) NewImport(span keys.Span, path string) *Import {
-	i := &Import{e: e, span: cloneSpan(span), path: path}
+	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst") + ".sst"}
 	i.lower, i.upper = storedSpan(span)
 	return i
 }
@@ -157,7 +158,7 @@ func (i *Import) Discard() {
 	i.state, i.small, i.spilled = importEnded, nil, false
 }
 
-func (i *Import) metaPath() string { return i.path + ".meta" }
+func (i *Import) metaPath() string { return i.path + ".meta.sst" }
 
 // remove fails the engine if it cannot, since only a start deletes what is left (R13).
 func (e *Engine) remove(path string) {
@@ -168,7 +169,7 @@ func (e *Engine) remove(path string) {
 
 // createTable starts a table to ingest, which closing it syncs.
 func (e *Engine) createTable(path string) (*sstable.Writer, error) {
-	f, err := enginefs.Buffered(e.disk).Create(path, vfs.WriteCategoryUnspecified)
+	f, err := enginefs.Sealed(e.disk, e.key, e.failure).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

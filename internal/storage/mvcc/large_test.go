@@ -25,11 +25,11 @@ func blocksFor(t *testing.T, e *Engine, n int, lookUp func(i int)) float64 {
 }
 
 // starve leaves the filters and indexes the quarter of a node's memory that is their most, as
-// if the data were 50 times that memory. That is four or five bits for a key.
+// if the data were 50 times that memory. That is four or five bits for a key. The seals come on top.
 func starve(t *testing.T, e *Engine) {
-	budget := e.Metrics().TableBytes / 50 / 4
+	budget := e.Metrics().TableBytes/50/4 + e.Metrics().TableBytes/1024
 	e.tables.Close()
-	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget})
+	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, Key: e.key, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget})
 	e.Tidy()
 	e.Tidy()
 	equal(t, e.Metrics().SummaryBytes <= budget, true)
@@ -110,7 +110,7 @@ func TestDamagedFilterFailsTheEngine(t *testing.T) {
 	fill(t, e, "k", 1000, 1)
 	check(t, flush(e))
 	path := e.pathOf(must(e.db.SSTables())[0][0])
-	r := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(fs.Open(path)))), e.tuning.MakeReaderOptions()))
+	r := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(e.fs.Open(path)))), e.tuning.MakeReaderOptions()))
 	defer r.Close()
 	must(fs.UnsafeGetFileDataBuffer(path))[must(r.Layout()).Filter[0].Offset] ^= 1
 	e.Tidy()

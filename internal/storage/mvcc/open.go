@@ -15,13 +15,13 @@ import (
 )
 
 // newEngine prepares an engine for openPebble. The caller must then let go of e.tuning.Cache.
-func newEngine(disk vfs.FS, dir string, opts Options) *Engine {
+func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine {
 	opts = opts.withDefaults()
-	e := &Engine{disk: disk, dir: dir, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
-	e.fs, e.wedged = enginefs.New(disk, dir, opts.KeepFree, e.failure), make(chan struct{})
+	e := &Engine{disk: disk, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
+	e.fs, e.wedged = enginefs.New(disk, dir, key, opts.KeepFree, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{
-		FS: disk, Dir: dir, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
+		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
 		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
 	})
 	return e
@@ -30,10 +30,13 @@ func newEngine(disk vfs.FS, dir string, opts Options) *Engine {
 // Open opens the engine in dir, and creates it if there is none. Nothing else may be
 // using dir. If the error is ErrDamaged, no file has been deleted.
 func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
-	e := newEngine(disk, dir, opts)
+	key, err := enginefs.EnsureKey(disk, dir)
+	if err != nil {
+		return nil, openError(dir, err)
+	}
+	e := newEngine(disk, dir, key, opts)
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
-	err := enginefs.SyncRecoverable(disk, dir)
-	if err == nil {
+	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()
 	}
 	if err != nil {
@@ -70,7 +73,11 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 // Prove returns ErrDamaged unless the engine in dir is whole up to the step vouched, and
 // otherwise what RecoveredStamp would. It writes nothing.
 func Prove(disk vfs.FS, dir string, vouched uint64) (stamp uint64, err error) {
-	e := newEngine(disk, dir, Options{Vouched: vouched})
+	key, err := enginefs.ReadKey(disk, dir)
+	if err != nil {
+		return 0, openError(dir, err)
+	}
+	e := newEngine(disk, dir, key, Options{Vouched: vouched})
 	defer e.tuning.Cache.Unref()
 	e.tuning.ReadOnly = true
 	if e.db, err = e.openPebble(); err == nil {

@@ -8,12 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
-// A table's checksums say nothing of its name, so one that is found in another's place
-// reads as sound. Pebble compares each file's size with the manifest, which leaves the
-// twins: files of one size, as are common where values have one size. A twin may come from
-// another store, or be one that this store has deleted, so every table is looked at.
+// A table's seal ties it to its engine and its name. But a copy of the engine has the same key
+// and gives out the same names, and so may the engine itself after a crash. Pebble compares each
+// file's size with the manifest, which leaves the twins: such files of one size.
 
 // checkTwins returns ErrDamaged if a file lacks the entry with which the manifest has its table begin.
 func (e *Engine) checkTwins() error {
@@ -22,10 +23,8 @@ func (e *Engine) checkTwins() error {
 		return err
 	}
 	for _, t := range slices.Concat(levels...) {
-		if found, err := e.holdsStart(t); pebble.IsCorruptionError(err) {
-			return fmt.Errorf("%w: %s: %w", ErrDamaged, e.pathOf(t), err)
-		} else if err != nil {
-			return err
+		if found, err := e.holdsStart(t); err != nil {
+			return fmt.Errorf("%s: %w", e.pathOf(t), err)
 		} else if !found {
 			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, e.pathOf(t))
 		}
@@ -42,7 +41,7 @@ func (e *Engine) holdsStart(t pebble.SSTableInfo) (bool, error) {
 	ctx, start := context.Background(), t.Smallest.UserKey
 	// The file of an ingested table has no sequence numbers.
 	inTime := func(n pebble.SeqNum) bool { return n == 0 || t.SmallestSeqNum <= n && n <= t.LargestSeqNum }
-	f, err := e.disk.Open(e.pathOf(t))
+	f, err := enginefs.OpenTable(e.disk, e.pathOf(t), e.key, false)
 	if err != nil {
 		return false, err
 	}

@@ -15,7 +15,11 @@ import (
 // largeValues returns a disk whose tables hold a value each, of these keys. If cut, each
 // also held a second key, until an install took that away.
 func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
-	disk, value := vfs.NewCrashableMem(), make([]byte, 300<<10)
+	return addLargeValues(t, vfs.NewCrashableMem(), keys, cut)
+}
+
+func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.MemFS {
+	value := make([]byte, 300<<10)
 	e := must(Open(disk, "db", Options{}))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	for i, key := range []byte(keys) {
@@ -53,7 +57,17 @@ func TestUnreadableTableIsDamagedWhoeverFindsIt(t *testing.T) {
 }
 
 func TestTableOfAnotherStoreIsFound(t *testing.T) {
-	own, other := largeValues(t, "a", false), largeValues(t, "b", false)
+	swapLargestTable(t, largeValues(t, "a", false), largeValues(t, "b", false))
+}
+
+func TestTableOfACopyOfTheStoreIsFound(t *testing.T) {
+	own := vfs.NewCrashableMem()
+	check(t, must(Open(own, "db", Options{})).Close())
+	other := own.CrashClone(vfs.CrashCloneCfg{})
+	swapLargestTable(t, addLargeValues(t, own, "a", false), addLargeValues(t, other, "b", false))
+}
+
+func swapLargestTable(t *testing.T, own, other *vfs.MemFS) {
 	largest := func(disk *vfs.MemFS) (name string, data []byte) {
 		for _, table := range tables(disk) {
 			if all := must(io.ReadAll(must(disk.Open("db/" + table)))); len(all) > len(data) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
@@ -34,19 +35,17 @@ type blockBuffer struct {
 	reads  int64
 }
 
-// read returns a block whose checksum holds.
+// read returns a block. The table's seal vouches for more than the block's own checksum would.
 func (b *blockBuffer) read(t *tableFile, h block.Handle) ([]byte, error) {
-	b.stored = slices.Grow(b.stored[:0], int(h.Length)+block.TrailerLen)[:h.Length+block.TrailerLen]
-	if err := b.fill(t, int64(h.Offset)); err != nil {
+	stored, err := b.readStored(t, int64(h.Offset), int(h.Length)+block.TrailerLen)
+	if err != nil {
 		return nil, err
 	}
 	b.reads++
-	if err := block.ValidateChecksum(t.checksum, b.stored, h); err != nil {
-		return nil, err
-	}
-	data, compression := b.stored[:h.Length], block.CompressionIndicator(b.stored[h.Length])
+	data, compression := stored[:h.Length], block.CompressionIndicator(stored[h.Length])
 	if compression == block.NoCompressionIndicator {
-		return data, nil
+		b.plain = append(b.plain[:0], data...) // a block must begin at a word
+		return b.plain, nil
 	}
 	size, err := block.DecompressedLen(compression, data)
 	if err != nil {
@@ -56,18 +55,22 @@ func (b *blockBuffer) read(t *tableFile, h block.Handle) ([]byte, error) {
 	return b.plain, block.DecompressInto(compression, data, b.plain)
 }
 
-func (b *blockBuffer) fill(t *tableFile, offset int64) error {
+func (b *blockBuffer) readStored(t *tableFile, offset int64, length int) ([]byte, error) {
 	if b.streak >= longStreak {
-		return b.ahead.read(t, b.stored, offset, b.streak)
+		return b.ahead.read(t, offset, length, b.streak)
 	}
-	b.ahead.held = b.ahead.held[:0]
+	b.ahead.held = nil
+	return t.file.ReadPages(&b.stored, offset, length, b.fill)
+}
+
+func (b *blockBuffer) fill(f vfs.File, p []byte, offset int64) error {
 	if b.onlyBegin {
-		if !pagecache.ReadOrBegin(t.file, b.stored, offset) {
+		if !pagecache.ReadOrBegin(f, p, offset) {
 			return errWouldWait
 		}
 		return nil
 	}
-	cached, err := pagecache.Read(t.file, b.stored, offset, !b.noWait)
+	cached, err := pagecache.Read(f, p, offset, !b.noWait)
 	if b.cold = b.cold || !cached; !cached && b.noWait {
 		return errWouldWait
 	}
@@ -76,20 +79,28 @@ func (b *blockBuffer) fill(t *tableFile, offset int64) error {
 
 // readAhead reads for a long scan: in large pieces, which do not stay in the kernel's cache.
 type readAhead struct {
-	held   []byte
-	offset int64
+	buffer, held []byte
+	offset       int64
 }
 
 // read is given the blocks of one table in order.
-func (r *readAhead) read(t *tableFile, p []byte, offset int64, streak int) error {
-	if offset+int64(len(p)) > r.offset+int64(len(r.held)) || len(r.held) == 0 {
-		size := int(min(int64(max(min(streak*len(p), maxReadAhead), len(p))), t.size-offset))
-		r.held, r.offset = slices.Grow(r.held[:0], size)[:size], offset
-		if n, err := pagecache.ReadOnce(t.file, r.held, offset); n < size {
-			return err
+func (r *readAhead) read(t *tableFile, offset int64, length, streak int) ([]byte, error) {
+	if offset+int64(length) > r.offset+int64(len(r.held)) || len(r.held) == 0 {
+		size := max(int(min(int64(streak*length), maxReadAhead, t.size-offset)), length)
+		held, err := t.file.ReadPages(&r.buffer, offset, size, readOnce)
+		if err != nil {
+			r.held = nil
+			return nil, err
 		}
+		r.held, r.offset = held, offset
 	}
-	copy(p, r.held[offset-r.offset:])
+	return r.held[offset-r.offset:], nil
+}
+
+func readOnce(f vfs.File, p []byte, offset int64) error {
+	if n, err := pagecache.ReadOnce(f, p, offset); n < len(p) {
+		return err
+	}
 	return nil
 }
 

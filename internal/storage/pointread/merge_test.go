@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // A compaction that rewrites a lower table takes it out of the listing, while the upper one,
@@ -15,12 +17,13 @@ func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
 		"new": func(db *pebble.DB) error { return db.Set([]byte("k"), []byte("new"), nil) },
 		"":    func(db *pebble.DB) error { return db.Delete([]byte("k"), nil) },
 	} {
-		o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6, DisableAutomaticCompactions: true}
+		disk := vfs.NewMem()
+		o := &pebble.Options{FS: enginefs.Sealed(disk, 0, nil), FormatMajorVersion: pebble.FormatTableFormatV6, DisableAutomaticCompactions: true}
 		Prepare(o, func([]byte) int64 { return 1 })
 		o.EnsureDefaults()
 		db, err := pebble.Open("db", o)
 		equal(t, err, nil)
-		s := NewTables(TablesConfig{FS: o.FS, Dir: "db", Options: o, SummaryBytes: 1 << 20})
+		s := NewTables(TablesConfig{FS: disk, Dir: "db", Options: o, SummaryBytes: 1 << 20})
 		equal(t, errors.Join(db.Set([]byte("k"), []byte("old"), nil), db.Flush()), nil)
 		s.Refresh(db)
 		lower := s.listing.Load().byID

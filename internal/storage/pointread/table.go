@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // fileOverhead is about what an open table takes beside its filter and index.
@@ -22,14 +22,13 @@ const fileOverhead = 1 << 10
 
 var errNotPlain = errors.New("pointread: a table that only Pebble should read")
 
-// tableFile is an open table, with its summary in memory: a filter and an index. It is
-// immutable, and any number of lookups may read it at once.
+// tableFile is an open table, with its summary in memory: a filter, an index and the
+// sums of its pages. It is immutable, and any number of lookups may read it at once.
 type tableFile struct {
-	file     vfs.File
-	checksum block.ChecksumType
-	id       tableID
-	filter   filter
-	index    index
+	file   *enginefs.Table
+	id     tableID
+	filter filter
+	index  index
 	// cleared is its range deletions, which are left to Pebble.
 	cleared []keys.Span
 	// memory holds the summary, off the Go heap.
@@ -37,29 +36,28 @@ type tableFile struct {
 	demand *demand
 
 	// The rest is for refreshes.
-	size, groups int64
-	listings     int // how many have it
+	size, groups, sumBytes int64
+	listings               int // how many have it
 }
 
 // openTable keeps width columns of the filter. It returns nil for a table that cannot be
 // read, which leaves it to Pebble. Damage is reported here, since Pebble reads no filter.
 func openTable(c *TablesConfig, name string, width int, replaced *tableFile) *tableFile {
-	f, err := c.FS.Open(c.FS.PathJoin(c.Dir, name), vfs.RandomReadsOption)
-	if err != nil {
-		return nil
-	}
-	t := &tableFile{file: f, demand: new(demand)}
+	t := &tableFile{demand: new(demand)}
 	if replaced != nil {
 		t.demand = replaced.demand
 	}
-	if err := t.load(c, width); err != nil {
-		if pebble.IsCorruptionError(err) {
-			c.Damaged(fmt.Errorf("%s: %w", name, err))
+	var err error
+	if t.file, err = enginefs.OpenTable(c.FS, c.FS.PathJoin(c.Dir, name), c.Key, false); err == nil {
+		if err = t.load(c, width); err == nil {
+			return t
 		}
-		_ = f.Close() // it was only read
-		return nil
+		_ = t.file.Close() // it was only read
 	}
-	return t
+	if pebble.IsCorruptionError(err) {
+		c.Damaged(fmt.Errorf("%s: %w", name, err))
+	}
+	return nil
 }
 
 func (t *tableFile) load(c *TablesConfig, width int) error {
@@ -69,6 +67,9 @@ func (t *tableFile) load(c *TablesConfig, width int) error {
 	}
 	t.size = readable.Size()
 	_ = t.file.Prefetch(t.size-t.size/32, t.size/32) // about where the filter and the index are
+	if t.sumBytes, err = t.file.KeepSums(); err != nil {
+		return err
+	}
 	// The reader has nothing to close but the file.
 	r, err := sstable.NewReader(context.Background(), readable, c.Options.MakeReaderOptions())
 	if err != nil {
@@ -82,7 +83,7 @@ func (t *tableFile) load(c *TablesConfig, width int) error {
 	if len(property) != 1+tablePropertySize || r.Attributes.Has(sstable.AttributeValueBlocks) {
 		return errNotPlain
 	}
-	t.checksum, t.id = r.BlockReader().ChecksumType(), tableID(property[1+blockPropertySize:])
+	t.id = tableID(property[1+blockPropertySize:])
 	keyless := len(layout.Filter) == 0 || layout.Filter[0].Length == 0
 	if t.cleared, err = rangeDeletions(r); err != nil || keyless {
 		return err
@@ -155,7 +156,7 @@ func (t *tableFile) hasKeys() bool { return t.groups > 0 }
 
 // fixedBytes is the memory that it takes whatever the width of its filter, and columnBytes what each column adds.
 func (t *tableFile) fixedBytes() int64 {
-	return fileOverhead + int64(len(t.index.entries)+4*len(t.index.runs))
+	return fileOverhead + t.sumBytes + int64(len(t.index.entries)+4*len(t.index.runs))
 }
 func (t *tableFile) columnBytes() int64 { return 8 * t.groups }
 func (t *tableFile) bytes() int64       { return t.fixedBytes() + int64(t.filter.width)*t.columnBytes() }

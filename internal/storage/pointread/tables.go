@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // maxDeleted is how many collected versions of a key a lookup steps over before it declines.
@@ -48,6 +49,7 @@ type Tables struct {
 type TablesConfig struct {
 	FS  vfs.FS
 	Dir string
+	Key enginefs.Key
 	// Options are Pebble's, after Prepare. Its comparer must split a key before the
 	// timestamp, which has a fixed length and sorts newest first.
 	Options *pebble.Options

@@ -79,7 +79,7 @@ func (s strike) harmFile(n *local.Node) (h harm, err error) {
 		s.note("delete %s of %v", name, n)
 		return h, os.Remove(h.path)
 	}
-	switch at := used - 1 - s.IntN(min(used, []int{100, used}[s.IntN(2)])); s.IntN(4) {
+	switch at := used - 1 - s.IntN(min(used, []int{100, used}[s.IntN(2)])); s.IntN(6) {
 	case 0:
 		s.note("cut %s of %v at %d of %d", name, n, at, used)
 		h.after = h.after[:at]
@@ -87,6 +87,21 @@ func (s strike) harmFile(n *local.Node) (h harm, err error) {
 		s.note("zero the block of %s of %v at %d of %d", name, n, at, used)
 		start := at - at%blockBytes
 		clear(h.after[start:min(start+blockBytes, len(h.after))])
+	case 2, 3:
+		// As after a write that was lost, or went astray. The source may be the file itself.
+		other, size := paths[s.IntN(len(paths))], blockBytes<<s.IntN(6)
+		source, err := os.ReadFile(other)
+		if err != nil {
+			return h, err
+		}
+		to := at - at%size
+		from, blocks := to, make([]byte, size)
+		if other == h.path || s.IntN(2) == 0 {
+			from = size * s.IntN(len(source)/size+1)
+		}
+		s.note("put %d bytes from %d of %s at %d of %s of %v", size, from, filepath.Base(other), to, name, n)
+		copy(blocks, source[min(from, len(source)):])
+		copy(h.after[to:], blocks)
 	default:
 		s.note("flip a bit of %s of %v at %d of %d", name, n, at, used)
 		h.after[at] ^= 1 << s.IntN(8)

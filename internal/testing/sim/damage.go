@@ -112,7 +112,7 @@ func (s *storm) damage(*Node) func() {
 }
 
 func (s *storm) damageIn(dir string) {
-	n, harm := s.lost, pick(s.c, disk.Flip, disk.Flip, disk.Flip, disk.Zero, disk.Unreadable, disk.Cut, disk.Lose)
+	n, harm := s.lost, pick(s.c, disk.Flip, disk.Flip, disk.Flip, disk.Zero, disk.Unreadable, disk.Cut, disk.Lose, disk.Stale, disk.Misplaced)
 	if n.retired {
 		return
 	}

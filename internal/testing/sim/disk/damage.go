@@ -12,17 +12,20 @@ import (
 // Harm is a way in which a disk fails to keep what it was given.
 type Harm int
 
-// The first three hit one block, and the others a file's end or all of it.
+// The first three hit one block, the next two a file's end or all of it, and the last two a run
+// of blocks. Those then hold what another file has at that offset, or what any has at any.
 const (
 	Flip Harm = iota
 	Zero
 	Unreadable
 	Cut
 	Lose
+	Stale
+	Misplaced
 )
 
 func (h Harm) String() string {
-	return [...]string{"a flipped bit", "a zeroed block", "an unreadable block", "a lost end", "nothing left"}[h]
+	return [...]string{"a flipped bit", "a zeroed block", "an unreadable block", "a lost end", "nothing left", "stale blocks", "misplaced blocks"}[h]
 }
 
 // Damage harms a file under dir, and says how; or returns "" if there is none. Every kind
@@ -34,9 +37,8 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	defer d.mu.Unlock()
 	kinds := map[string][]string{}
 	d.eachFile(dir, func(name string) {
-		kind := path.Join(path.Dir(name), strings.Trim(strings.TrimSuffix(path.Base(name), path.Ext(name)), "0123456789abcdef")+path.Ext(name))
 		if len(d.find(name).data) > 0 || harm == Lose {
-			kinds[kind] = append(kinds[kind], name)
+			kinds[kindOf(name)] = append(kinds[kindOf(name)], name)
 		}
 	})
 	if len(kinds) == 0 {
@@ -47,9 +49,16 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	recent := slices.DeleteFunc(slices.Clone(d.recent), func(w written) bool {
 		return !strings.HasPrefix(w.path, dir) || d.find(w.path) == nil || len(d.find(w.path).data) <= w.offset
 	})
+	strike := func(name string, at int) {
+		if harm == Stale || harm == Misplaced {
+			d.misplace(name, at, kinds[kindOf(name)], harm == Stale, rnd)
+		} else {
+			d.find(name).harm(harm, at)
+		}
+	}
 	if harm != Lose && len(recent) > 0 && rnd.IntN(2) == 0 {
 		w := recent[rnd.IntN(len(recent))]
-		d.find(w.path).harm(harm, w.offset)
+		strike(w.path, w.offset)
 		return fmt.Sprintf("%s has %v at %d, lately written", w.path, harm, w.offset)
 	}
 	n := d.find(name)
@@ -61,8 +70,43 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	}
 	used := max(len(strings.TrimRight(string(n.data), "\x00")), 1)
 	at := used - 1 - rnd.IntN(min(used, []int{100, 2000, used, used}[rnd.IntN(4)]))
-	n.harm(harm, at)
+	strike(name, at)
 	return fmt.Sprintf("%s has %v at %d of %d", name, harm, at, used)
+}
+
+func kindOf(name string) string {
+	return path.Join(path.Dir(name), strings.Trim(strings.TrimSuffix(path.Base(name), path.Ext(name)), "0123456789abcdef")+path.Ext(name))
+}
+
+// misplace overwrites the blocks around a place from a file of the same kind, which may be one that was deleted.
+func (d *Disk) misplace(name string, at int, others []string, sameOffset bool, rnd *rand.Rand) {
+	n, size := d.find(name), sectorSize<<rnd.IntN(8)
+	sources := [][]byte{d.deleted[kindOf(name)]}
+	for _, other := range others {
+		if other != name || !sameOffset {
+			sources = append(sources, d.find(other).data)
+		}
+	}
+	source, to := sources[rnd.IntN(len(sources))], at-at%size
+	from := to
+	if !sameOffset {
+		from = size * rnd.IntN(len(source)/size+1)
+	}
+	blocks := make([]byte, size)
+	copy(blocks, source[min(from, len(source)):])
+	for _, data := range [][]byte{n.data, n.durable} {
+		copy(data[min(to, len(data)):], blocks)
+	}
+}
+
+// noteDeleted remembers the last file of each kind to be deleted, whose blocks are now free.
+func (d *Disk) noteDeleted(name string) {
+	if n := d.find(name); d.faithful && n != nil && len(n.data) > 0 {
+		if d.deleted == nil {
+			d.deleted = map[string][]byte{}
+		}
+		d.deleted[kindOf(clean(name))] = slices.Clone(n.data)
+	}
 }
 
 func (d *Disk) eachFile(name string, fn func(name string)) {

@@ -31,6 +31,7 @@ type Disk struct {
 	// faithful is set by Faithful.
 	faithful bool
 	recent   []written
+	deleted  map[string][]byte
 
 	trap    *Trap
 	wreck   atomic.Pointer[Disk]
@@ -121,7 +122,7 @@ func (d *Disk) Crash(loss Loss) *Disk {
 func (d *Disk) crash(loss Loss) *Disk {
 	d.passBarriers()
 	c := copier{disk: d, copies: make(map[*inode]*inode)}
-	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed, faithful: d.faithful, recent: slices.Clone(d.recent)}
+	return &Disk{root: c.copy(d.root, "", loss), untimed: d.untimed, faithful: d.faithful, recent: slices.Clone(d.recent), deleted: maps.Clone(d.deleted)}
 }
 
 // A Trap springs at one operation. The operations that count are those that

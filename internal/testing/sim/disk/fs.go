@@ -103,6 +103,7 @@ func (d *Disk) Remove(name string) error {
 		case len(n.entries) > 0:
 			return syscall.ENOTEMPTY
 		}
+		d.noteDeleted(name)
 		dir.change(change{remove: base})
 		return nil
 	})
