@@ -2027,7 +2027,7 @@ type RecoverRequest struct {
 	// both its old counter and the highest ID in sight.
 	RangeIdLeap    uint64 `protobuf:"varint,4,opt,name=range_id_leap,json=rangeIdLeap,proto3" json:"range_id_leap,omitempty"`
 	HighestRangeId uint64 `protobuf:"varint,5,opt,name=highest_range_id,json=highestRangeId,proto3" json:"highest_range_id,omitempty"`
-	// The cluster's clock, which the node fills in.
+	// Where the history of the new ranges begins. No lost store has given out a later timestamp.
 	Now int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
 	// Ranges whose replicas the recovery passes over. The store first saves a copy of each that it has.
 	Keep          []uint64            `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`

@@ -2136,7 +2136,9 @@ type RoutesRequest struct {
 	// The most routes to return; 0 is no limit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Asks whether the node has admitted this one.
-	Vouch         *Process `protobuf:"bytes,4,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch *Process `protobuf:"bytes,4,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Also give the addresses of the stores that are not gone and hold no replica.
+	Everyone      bool `protobuf:"varint,50,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2197,6 +2199,13 @@ func (x *RoutesRequest) GetVouch() *Process {
 		return x.Vouch
 	}
 	return nil
+}
+
+func (x *RoutesRequest) GetEveryone() bool {
+	if x != nil {
+		return x.Everyone
+	}
+	return false
 }
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
@@ -2623,12 +2632,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
 	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12\x1a\n" +
-	"\bcomplete\x18@ \x01(\x10R\bcomplete\"u\n" +
+	"\bcomplete\x18@ \x01(\x10R\bcomplete\"\x91\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
-	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\"[\n" +
+	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\x12\x1a\n" +
+	"\beveryone\x182 \x01(\bR\beveryone\"[\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +

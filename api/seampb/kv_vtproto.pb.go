@@ -537,6 +537,7 @@ func (m *RoutesRequest) CloneVT() *RoutesRequest {
 	r := new(RoutesRequest)
 	r.Limit = m.Limit
 	r.Vouch = m.Vouch.CloneVT()
+	r.Everyone = m.Everyone
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1437,6 +1438,9 @@ func (this *RoutesRequest) EqualVT(that *RoutesRequest) bool {
 		return false
 	}
 	if !this.Vouch.EqualVT(that.Vouch) {
+		return false
+	}
+	if this.Everyone != that.Everyone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3193,6 +3197,18 @@ func (m *RoutesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Everyone {
+		i--
+		if m.Everyone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Vouch != nil {
 		size, err := m.Vouch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4063,6 +4079,9 @@ func (m *RoutesRequest) SizeVT() (n int) {
 	if m.Vouch != nil {
 		l = m.Vouch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Everyone {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8306,6 +8325,26 @@ func (m *RoutesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Everyone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Everyone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12960,6 +12999,26 @@ func (m *RoutesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Everyone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Everyone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,8 +27,8 @@ This can lose acknowledged writes, and cannot be undone: a disk that turns up la
 refuses to run. If one may still be found, start its node instead, and nothing is lost.
 Every other node restarts its store, so all ranges pause for a moment.
 It shows which keys can lose writes and which transactions may not stay whole, and
-asks first. If it is interrupted, keep what it showed, and run it again.
-See "Two disks are lost" in docs/operations.md.`,
+asks first. It stops if it would lose more. If it is interrupted, keep what it
+showed, and run it again. See "Two disks are lost" in docs/operations.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
 		lost, err := s.findLost(ctx, args)
 		if err != nil {
@@ -38,19 +38,19 @@ See "Two disks are lost" in docs/operations.md.`,
 		if err != nil {
 			return err
 		}
-		report, empty := describeRecovery(plan, status, lost)
+		report := describeRecovery(plan, status, lost)
 		if !s.json {
 			report.write(s.out)
 		}
-		switch {
+		switch span, empty := plan.Empty(); {
 		case dryRun:
 			return s.print(report, "Nothing was changed.")
-		case len(empty) > 0 && !allowEmpty:
-			return fmt.Errorf("no replica is left of %v: add --allow-empty to start it empty", empty[0])
+		case empty && !allowEmpty:
+			return fmt.Errorf("no replica is left of %v: add --allow-empty to start it empty", span)
 		case !yes && (s.json || !s.agrees(cmd.InOrStdin())):
 			return errors.New(`nothing was changed: type "recover" when asked, or add --yes`)
 		}
-		if err := s.admin.Recover(ctx, lost, empty); err != nil {
+		if err := s.admin.Recover(ctx, lost, plan); err != nil {
 			if s.json { // the next run will not show what this one has rebuilt
 				return errors.Join(err, printJSON(s.out, report))
 			}

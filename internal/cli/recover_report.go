@@ -54,7 +54,7 @@ type legJSON struct {
 	Writes []string `json:"writes,omitempty"`
 }
 
-func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, lost []uint64) (r recoveryJSON, empty []keys.Span) {
+func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, lost []uint64) (r recoveryJSON) {
 	for _, store := range lost {
 		r.Lost = append(r.Lost, admin.Addr(status, store))
 	}
@@ -63,7 +63,7 @@ func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, los
 		span := lossJSON{Start: keys.Escape(loss.Start), End: keys.Escape(loss.End), Rebuilt: true, Until: loss.Until(), LiveBytes: loss.Survivor.GetLiveBytes()}
 		switch {
 		case loss.Survivor == nil:
-			span.Warning, empty = "ALL ITS DATA IS LOST", append(empty, loss.Span)
+			span.Warning = "ALL ITS DATA IS LOST"
 		case loss.Survivor.Diverged:
 			span.Warning = "this replica's data was found to be wrong"
 		case loss.Survivor.Disputed:
@@ -85,7 +85,7 @@ func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, los
 	for _, d := range plan.Doubts {
 		r.Transactions = append(r.Transactions, describeDoubt(d))
 	}
-	return r, empty
+	return r
 }
 
 func describeDoubt(d *inquiry.Doubt) doubtJSON {

@@ -4,17 +4,22 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -242,4 +247,88 @@ func TestSpareNodeLeadsNoClientToAStrayRecovery(t *testing.T) {
 	if got, err := connect(t, c.Endpoints(), nil).Get(ctx, []byte("k")); err == nil {
 		t.Fatalf("got %q", got.Value)
 	}
+}
+
+// The plan says that nothing is rebuilt. A second node is lost while the operator reads it.
+func TestRecoveryRebuildsOnlyWhatItShowed(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	lost := []uint64{c.Node(0).StoreID(), c.Node(1).StoreID()}
+	operator := admin.New(c.Endpoints()[2:], nil)
+	defer operator.Close()
+	c.Kill(0)
+	var shown *inquiry.Recovery
+	eventually(t, "a plan that rebuilds nothing", func() bool {
+		var err error
+		shown, _, err = operator.PlanRecovery(t.Context(), lost[:1])
+		return err == nil && len(shown.Losses) == 0
+	})
+	c.Kill(1)
+	if err := operator.Recover(t.Context(), lost, shown); !errors.Is(err, inquiry.ErrPlanChanged) {
+		t.Errorf("the recovery ended with %v", err)
+	}
+	c.Restart(0)
+	c.Restart(1)
+	c.WaitHealthy()
+}
+
+// A stray copy is the endpoint, and the real node does not hear it. Its store has no replica, so no range names it.
+func TestRecoveryFindsAStrayCopyOfAStoreWithNoReplica(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	spare := c.Add()
+	c.WaitHealthy()
+	lost := []uint64{c.Node(1).StoreID(), c.Node(2).StoreID()}
+	c.Kill(1)
+	c.Kill(2)
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	conn, err := grpc.NewClient(c.Node(spare).Addr(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	stray, server := strayCopy{original: conn, store: c.Node(spare).StoreID(), addr: listener.Addr().String()}, grpc.NewServer()
+	seampb.RegisterAdminServer(server, stray)
+	seampb.RegisterKVServer(server, stray)
+	go server.Serve(listener)
+	defer server.Stop()
+
+	operator := admin.New([]string{stray.addr}, nil)
+	defer operator.Close()
+	if err := operator.Recover(t.Context(), lost, nil); !errors.Is(err, admin.ErrSurvivorsDisagree) {
+		t.Errorf("the recovery ended with %v", err)
+	}
+}
+
+// strayCopy answers a command's questions as its original does, but for its own address.
+type strayCopy struct {
+	seampb.UnimplementedAdminServer
+	seampb.UnimplementedKVServer
+	original *grpc.ClientConn
+	store    uint64
+	addr     string
+}
+
+func (s strayCopy) Status(ctx context.Context, req *seampb.StatusRequest) (*seampb.StatusResponse, error) {
+	resp, err := seampb.NewAdminClient(s.original).Status(ctx, req)
+	for _, n := range resp.GetNodes() {
+		if n.Store == s.store {
+			n.Addr = s.addr
+		}
+	}
+	return resp, err
+}
+
+func (s strayCopy) Inspect(ctx context.Context, req *seampb.InspectRequest) (*seampb.InspectResponse, error) {
+	return seampb.NewAdminClient(s.original).Inspect(ctx, req)
+}
+
+func (s strayCopy) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	resp, err := seampb.NewKVClient(s.original).Routes(ctx, req)
+	for _, a := range resp.GetAddresses() {
+		if a.Store == s.store {
+			a.Addr = s.addr
+		}
+	}
+	return resp, err
 }

@@ -37,7 +37,6 @@ func (s *Server) Recover(ctx context.Context, req *seampb.RecoverRequest) (*seam
 			return nil, status.Error(codes.InvalidArgument, "a rebuilt range must hold some keys, on this store alone")
 		}
 	}
-	req.Now = s.Now()
 	if err := s.cfg.Rebuild(ctx, req); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}

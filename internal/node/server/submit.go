@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // maxInFlight is how many requests the budget holds, however small they are.
@@ -203,6 +204,11 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 			if m, _ := view.Member(replica.Store); m.Facts != nil {
 				resp.Addresses = append(resp.Addresses, m.Address())
 			}
+		}
+	}
+	for _, m := range view.Members {
+		if req.Everyone && !named[m.Store] && m.Facts != nil && m.Status != placement.Gone {
+			resp.Addresses = append(resp.Addresses, m.Address())
 		}
 	}
 	return resp, nil

@@ -43,30 +43,36 @@ func (c *Client) awaitAgreement(ctx context.Context, status *seampb.StatusRespon
 	}
 }
 
-// checkAgreement asks each survivor who holds the replicas. The command may reach both a stray copy
-// and real nodes that keep it out, and would then give it the place of its original in their lineage.
-func (c *Client) checkAgreement(ctx context.Context, status *seampb.StatusResponse, lost []uint64) error {
+// viewsOf asks each of some stores what it knows of the cluster.
+func (c *Client) viewsOf(ctx context.Context, status *seampb.StatusResponse, stores []uint64) ([]*seampb.RoutesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
-	stores := survivors(status, lost)
-	views := make([][]*seampb.Address, len(stores))
+	views := make([]*seampb.RoutesResponse, len(stores))
 	var all errgroup.Group
 	all.SetLimit(askedAtOnce)
 	for i, store := range stores {
 		all.Go(func() error {
 			resp, err := call(c, Addr(status, store), func(conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
-				return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+				return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{Everyone: true})
 			})
-			views[i] = resp.GetAddresses()
+			views[i] = &seampb.RoutesResponse{Addresses: resp.GetAddresses(), Now: resp.GetNow()}
 			return err
 		})
 	}
-	if err := all.Wait(); err != nil {
+	return views, all.Wait()
+}
+
+// checkAgreement asks each survivor who the others are. The command may reach both a stray copy
+// and real nodes that keep it out, and would then give it the place of its original in their lineage.
+func (c *Client) checkAgreement(ctx context.Context, status *seampb.StatusResponse, lost []uint64) error {
+	stores := survivors(status, lost)
+	views, err := c.viewsOf(ctx, status, stores)
+	if err != nil {
 		return err
 	}
 	listed, incarnations := known(status), map[uint64]uint64{}
 	for i, view := range views {
-		for _, a := range view {
+		for _, a := range view.Addresses {
 			first := cmp.Or(incarnations[a.Store], a.Incarnation)
 			incarnations[a.Store] = first
 			switch {

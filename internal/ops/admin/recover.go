@@ -18,8 +18,12 @@ import (
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
-// recoverTimeout is how long a recovery goes on while it gets nowhere.
-const recoverTimeout = time.Minute
+const (
+	// recoverTimeout is how long a recovery goes on while it gets nowhere.
+	recoverTimeout = time.Minute
+	// clockMargin is how far a lost range's time may have been ahead of the cluster's clock.
+	clockMargin = 500 * time.Millisecond
+)
 
 // ErrNoSurvivor is a recovery's refusal to start a span empty.
 var ErrNoSurvivor = errors.New("no replica is left")
@@ -43,49 +47,91 @@ func (c *Client) plan(ctx context.Context, lost []uint64, ask *seampb.InspectReq
 	return plan, status, err
 }
 
-// Recover declares some stores gone, and rebuilds every span that then has no majority.
-// It starts a span empty only within those that it is allowed to. It returns once every
-// range has confirmed its descriptor, and is safe to repeat.
-func (c *Client) Recover(ctx context.Context, lost []uint64, mayBeEmpty []keys.Span) error {
+// Recover declares some stores gone, and rebuilds every span that then has no majority. It stops
+// rather than lose more than a plan that was shown. Without one it makes its own, in which no span may
+// start empty. It returns once every range has confirmed its descriptor, and is safe to repeat.
+func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Recovery) error {
 	plan, status, err := c.plan(ctx, lost, &seampb.InspectRequest{})
-	if err == nil {
-		err = c.awaitAgreement(ctx, status, lost)
-	}
-	var lineage []uint64 // nil until this command has begun one, which it does only to rebuild
-	if err == nil && len(plan.Losses) > 0 {
-		lineage, err = c.beginLineage(ctx, status, lost)
-	}
-	if err == nil {
-		err = c.fence(ctx, status, lost)
-	}
 	if err != nil {
 		return err
 	}
+	if span, empty := plan.Empty(); shown == nil && empty {
+		return fmt.Errorf("%w of %v", ErrNoSurvivor, span)
+	}
+	r := &recovery{Client: c, lost: lost, shown: cmp.Or(shown, plan), lineage: status.Lineage}
+	if err = r.shown.Allows(plan); err == nil && !slices.Equal(r.shown.Lineage(), r.lineage) {
+		err = fmt.Errorf("%w: there has been another recovery", inquiry.ErrPlanChanged)
+	}
+	if err == nil {
+		err = c.awaitAgreement(ctx, status, lost)
+	}
+	if err == nil && len(r.shown.Losses) > 0 {
+		err = r.readClocks(ctx, status)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if len(r.shown.Losses) > 0 {
+		if r.lineage, err = c.beginLineage(ctx, status, lost); err != nil {
+			return err
+		}
+	}
+	if err := c.fence(ctx, status, lost); err != nil {
+		return err
+	}
+	return r.finish(ctx)
+}
+
+// A recovery is one run of Recover.
+type recovery struct {
+	*Client
+	lost    []uint64
+	shown   *inquiry.Recovery
+	lineage []uint64
+	// present was the time at readAt, when the lost stores had stopped.
+	present int64
+	readAt  time.Time
+}
+
+// readClocks comes before any store restarts, and is left for a moment with only its own clock.
+func (r *recovery) readClocks(ctx context.Context, status *seampb.StatusResponse) error {
+	r.readAt = time.Now()
+	views, err := r.viewsOf(ctx, status, survivors(status, r.lost))
+	if err != nil {
+		return err
+	}
+	var clocks []int64
+	for _, view := range views {
+		clocks = append(clocks, view.Now)
+	}
+	r.present, err = inquiry.Present(clocks, r.readAt.UnixNano())
+	return err
+}
+
+// finish plans and rebuilds, until nothing is left to rebuild.
+func (r *recovery) finish(ctx context.Context) error {
 	var before *inquiry.Recovery
 	for left, movedAt := -1, time.Now(); ; sleep.For(ctx, pollEvery) {
-		plan, status, err := c.plan(ctx, lost, &seampb.InspectRequest{})
+		plan, status, err := r.plan(ctx, r.lost, &seampb.InspectRequest{})
 		switch {
 		case err != nil: // stores that rebuild stop answering for a moment
 		case len(plan.Losses) == 0:
-			if err = c.confirmAll(ctx); err == nil {
+			if err = r.confirmAll(ctx); err == nil {
 				return nil
 			}
 		case !plan.Same(before):
 			err = errors.New("the ranges keep changing")
-		case lineage == nil:
-			return c.Recover(ctx, lost, mayBeEmpty)
-		case !slices.Equal(status.Lineage, lineage):
+		case !slices.Equal(status.Lineage, r.lineage):
 			err = errors.New("a node that took no part in this recovery answers for the cluster")
 		default:
-			if err = c.rebuild(ctx, status, plan, lost, mayBeEmpty); errors.Is(err, ErrNoSurvivor) {
-				return err
+			if err = r.shown.Allows(plan); err == nil { // a store that has just restarted can make a range seem lost
+				err, plan = cmp.Or(r.rebuild(ctx, status, plan), errors.New("the stores have not rebuilt every span: see their logs")), nil
 			}
-			err, plan = cmp.Or(err, errors.New("the stores have not rebuilt every span: see their logs")), nil
 		}
 		if before = plan; plan != nil && len(plan.Losses) != left {
 			left, movedAt = len(plan.Losses), time.Now()
 		}
-		if ctx.Err() != nil || time.Since(movedAt) > recoverTimeout {
+		if stuck := time.Since(movedAt); ctx.Err() != nil || stuck > recoverTimeout || stuck > confirmWithin && errors.Is(err, inquiry.ErrPlanChanged) {
 			return fmt.Errorf("the recovery is not finished, and can be run again: %w", err)
 		}
 	}
@@ -114,30 +160,25 @@ func (c *Client) fence(ctx context.Context, status *seampb.StatusResponse, lost 
 	return all.Wait()
 }
 
-func (c *Client) rebuild(ctx context.Context, status *seampb.StatusResponse, plan *inquiry.Recovery, lost []uint64, mayBeEmpty []keys.Span) error {
-	for _, loss := range plan.Losses {
-		if loss.Survivor == nil && !slices.ContainsFunc(mayBeEmpty, func(s keys.Span) bool { return s.Covers(loss.Span) }) {
-			return fmt.Errorf("%w of %v", ErrNoSurvivor, loss.Span)
-		}
-	}
+func (r *recovery) rebuild(ctx context.Context, status *seampb.StatusResponse, plan *inquiry.Recovery) error {
 	requests, err := plan.Next(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err == nil {
-		err = c.sendRecover(ctx, status, plan.Copies(), lost)
+		err = r.send(ctx, status, plan.Copies())
 	}
 	if err != nil {
 		return err
 	}
-	return c.sendRecover(ctx, status, requests, lost)
+	return r.send(ctx, status, requests)
 }
 
-func (c *Client) sendRecover(ctx context.Context, status *seampb.StatusResponse, requests []*seampb.RecoverRequest, lost []uint64) error {
+func (r *recovery) send(ctx context.Context, status *seampb.StatusResponse, requests []*seampb.RecoverRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
 	var all errgroup.Group
 	for _, req := range requests {
-		req.Lost, req.Lineage = lost, status.Lineage
+		req.Lost, req.Lineage, req.Now = r.lost, r.lineage, r.present+int64(max(time.Since(r.readAt), clockMargin))
 		all.Go(func() error {
-			_, err := call(c, Addr(status, req.Store), func(conn *grpc.ClientConn) (*seampb.RecoverResponse, error) {
+			_, err := call(r.Client, Addr(status, req.Store), func(conn *grpc.ClientConn) (*seampb.RecoverResponse, error) {
 				return seampb.NewAdminClient(conn).Recover(ctx, req)
 			})
 			return err

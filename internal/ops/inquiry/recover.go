@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -26,10 +27,15 @@ const (
 	// counter never reaches. It may itself be lost, so it cannot be asked.
 	firstRecoveredID = 1 << 48
 	firstRange       = 1
+	// clocksMayDiffer is the most that the caller's clock may move the cluster's.
+	clocksMayDiffer = time.Minute
 )
 
 // ErrUnsettled marks a recovery that cannot go on yet, but soon may.
 var ErrUnsettled = errors.New("is still catching up")
+
+// ErrPlanChanged marks a recovery that would lose what its operator has not seen.
+var ErrPlanChanged = errors.New("the plan has changed since it was shown")
 
 // Loss is a span that no range with a majority holds.
 type Loss struct {
@@ -82,6 +88,9 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 		case answer != nil && (spare == 0 || c.Answers[spare].Leaving):
 			spare = n.Store
 		}
+	}
+	if spare == 0 {
+		return nil, errors.New("no store is left to rebuild on")
 	}
 	r := &Recovery{canvass: c, bearsOut: c.corroborators(), newest: keys.NewMap[*seampb.Descriptor]()}
 	best := r.rank()
@@ -195,6 +204,52 @@ func (r *Recovery) Same(other *Recovery) bool {
 	return other != nil && slices.EqualFunc(r.Losses, other.Losses, func(a, b Loss) bool {
 		return a.Covers(b.Span) && b.Covers(a.Span) && a.Store == b.Store && a.Survivor.GetRoute().GetRange().EqualVT(b.Survivor.GetRoute().GetRange())
 	})
+}
+
+// Allows returns nil unless a later plan can lose more than this one showed.
+func (r *Recovery) Allows(later *Recovery) error {
+	for _, loss := range later.Losses {
+		for p := range r.lost.Overlapping(loss.Span) {
+			switch shown, span := p.Value, p.Intersect(loss.Span); {
+			case shown == nil:
+				return fmt.Errorf("%w: %v has lost its majority too", ErrPlanChanged, span)
+			case shown.Survivor == nil:
+			case loss.Store != shown.Store, loss.Until() < shown.Until(), loss.Survivor.GetDiverged() && !shown.Survivor.Diverged:
+				return fmt.Errorf("%w: the replica of %v on %s is not as it was", ErrPlanChanged, span, r.canvass.name(shown.Store))
+			}
+		}
+	}
+	return nil
+}
+
+// Lineage is that of the stores which the plan was made from.
+func (r *Recovery) Lineage() []uint64 { return r.canvass.Lineage }
+
+// Empty returns a span that has no survivor, if there is one.
+func (r *Recovery) Empty() (_ keys.Span, found bool) {
+	for _, loss := range r.Losses {
+		if loss.Survivor == nil {
+			return loss.Span, true
+		}
+	}
+	return keys.Span{}, false
+}
+
+// Present returns the time at which the history of rebuilt ranges may begin, given the cluster's clock
+// on each surviving store and the caller's own. It must not be before any timestamp that the lost
+// stores gave out, and only clocks can say when that was. Three stores outvote a wrong one. Fewer
+// go by the one that is behind, so the caller's is a second opinion, as far as it can do little harm.
+func Present(stores []int64, own int64) (int64, error) {
+	stores = slices.Sorted(slices.Values(stores))
+	now := stores[len(stores)/2]
+	switch ahead := time.Duration(own - now); {
+	case len(stores) >= 3:
+		return now, nil
+	case ahead > clocksMayDiffer:
+		return 0, fmt.Errorf("this machine's clock is %v ahead of the surviving nodes', which are too few to tell who is right: "+
+			"set the wrong one, and restart its node", ahead.Round(time.Second))
+	}
+	return max(now, own), nil
 }
 
 // Copies returns the requests that must all succeed before any from Next is sent. A replica that

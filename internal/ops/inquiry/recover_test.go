@@ -2,6 +2,7 @@ package inquiry
 
 import (
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -43,5 +44,52 @@ func TestSurvivorsThatArePassedOverAreCopied(t *testing.T) {
 	}
 	if copies := plan.Copies(); len(copies) != 1 || copies[0].Store != 'C' || len(copies[0].Keep) != 1 {
 		t.Errorf("got %v", copies)
+	}
+}
+
+func TestLaterPlanMayLoseNoMoreThanWasShown(t *testing.T) {
+	complete := func(until int64) func(*seampb.InspectResponse) {
+		return func(r *seampb.InspectResponse) { r.Replicas[0].Complete = until }
+	}
+	plan := func(c *Canvass) *Recovery {
+		r, err := PlanRecovery([]uint64{'A', 'B'}, c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	shown := plan(canvass("CDEF", "- 5 ABC", "m 5 CDE").but('C', complete(10)))
+	for name, test := range map[string]struct {
+		later   *Canvass
+		allowed bool
+	}{
+		"the survivor has applied more": {canvass("CDEF", "- 5 ABC", "m 5 CDE").but('C', complete(11)), true},
+		"it has gone back":              {canvass("CDEF", "- 5 ABC", "m 5 CDE").but('C', complete(9)), false},
+		"another is chosen":             {canvass("CDEF", "- 6 ABD", "m 5 CDE").but('D', complete(11)), false},
+		"another span is lost":          {canvass("CDEF", "- 5 ABC", "m 6 ABD").but('C', complete(10)), false},
+	} {
+		if err := shown.Allows(plan(test.later)); (err == nil) != test.allowed {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOneWrongClockNeitherRevivesThePastNorLeapsAhead(t *testing.T) {
+	const now, little, much, refused = int64(100 * time.Hour), int64(time.Second), int64(time.Hour), 0
+	for name, test := range map[string]struct {
+		stores    []int64
+		own, want int64
+	}{
+		"a lone survivor is a little behind": {[]int64{now - little}, now, now},
+		"it is far behind":                   {[]int64{now - much}, now, refused},
+		"two go by the one that is behind":   {[]int64{now - little, now - little}, now, now},
+		"the caller is behind":               {[]int64{now}, now - much, now},
+		"three outvote the caller":           {[]int64{now, now, now}, now + much, now},
+		"three outvote one that is ahead":    {[]int64{now + much, now, now}, now, now},
+		"three outvote one that is behind":   {[]int64{now, now - much, now}, now, now},
+	} {
+		if got, err := Present(test.stores, test.own); got != test.want || (err != nil) != (got == refused) {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
 	}
 }

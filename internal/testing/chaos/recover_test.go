@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -21,29 +22,30 @@ import (
 
 const recoveryLanes = 40
 
+func succeed(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Two nodes of five die under transactions, with their coordinators, some seconds after a third was cut off.
 // Every acknowledged write must then be there, unless "seam range recover" showed its key with an earlier time.
 func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	if !canPartition() {
 		t.Skip("the proxies cannot tell nodes apart on this system")
 	}
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	r := &run{cfg: Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: t.Output(), Rate: 100}, ctx: t.Context(), prefix: "k/"}
 	r.log, r.playing = t.Output(), t.Context()
 	defer r.close()
-	check(r.connect(Script{nodes: 5, settings: []string{neverMerge}}))
+	succeed(t, r.connect(Script{nodes: 5, settings: []string{neverMerge}}))
 	r.began = time.Now()
 	c := r.goClients[0]
 	for lane := range recoveryLanes {
-		check(c.Split(r.ctx, fmt.Appendf(nil, "k/%02d/", lane)))
+		succeed(t, c.Split(r.ctx, fmt.Appendf(nil, "k/%02d/", lane)))
 	}
 	var trio []*local.Node
-	check(await(r.ctx, settleLimit, func(ctx context.Context) (err error) {
+	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) (err error) {
 		if trio, err = r.entangledNodes(ctx); err != nil {
 			return err
 		}
@@ -69,11 +71,11 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	}
 	var shown struct{ Spans []span }
 	time.Sleep(3 * time.Second)
-	check(await(r.ctx, settleLimit, func(ctx context.Context) error {
+	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
 		return r.seam(ctx, &shown, "range", "recover", "--yes", victims[0].Addr, victims[1].Addr)
 	}))
 	missing := acknowledged
-	check(await(r.ctx, settleLimit, func(ctx context.Context) error {
+	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
 		page, err := c.Scan(ctx, []byte("k/"), nil)
 		for _, item := range page.Items {
 			delete(missing, string(item.Key))
@@ -85,11 +87,11 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 			t.Errorf("%s was acknowledged at %d, and is lost", key, at)
 		}
 	}
-	check(r.awaitWhole())
+	succeed(t, r.awaitWhole())
 	if left, err := c.Holds(r.ctx, nil, nil); len(left) != 0 {
 		t.Errorf("%d holds are left: %v", len(left), err)
 	}
-	check(r.cluster.Crashes())
+	succeed(t, r.cluster.Crashes())
 }
 
 // entangledNodes returns three that share several ranges, while several others have only one of them.
@@ -147,5 +149,49 @@ func (r *run) putInThrees(via []*local.Node) (stop func() map[string]int64) {
 		cancel()
 		wg.Wait()
 		return acknowledged
+	}
+}
+
+// The survivor has missed the last write, and its clock is an hour behind. No timestamp may read two values.
+func TestRecoveryRefusesTheLostPastWhateverTheClock(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	program, err := buildWithSkew(ctx, t.TempDir())
+	succeed(t, err)
+	cluster, err := local.Start(ctx, local.Config{Binary: program, Dir: t.TempDir(), Nodes: 3, Prepare: func(n *local.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), skewVariable+"="+skewFile(n))
+	}})
+	succeed(t, err)
+	defer cluster.Close()
+	key, lost, survivor := []byte("k"), cluster.Nodes()[:2], cluster.Node(2)
+	before, err := dialGo(cluster.Endpoints(), nil)
+	succeed(t, err, cluster.WaitReplicated(ctx), setSkew(survivor, -time.Hour))
+	defer before.Close()
+	_, err = before.Put(ctx, key, []byte("old"))
+	succeed(t, err)
+	time.Sleep(time.Second)
+
+	survivor.Kill()
+	time.Sleep(20 * time.Second)
+	acknowledged, err := before.Put(ctx, key, []byte("acknowledged"))
+	succeed(t, err)
+	lost[0].Kill()
+	lost[1].Kill()
+	succeed(t, survivor.Start(ctx))
+	time.Sleep(2 * time.Second)
+	_, err = cluster.Run(ctx, "range", "recover", "--yes", "--endpoints", survivor.Addr, lost[0].Addr, lost[1].Addr)
+	succeed(t, err)
+
+	after, err := dialGo([]string{survivor.Addr}, nil)
+	succeed(t, err)
+	defer after.Close()
+	next, err := after.Put(ctx, key, []byte("later"))
+	succeed(t, err)
+	if next.Timestamp <= acknowledged.Timestamp {
+		t.Errorf("the key's next version is %v before the one that was acknowledged", time.Duration(acknowledged.Timestamp-next.Timestamp))
+	}
+	if got, err := after.Get(ctx, key, client.At(acknowledged.Timestamp)); !errors.Is(err, client.ErrTooOld) {
+		t.Errorf("at the time of the write that is lost, the key is %q: %v", got.Value, err)
 	}
 }
