@@ -68,3 +68,22 @@ func TestOnlyASpanDeleteBeneathTheThresholdIsLate(t *testing.T) {
 		}
 	}
 }
+
+func named(key string) *seampb.Leg {
+	return &seampb.Leg{Key: []byte(key), Name: &seampb.Name{Fingerprint: 7}}
+}
+
+// The first attempt has committed, and its Resolve is late. The range has meanwhile run out of room for request IDs.
+func TestRepeatIsNotRefusedWhileTheFirstHoldsItsID(t *testing.T) {
+	r := newReplica(t)
+	first, repeat := steps{r, 1}, steps{r, 2}
+	vote := first.prepare(named("id"))
+	r.proposal.NamesFull = true
+	if reply := repeat.send(seampb.TxnCommand_PREPARE, nil, named("id")); reply != nil {
+		t.Errorf("the repeat does not wait, and is answered %v", reply)
+	}
+	first.resolve(vote + 1)
+	if reply := repeat.send(seampb.TxnCommand_PREPARE, nil, named("id")); reply.GetStatus() != seampb.TxnReply_REPLAY {
+		t.Errorf("after the Resolve, the repeat is answered %v", reply)
+	}
+}

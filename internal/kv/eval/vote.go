@@ -26,16 +26,17 @@ type ballot struct {
 
 // poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
 func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, err error) {
+	set := a.s.Holds.Holds()
+	if set != nil && Blocked(set, a.w, false) {
+		return true, nil
+	}
+	// Only now, as an attempt that holds the request ID may have committed, and has yet to record it (R32).
 	for _, b := range ballots {
 		if b.leg.Name != nil {
 			if err := a.lookUpName(b.leg, reply); err != nil || reply.Status != seampb.TxnReply_DONE {
 				return false, err
 			}
 		}
-	}
-	set := a.s.Holds.Holds()
-	if set != nil && Blocked(set, a.w, false) {
-		return true, nil
 	}
 	found := new(seampb.Outcome)
 	for i := range ballots {
