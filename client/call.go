@@ -29,6 +29,8 @@ type callState struct {
 	c     *Client
 	ctx   context.Context
 	began time.Duration
+	// asked is earlier than began for a call that is a later part of what its caller asked for.
+	asked time.Duration
 	done  func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a step of a transaction.
 	step func(*seampb.Response, error)
@@ -68,6 +70,7 @@ var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}
 func (c *Client) newCall(ctx context.Context) *call {
 	k := callPool.Get().(*call)
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
+	k.asked = k.began
 	return k
 }
 
@@ -258,7 +261,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		k.retry.Prepare(w, k.c.Now())
+		k.retry.Prepare(w, k.c.Now(), k.c.mono()-k.asked)
 	}
 	k.inFlight, k.read.Witnessed = true, false
 	if n.local {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -30,7 +31,7 @@ type Piece struct {
 // or merged since. The ID belongs to the key at which the span starts.
 func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...WriteOption) (timestamp int64, err error) {
 	span, err := spanOf(start, end)
-	d := &spanDelete{c: c, options: mergeWriteOptions(options)}
+	d := &spanDelete{c: c, asked: c.mono(), options: mergeWriteOptions(options)}
 	switch {
 	case err != nil:
 		return 0, err
@@ -65,6 +66,7 @@ const stopped = 1 << 62
 
 type spanDelete struct {
 	c         *Client
+	asked     time.Duration
 	options   WriteOption
 	timestamp int64
 	effective atomic.Int64 // pieces started and not known to have changed nothing
@@ -103,6 +105,7 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 		return nil, context.Canceled
 	}
 	k := d.c.newCall(ctx)
+	k.asked = d.asked
 	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
 	k.setWrite(span.Start, &k.mutation, d.options)
 	resp, err := k.wait()

@@ -55,4 +55,4 @@ for both kinds, a single plain ID would have held all the dated ones for a day. 
 
 ## What remains
 
-A second call with a plain ID, which begins within `request.keep` of the first but reaches the range only after it, applies again. A date closes that too.
+A second call with a plain ID, which began within `request.keep` of the first but reached the range only after it, applied again. That [has since been closed](f11-late-repeats.md).

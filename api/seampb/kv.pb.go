@@ -841,7 +841,8 @@ type Write struct {
 	// Random and not zero.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The cluster's clock before the first attempt. Every attempt commits later.
-	// A write with a request_id that is never sent again may leave it 0.
+	// With a request_id it is when the caller asked for the write, however many attempts were
+	// refused since. One that is never sent again may leave it 0, and may then outlast its record.
 	Born   int64 `protobuf:"fixed64,5,opt,name=born,proto3" json:"born,omitempty"`
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.

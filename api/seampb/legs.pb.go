@@ -155,7 +155,7 @@ const (
 	TxnReply_REPLAY TxnReply_Status = 4
 	// Its record is of a different transaction.
 	TxnReply_REUSED TxnReply_Status = 5
-	// Its date is older than the range's records.
+	// Its date is older than the range's records, or it was asked for before they were last forgotten.
 	TxnReply_FORGOTTEN TxnReply_Status = 6
 	// The range has no room for another that is not dated.
 	TxnReply_NAMES_FULL TxnReply_Status = 7
@@ -297,7 +297,9 @@ type TxnCommand struct {
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
 	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
 	// Comes with a leg that has a name. It is for the node that checks access, and goes no further.
-	Scope         *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Comes with it too: when the caller asked for the transaction. Unset, it is the attempt's birth.
+	Asked         int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *TxnCommand) GetScope() *Scope {
 		return x.Scope
 	}
 	return nil
+}
+
+func (x *TxnCommand) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
 }
 
 // Scope shows which keys a name's fingerprint stands for. The record of a request ID
@@ -1338,7 +1347,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xd4\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xea\x03\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1355,7 +1364,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"unrepeated\x18\t \x01(\bR\n" +
 	"unrepeated\x12$\n" +
-	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\"D\n" +
+	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\x12\x14\n" +
+	"\x05asked\x18\x15 \x01(\x10R\x05asked\"D\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +

@@ -33,6 +33,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Lazy = m.Lazy
 	r.Unrepeated = m.Unrepeated
 	r.Scope = m.Scope.CloneVT()
+	r.Asked = m.Asked
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
 		for k, v := range rhs {
@@ -490,6 +491,9 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		return false
 	}
 	if !this.Scope.EqualVT(that.Scope) {
+		return false
+	}
+	if this.Asked != that.Asked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1014,6 +1018,14 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Asked != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Asked))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.Scope != nil {
 		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
@@ -2042,6 +2054,9 @@ func (m *TxnCommand) SizeVT() (n int) {
 		l = m.Scope.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Asked != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2725,6 +2740,16 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
+			}
+			m.Asked = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Asked = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5134,6 +5159,16 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
+			}
+			m.Asked = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Asked = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

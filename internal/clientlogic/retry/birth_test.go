@@ -15,12 +15,25 @@ func TestWriteIsBornAgainWhenItsRangeSays(t *testing.T) {
 	}{{false, Again, 900}, {true, Unknown, 10}} {
 		var s State
 		request := &seampb.Request{Write: new(seampb.Write)}
-		if s.Prepare(request.Write, 10); c.doubt {
+		if s.Prepare(request.Write, 10, 0); c.doubt {
 			s.Unanswered(request)
 		}
 		verdict := s.Failed(request, &seampb.Error{Code: seampb.Error_BAD_BIRTH, GoodBirth: 900})
-		if s.Prepare(request.Write, 20); verdict != c.verdict || request.Write.Born != c.born {
+		if s.Prepare(request.Write, 20, 10); verdict != c.verdict || request.Write.Born != c.born {
 			t.Errorf("%+v: the verdict is %v, and the birth %d", c, verdict, request.Write.Born)
 		}
+	}
+}
+
+// Otherwise a repeat that was made in time would pass for a new call, once its request ID was forgotten.
+func TestNamedWriteKeepsTheAgeOfItsCall(t *testing.T) {
+	var s State
+	request := &seampb.Request{Write: &seampb.Write{RequestId: []byte("rent")}}
+	tooOld := &seampb.Error{Code: seampb.Error_BAD_BIRTH, GoodBirth: 900}
+	s.Prepare(request.Write, 10, 0)
+	first := s.Failed(request, tooOld)
+	s.Prepare(request.Write, 510, 500)
+	if second := s.Failed(request, tooOld); first != Again || request.Write.Born != 400 || second != Unknown {
+		t.Errorf("the verdicts are %v and %v, and the second birth is %d", first, second, request.Write.Born)
 	}
 }

@@ -6,7 +6,11 @@
 // decisions that users' programs make.
 package retry
 
-import "github.com/seamkv/seam/api/seampb"
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
 
 // Verdict is what follows from the failure of an attempt.
 type Verdict int
@@ -33,10 +37,14 @@ func (s *State) InDoubt() bool { return s.doubt }
 
 // Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
 // is fixed by the first attempt that may have been applied, or by its caller if it is dated or
-// is a step of a transaction.
-func (s *State) Prepare(w *seampb.Write, now int64) {
-	if w.Replay = s.doubt; !s.doubt && !w.Dated && w.Txn == nil {
-		w.Born = max(now, s.goodBirth)
+// is a step of a transaction. With a request ID it is dated back by the age of the call, which
+// may be a repeat of another, and must not outlast that one's record unnoticed.
+func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
+	if w.Replay = s.doubt; s.doubt || w.Dated || w.Txn != nil {
+		return
+	}
+	if w.Born = max(now, s.goodBirth); len(w.RequestId) > 0 {
+		w.Born -= int64(age)
 	}
 }
 
@@ -49,8 +57,10 @@ func (s *State) Unanswered(request *seampb.Request) {
 
 // Failed takes the failure of an attempt.
 func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
+	// Another call may have applied it. Without a date, the first such refusal may only be for a slow clock.
+	w := request.Write
+	forgotten := e.GoodBirth != 0 && (w.GetDated() || len(w.GetRequestId()) > 0 && s.goodBirth != 0)
 	s.goodBirth = max(s.goodBirth, e.GoodBirth)
-	forgotten := request.Write.GetDated() && e.GoodBirth != 0 // another call may have applied it
 	if forgotten || e.Code == seampb.Error_UNKNOWN_OUTCOME {
 		s.Unanswered(request)
 	}

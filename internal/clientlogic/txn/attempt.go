@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,10 +21,14 @@ type transaction struct {
 	co     *Coordinator
 	caller Caller
 
+	// asked is when its caller asked for it.
+	asked time.Duration
 	// since is its age, which outlasts an attempt.
 	since int64
 	// goodBirth is a range's word on when to be born, if its time has run ahead.
 	goodBirth int64
+	// doubtedClock is set once it has been called too old, which a slow clock would explain the first time.
+	doubtedClock bool
 	// patience is how long its holds should be left alone, if it is known to be slow.
 	patience     time.Duration
 	pauses, bars int
@@ -124,7 +129,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
 		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists = part, a.home, a.since, a.insists
-		w.Txn.Scope = a.scopeFor(part)
+		a.explainName(w.Txn)
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)
 		}
@@ -132,6 +137,13 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		a.awaited++
 		a.mu.Unlock()
 		a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeVote(part, resp, err) })
+	}
+}
+
+// explainName adds what goes with the request ID, if a step has that among its legs (R32).
+func (a *attempt) explainName(step *seampb.TxnCommand) {
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
+		step.Scope, step.Asked = a.scope, a.born-int64(a.began-a.asked)
 	}
 }
 
@@ -185,7 +197,8 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	}
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
-	w.Txn.Scope, w.Txn.Closed, w.Txn.Unrepeated = a.scopeFor(a.own), a.co.closer.take(a.homeRange), true
+	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
+	a.explainName(w.Txn)
 	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
 }
 
@@ -233,8 +246,11 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		a.done(nil, fmt.Errorf("%w: the request ID's date is older than the records of request IDs", ErrUnknownOutcome))
-		return
+		if a.txn.Date != 0 || a.doubtedClock {
+			a.done(nil, fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome))
+			return
+		}
+		a.goodBirth, a.doubtedClock = resp.Timestamp, true
 	case seampb.TxnReply_NAMES_FULL:
 		a.done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
 		return

@@ -68,7 +68,7 @@ func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
 
 // Run starts a transaction, which must not change until the caller is told that it is done.
 func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
-	t := &transaction{co: co, caller: caller}
+	t := &transaction{co: co, caller: caller, asked: co.cluster.Mono()}
 	if err := t.make(txn); err != nil {
 		caller.Done(nil, err)
 		return

@@ -71,14 +71,6 @@ func (p *plan) make(t *seampb.Txn) error {
 	return nil
 }
 
-// scopeFor returns what a step with some of the legs must show.
-func (p *plan) scopeFor(legs []*seampb.Leg) *seampb.Scope {
-	if slices.ContainsFunc(legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
-		return p.scope
-	}
-	return nil
-}
-
 // detach copies what the legs have of the caller's memory. A step may still be on its way
 // when the caller is answered.
 func (p *plan) detach() {

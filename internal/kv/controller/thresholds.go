@@ -42,6 +42,9 @@ func (ctl *Controller) raiseThresholds() bool {
 // monotonic clock, and the leader now and then logs the new ages, so that they
 // outlast restarts and moves. Time that nobody witnessed does not count: a pause looks just like a leap.
 //
+// A repeat that is made just in time takes a while to arrive. So records are kept for a grace beyond
+// request.keep, and a call that has been under way for longer when some are forgotten is refused.
+//
 // A key's records cannot be split apart, so they are bounded too. Those of dated IDs
 // go early, oldest first, which is safe because a retry gives away its age. Others
 // never do: new ones are refused instead.
@@ -49,6 +52,8 @@ const (
 	marksPerKeep = 4
 	// longestUnlogged is the most ageing that a restart of all the replicas can lose.
 	longestUnlogged = time.Hour
+
+	gracesPerKeep, shortestGrace, longestGrace = 8, 2 * time.Second, 15 * time.Minute
 )
 
 // RequestLimit is the room for the records of each kind of request ID. A range with
@@ -67,10 +72,15 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	if d.RequestsSince == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil
 	}
-	marks, expired := ageMarks(marks, elapsed, keep, d.Closed)
+	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)
+	marks, expired := ageMarks(marks, elapsed, keep+grace, d.Closed)
 	// A merge gives the threshold to a neighbor, whose records these marks say nothing of,
 	// and a monotonic clock that gains a little at a time ages the marks unseen. So the cluster's clock must agree.
-	return &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+peers.Overrun)), RequestMarks: marks}
+	t := &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+grace+peers.Overrun)), RequestMarks: marks}
+	if t.Requests > d.RequestThreshold {
+		t.Calls = ctl.env.Peers.Ago(grace)
+	}
+	return t
 }
 
 // ageMarks returns the marks as they are after some time, with one for the closed timestamp if that

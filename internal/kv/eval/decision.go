@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -179,7 +180,7 @@ func (a *attempt) lookUpName(l *seampb.Leg, reply *seampb.TxnReply) error {
 		if reply.Outcome, fingerprint, err = decodeOutcome(record); fingerprint != l.Name.Fingerprint {
 			reply.Status, reply.Outcome = seampb.TxnReply_REUSED, nil
 		}
-	case dated && l.Name.Date < threshold:
+	case cmp.Or(l.Name.Date, a.w.Txn.Asked, a.w.Born) < a.s.earliestCall(dated):
 		reply.Status = seampb.TxnReply_FORGOTTEN
 	case !dated && a.proposed.NamesFull:
 		reply.Status = seampb.TxnReply_NAMES_FULL

@@ -23,7 +23,8 @@ import (
 //
 // Span deletes, which have no one version, and writes with a request ID, which
 // outlast the history, always leave a record. Either way, a write that was born
-// before the oldest records that are left is refused: it may have applied already.
+// before the oldest records that are left is refused: it may have applied already. So is one
+// whose request ID may have been forgotten while it was on its way.
 
 // A record is its format, a fingerprint of the write, and the response.
 const (
@@ -82,12 +83,21 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
 	case found || err != nil:
 		return err
-	case w.Born < threshold && (w.Born != 0 || w.Replay):
+	case w.Born < s.earliestCall(w.Dated) && (w.Born != 0 || w.Replay):
 		return a.refuseAsTooOld(out)
 	case proposed.NamesFull && !w.Dated:
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}
 	return a.evaluateAndRecord(id, stamp, fingerprint, out)
+}
+
+// earliestCall returns the time from which a call that finds no record of its request ID is no repeat
+// that was made in time. That is the ID's date if it has one, and otherwise when the call was made.
+func (s *State) earliestCall(dated bool) int64 {
+	if dated {
+		return s.DatedThreshold
+	}
+	return max(s.RequestThreshold, s.CallThreshold)
 }
 
 func requestRecordID(w *seampb.Write) mvcc.RecordID {

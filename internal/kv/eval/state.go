@@ -22,7 +22,10 @@ type State struct {
 	GCThreshold int64
 	// RequestThreshold is the time at or before which request IDs are forgotten.
 	RequestThreshold int64
-	// DatedThreshold is the same for dated ones. It is later if they took too much room.
+	// CallThreshold is the earliest that a call may have been made, if it is to be sure that
+	// any request ID which was forgotten was request.keep old by then.
+	CallThreshold int64
+	// DatedThreshold is RequestThreshold for dated ones. It is later if they took too much room.
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64

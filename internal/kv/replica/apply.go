@@ -197,8 +197,8 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 func (r *Replica) raiseThresholds(t *wire.Thresholds) {
 	d := &r.data
 	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
-	d.DatedThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated)
-	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold)
+	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
+	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
 }
 
 // Publish makes what Apply did visible, and answers the writes. Call it on the worker.

@@ -505,6 +505,7 @@ type Progress struct {
 	RequestThreshold int64                  `protobuf:"fixed64,5,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	RecordsUntil     int64                  `protobuf:"fixed64,6,opt,name=records_until,json=recordsUntil,proto3" json:"records_until,omitempty"`
 	DatedThreshold   int64                  `protobuf:"fixed64,50,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
+	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -597,6 +598,13 @@ func (x *Progress) GetRecordsUntil() int64 {
 func (x *Progress) GetDatedThreshold() int64 {
 	if x != nil {
 		return x.DatedThreshold
+	}
+	return 0
+}
+
+func (x *Progress) GetCallThreshold() int64 {
+	if x != nil {
+		return x.CallThreshold
 	}
 	return 0
 }
@@ -1466,6 +1474,8 @@ type Thresholds struct {
 	History  int64                  `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
 	Requests int64                  `protobuf:"fixed64,2,opt,name=requests,proto3" json:"requests,omitempty"`
 	Dated    int64                  `protobuf:"fixed64,50,opt,name=dated,proto3" json:"dated,omitempty"`
+	// Calls that were made earlier may have been within request.keep of an ID that is now forgotten.
+	Calls int64 `protobuf:"fixed64,60,opt,name=calls,proto3" json:"calls,omitempty"`
 	// They replace the RangeState's, unless there are none.
 	RequestMarks  []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1519,6 +1529,13 @@ func (x *Thresholds) GetRequests() int64 {
 func (x *Thresholds) GetDated() int64 {
 	if x != nil {
 		return x.Dated
+	}
+	return 0
+}
+
+func (x *Thresholds) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
 	}
 	return 0
 }
@@ -1668,7 +1685,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xa0\x05\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc7\x05\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1676,7 +1693,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\fgc_threshold\x18\x04 \x01(\x10R\vgcThreshold\x12+\n" +
 	"\x11request_threshold\x18\x05 \x01(\x10R\x10requestThreshold\x12#\n" +
 	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12'\n" +
-	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12\x1d\n" +
+	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12%\n" +
+	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
@@ -1770,12 +1788,13 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
-	"\vLEAVE_JOINT\x10\x03\"\x94\x01\n" +
+	"\vLEAVE_JOINT\x10\x03\"\xaa\x01\n" +
 	"\n" +
 	"Thresholds\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x10R\brequests\x12\x14\n" +
-	"\x05dated\x182 \x01(\x10R\x05dated\x12:\n" +
+	"\x05dated\x182 \x01(\x10R\x05dated\x12\x14\n" +
+	"\x05calls\x18< \x01(\x10R\x05calls\x12:\n" +
 	"\rrequest_marks\x183 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\"5\n" +
 	"\tIDRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

@@ -181,6 +181,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.RequestThreshold = m.RequestThreshold
 	r.RecordsUntil = m.RecordsUntil
 	r.DatedThreshold = m.DatedThreshold
+	r.CallThreshold = m.CallThreshold
 	r.LiveBytes = m.LiveBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.GarbageSince = m.GarbageSince
@@ -479,6 +480,7 @@ func (m *Thresholds) CloneVT() *Thresholds {
 	r.History = m.History
 	r.Requests = m.Requests
 	r.Dated = m.Dated
+	r.Calls = m.Calls
 	if rhs := m.RequestMarks; rhs != nil {
 		tmpContainer := make([]*AgeMark, len(rhs))
 		for k, v := range rhs {
@@ -796,6 +798,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.DatedBytes != that.DatedBytes {
+		return false
+	}
+	if this.CallThreshold != that.CallThreshold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1193,6 +1198,9 @@ func (this *Thresholds) EqualVT(that *Thresholds) bool {
 				return false
 			}
 		}
+	}
+	if this.Calls != that.Calls {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1642,6 +1650,14 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallThreshold != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallThreshold))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.DatedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedBytes))
@@ -2615,6 +2631,14 @@ func (m *Thresholds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Calls != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Calls))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.RequestMarks) > 0 {
 		for iNdEx := len(m.RequestMarks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RequestMarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2910,6 +2934,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.DatedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedBytes))
+	}
+	if m.CallThreshold != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3238,6 +3265,9 @@ func (m *Thresholds) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Calls != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4455,6 +4485,16 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallThreshold", wireType)
+			}
+			m.CallThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6450,6 +6490,16 @@ func (m *Thresholds) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			m.Calls = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Calls = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7752,6 +7802,16 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallThreshold", wireType)
+			}
+			m.CallThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9744,6 +9804,16 @@ func (m *Thresholds) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			m.Calls = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Calls = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

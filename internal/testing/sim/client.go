@@ -158,7 +158,7 @@ func (call *Call) attempt() {
 	c, to := call.c, call.route()
 	call.attempts++
 	if w := call.Request.Write; w != nil && call.attempts > 1 {
-		call.retry.Prepare(w, c.Clock())
+		call.retry.Prepare(w, c.Clock(), c.now-call.began)
 	}
 	request := call.Request.CloneVT()
 	over := false

@@ -195,3 +195,43 @@ func TestNodeWithoutReplicasHasTheClustersTime(t *testing.T) {
 		finish(t, s)
 	}
 }
+
+// A repeat is made within request.keep, and kept on its way while its range forgets the ID, splits, merges and restarts.
+func TestRepeatThatIsMadeInTimeAppliesOnce(t *testing.T) {
+	const keep = 16 * time.Second
+	for delay, known := range map[time.Duration]bool{1500 * time.Millisecond: true, keep: false} {
+		s := keepingRequests(keep)
+		do(t, s, "split m", "run 20s")
+		namedAdd(s, "z~", "rent")
+		s.RunFor(keep - 100*time.Millisecond)
+		repeat := &seampb.Write{Key: []byte("z~"), RequestId: []byte("rent"), Born: s.Clock(), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 70}}
+		if s.RunFor(delay); !known {
+			do(t, s, "merge m", "run 2s", "crash A,B,C kill", "start A,B,C", "run 3s")
+		}
+		if got := unjudgedWrite(s, repeat); known && got.Total != 70 || !known && got.Error.GetCode() != seampb.Error_BAD_BIRTH {
+			t.Errorf("after %v on its way, the repeat got %v", delay, got)
+		}
+		finish(t, s)
+	}
+}
+
+// The same for a transaction, which begins again and again while it is held up.
+func TestRepeatOfATransactionThatIsMadeInTimeAppliesOnce(t *testing.T) {
+	const keep = 16 * time.Second
+	s := keepingRequests(keep)
+	defer finish(t, s)
+	do(t, s, "split m", "run 20s")
+	s.LearnRoutes()
+	pay := &seampb.Txn{RequestId: []byte("a"), Then: []*seampb.Step{{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: -70}, {Kind: seampb.Step_ADD, Key: []byte("z"), Delta: 70}}}
+	if first := s.NewCoordinator("X").Transact(pay, time.Minute, nil).Wait(); first.Error != nil {
+		t.Fatal(first.Error)
+	}
+	s.RunFor(keep - time.Second)
+	stall := s.HoldSteps(sim.KeepStep, func(text string) bool { return text == "Y commit a" })
+	repeat := s.NewCoordinator("Y").Transact(pay, time.Minute, nil)
+	s.RunFor(keep)
+	stall.Release()
+	if got := repeat.Wait(); got.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
+		t.Errorf("the repeat got %v", got)
+	}
+}
