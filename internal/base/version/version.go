@@ -8,6 +8,7 @@
 //     applying an old one. Add a constant below, raise Newest, and use the new thing only where
 //     membership.View.Version has reached it. In a log it is the leader's entry that must say
 //     so, since replicas hear of a new version at different moments.
+//     Replicas compare their records, so even a new wording of a recorded error is a new result.
 //   - Raise Oldest only to delete the code for a version that no supported cluster runs at.
 package version
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// Replicas hold the same data at every timestamp that they have all reached (R1).
-// Now and then the leader asks each for a digest of it. That also reads every live
+// Replicas hold the same state at every entry of their log. Now and then the leader logs
+// an entry at which each takes a digest of it. That also reads every live
 // block, so a table that has rotted is found before it is needed.
 // rangestate/verdict.go has what follows a difference.
 const (
@@ -24,31 +25,45 @@ const (
 
 // consistencyCheck is a question that the leader has open.
 type consistencyCheck struct {
-	question *wire.Digest
-	until    time.Duration
+	// index is that of its entry, and generation the range's at the time.
+	index, generation uint64
+	until             time.Duration
 	// answers are by store.
 	answers map[uint64]*wire.Digest
+	missed  bool
 }
 
-// checkConsistency takes a check one step on, and reports whether it proposed a verdict.
+// checkConsistency takes a check one step on, and reports whether it proposed a change.
 func (ctl *Controller) checkConsistency() bool {
-	if c := ctl.check; c != nil && (c.question.Generation != ctl.desc().Generation || ctl.clock.Now() >= c.until) {
-		ctl.check, ctl.meter.checkAt = nil, ctl.clock.Now()
-	}
-	if ctl.check == nil && !ctl.beginCheck() {
-		return false
+	if c := ctl.check; c != nil && (c.missed || c.generation != ctl.desc().Generation || ctl.clock.Now() >= c.until) {
+		ctl.abandonCheck()
 	}
 	c := ctl.check
-	if len(c.answers) < placement.Replication {
-		for _, store := range ctl.desc().Voters() {
-			if c.answers[store] == nil {
-				ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: c.question})
-			}
+	if c == nil {
+		return ctl.beginCheck()
+	}
+	if silent := ctl.unanswered(); len(silent) > 0 {
+		for _, store := range silent {
+			ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: c.index}})
 		}
 		return false
 	}
-	ctl.check = nil
+	ctl.check, ctl.checkingSince = nil, 0
 	return ctl.judge(c)
+}
+
+func (ctl *Controller) unanswered() []uint64 {
+	return slices.DeleteFunc(ctl.desc().Voters(), func(store uint64) bool { return ctl.check.answers[store] != nil })
+}
+
+// abandonCheck has another begin, and says so if they keep coming to nothing.
+func (ctl *Controller) abandonCheck() {
+	now := ctl.clock.Now()
+	if now >= ctl.checkingSince+checkTimeout {
+		ctl.logger().Warn("consistency checks of this range do not end", "unanswered", ctl.unanswered())
+		ctl.checkingSince = 0
+	}
+	ctl.check, ctl.meter.checkAt = nil, now
 }
 
 // beginCheck does so at random intervals, so that ranges which began
@@ -62,7 +77,8 @@ func (ctl *Controller) beginCheck() bool {
 		return false
 	}
 	for _, m := range ctl.desc().Members {
-		if m.Learner || ctl.env.Peers.Health(m.Store) != peers.Healthy {
+		store, _ := ctl.env.Cluster().Store(m.Store)
+		if dismissed := ctl.state().Disputed && store.Leaving; dismissed || m.Learner || ctl.env.Peers.Health(m.Store) != peers.Healthy {
 			return false
 		}
 	}
@@ -70,100 +86,104 @@ func (ctl *Controller) beginCheck() bool {
 	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now)+cost) {
 		return false
 	}
-	m.checkAt = 0
+	if !ctl.propose(&wire.Change{Check: true}) {
+		return false
+	}
+	m.checkAt, ctl.checkingSince = 0, cmp.Or(ctl.checkingSince, now)
 	ctl.check = &consistencyCheck{
-		question: &wire.Digest{Generation: ctl.desc().Generation, At: ctl.data().Closed},
-		until:    now + checkTimeout, answers: map[uint64]*wire.Digest{},
+		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + checkTimeout, answers: map[uint64]*wire.Digest{},
 	}
 	return true
 }
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
-	c := ctl.check
-	if c != nil && answer.Generation == c.question.Generation && answer.At == c.question.At && ctl.desc().OnStore(store) != nil {
-		c.answers[store] = answer
+	switch c := ctl.check; {
+	case c == nil || answer.Index != c.index || ctl.desc().OnStore(store) == nil:
+	case answer.Missed:
+		c.missed = true
+	default:
+		if c.answers[store] = answer; len(c.answers) == placement.Replication {
+			ctl.ReconcileIn(0)
+		}
 	}
 }
 
 // judge reports whether it proposed a change.
 func (ctl *Controller) judge(c *consistencyCheck) bool {
 	ctl.env.Counters.ConsistencyChecks.Add(1)
-	members, sums := ctl.desc().Members, map[uint64]uint64{}
-	for store, answer := range c.answers {
-		sums[store] = answer.Sum
-	}
-	change := &wire.Change{Generation: c.question.Generation, Dispute: wire.Change_OPEN}
-	for i, m := range members {
-		own, a, b := c.answers[m.Store], c.answers[members[(i+1)%len(members)].Store], c.answers[members[(i+2)%len(members)].Store]
-		switch {
-		case a.Sum != b.Sum:
-		case own.Sum == a.Sum:
-			if change.Dispute = wire.Change_CLOSE; len(own.Sources) > 1 {
-				ctl.tell(m.Store, ctl.desc().Id, &wire.Control{DigestAgreed: own})
+	verdict := ctl.state().Verdict(c.answers)
+	if verdict.Dispute == wire.Change_CLOSE {
+		for _, store := range ctl.desc().Voters() {
+			if answer := c.answers[store]; len(answer.Sources) > 1 {
+				ctl.tell(store, ctl.desc().Id, &wire.Control{DigestAgreed: answer})
 			}
-		case independent(a, b):
-			change.Diverged, change.Dispute = m.Replica, wire.Change_UNCHANGED
 		}
-	}
-	if change.Dispute != wire.Change_CLOSE {
+	} else {
+		sums := map[uint64]uint64{}
+		for store, answer := range c.answers {
+			sums[store] = answer.Sum
+		}
 		ctl.env.Counters.Disagreements.Add(1)
-		ctl.logger().Error("replicas hold different data", "timestamp", c.question.At, "digests", sums, "diverged", change.Diverged)
+		ctl.logger().Error("replicas hold different data", "index", c.index, "digests", sums, "diverged", verdict.Diverged, "parties", verdict.Parties)
 	}
-	if change.Diverged == 0 && ctl.state().Disputed == (change.Dispute == wire.Change_OPEN) {
+	if ctl.state().Restates(verdict) {
 		return false
 	}
-	ctl.propose(change)
+	ctl.keptBy = nil
+	ctl.propose(verdict)
 	ctl.meter.checkAt = ctl.clock.Now() // in case the entry comes to nothing
 	return true
-}
-
-// independent reports whether no one store's fault could be in both answers.
-func independent(a, b *wire.Digest) bool {
-	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
 }
 
 // MayOverwrite reports whether the leader's data may replace a follower's.
 func (ctl *Controller) MayOverwrite(replica uint64) bool {
 	s := ctl.state()
-	return s.Diverged != s.Range.OnStore(ctl.env.Store).GetReplica() && !s.Disputed && (replica != s.Diverged || ctl.keptBy == replica)
+	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (replica != s.Diverged || slices.Contains(ctl.keptBy, replica))
 }
 
 // holdsBack reports whether a step must wait, because it could destroy the right copy.
 func (ctl *Controller) holdsBack(step placement.Step) bool {
+	s := ctl.state()
 	if step.Action == placement.Transfer {
 		return false
 	}
-	m := ctl.desc().Replica(ctl.state().Diverged)
-	if m == nil || ctl.keptBy == m.Replica || ctl.env.Peers.Health(m.Store) == peers.Silent {
-		return ctl.state().Disputed // a silent store's replica goes only once another has replaced it
+	if s.Disputed {
+		outgoing := s.Party(s.Range.OnStore(step.Outgoing).GetReplica())
+		return !step.Repair || outgoing != nil && !outgoing.Kept
 	}
-	ctl.tell(m.Store, ctl.desc().Id, &wire.Control{KeepCopy: m.Replica})
-	return true
+	// A silent store's replica goes only once another has replaced it.
+	m := s.Range.Replica(s.Diverged)
+	return m != nil && ctl.env.Peers.Health(m.Store) != peers.Silent && !ctl.hasKept(m.Replica, m.Store)
 }
 
-// yieldsToOperator ends a dispute once a member's store has been taken away. One that is
-// leaving may hold the only right replica, so it counts as diverged, and keeps a copy.
-func (ctl *Controller) yieldsToOperator() bool {
-	if !ctl.state().Disputed {
-		return false
-	}
-	for _, m := range ctl.desc().Members {
-		change := &wire.Change{Generation: ctl.desc().Generation}
-		switch s, _ := ctl.env.Cluster().Store(m.Store); {
-		case s.Status == placement.Gone:
-			change.Dispute = wire.Change_CLOSE
-		case s.Leaving:
-			change.Diverged = m.Replica
-		default:
-			continue
+// tendDispute has each party keep a copy of its data, and dismisses those whose stores an operator has
+// taken away. It reports whether it proposed a change.
+func (ctl *Controller) tendDispute() bool {
+	s := ctl.state()
+	for _, p := range s.Parties {
+		switch store, _ := ctl.env.Cluster().Store(p.Store); {
+		case store.Status == placement.Gone, store.Leaving && p.Kept:
+			ctl.meter.checkAt = ctl.clock.Now()
+			return ctl.propose(s.Dismiss(p, store.Status != placement.Gone))
+		case !p.Kept && ctl.hasKept(p.Replica, p.Store):
+			return ctl.propose(s.NoteKept(p))
 		}
-		ctl.propose(change)
-		return true
 	}
 	return false
 }
 
+// hasKept asks a replica to keep a copy of its data, unless it has.
+func (ctl *Controller) hasKept(replica, store uint64) bool {
+	kept := slices.Contains(ctl.keptBy, replica)
+	if !kept {
+		ctl.tell(store, ctl.desc().Id, &wire.Control{KeepCopy: replica})
+	}
+	return kept
+}
+
 func (ctl *Controller) takeKept(replica uint64) {
-	ctl.keptBy = replica
-	ctl.ReconcileIn(0)
+	if !slices.Contains(ctl.keptBy, replica) {
+		ctl.keptBy = append(ctl.keptBy, replica)
+		ctl.ReconcileIn(0)
+	}
 }

@@ -144,8 +144,10 @@ type Controller struct {
 	negotiation negotiation
 	merging     merging
 	check       *consistencyCheck
-	// keptBy is the diverged replica, once it has kept a copy of its data.
-	keptBy uint64
+	// checkingSince is when the first of the checks began that have not ended, or 0.
+	checkingSince time.Duration
+	// keptBy are the replicas that have kept a copy of their data since the last verdict.
+	keptBy []uint64
 }
 
 // New returns the controller of a term that begins now.

@@ -118,7 +118,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case !step.Repair && ctl.yieldsToScans():
 	case step.Action == placement.AddLearner && ctl.SplitsFirst():
 		ctl.split()
-	case ctl.yieldsToOperator():
+	case ctl.tendDispute():
 	case (step.Repair || step.BeforeSplit) && ctl.takeStep(step):
 	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && ctl.splitCanWait():

@@ -58,6 +58,18 @@ type State struct {
 	VacantAt int64
 }
 
+// Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
+func (s *State) Digest() uint64 {
+	h := hasher{s.Holds.Digest()}
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.RecordsUntil)
+	return h.sum
+}
+
+// Thresholds returns the options of a pass over the range as it is now.
+func (s *State) Thresholds() mvcc.GCOptions {
+	return mvcc.GCOptions{Closed: s.Closed, GCThreshold: s.GCThreshold, RequestThreshold: s.RequestThreshold, DatedThreshold: s.DatedThreshold}
+}
+
 // SnapshotBytes is the most that a snapshot of the range would carry.
 func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() + s.Holds.Bytes() }
 

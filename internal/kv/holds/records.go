@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/seamkv/seam/api/seampb"
 )
 
@@ -137,6 +139,19 @@ func (t *Table) Encode(b []byte) []byte {
 		b = append(binary.AppendUvarint(b, uint64(len(record))), record...)
 	}
 	return b
+}
+
+// Digest hashes every record, in no order: a restart changes that.
+func (t *Table) Digest() (sum uint64) {
+	if t == nil {
+		return 0
+	}
+	var record []byte
+	for _, c := range t.all(false) {
+		record = c.appendRecord(record[:0])
+		sum += xxhash.Sum64(record)
+	}
+	return sum
 }
 
 // Decode reverses Encode, up to a zero byte or the end, and returns the rest. It does not keep data.

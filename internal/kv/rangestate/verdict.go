@@ -1,6 +1,11 @@
 package rangestate
 
-import "github.com/seamkv/seam/internal/kv/wire"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
 
 // A consistency check that finds a difference ends in one of two ways (R22).
 //
@@ -9,10 +14,10 @@ import "github.com/seamkv/seam/internal/kv/wire"
 // the range neither splits nor merges. It still votes, since its log is not in doubt. It
 // is replaced once it has written its data to a file, in case the two were wrong after all.
 //
-// Otherwise the range is disputed. Any replica may be the only right one, so none sends a
-// snapshot or is moved. That lasts until they agree again, or until one of their stores is
-// gone or leaving, which is how an operator says whom to doubt. A leaving one is then named as
-// diverged, so that its data is kept.
+// Otherwise the range is disputed, and no replica tells what it holds. The log names the parties,
+// each with its opinion, and any of them may be the only right one. So an opinion is never outvoted,
+// overwritten or outlived: it stands until the replicas come to agree by themselves, or until the store of
+// each party that holds it is gone or leaving, which is how an operator says whom to doubt.
 
 // Checkable reports whether a verdict could be given now.
 func (s State) Checkable() bool { return !s.Reshaping() && s.Diverged == 0 }
@@ -22,6 +27,92 @@ func (s State) judge(c *wire.Change) State {
 		return s
 	}
 	next := s.edit()
-	next.Diverged, next.Disputed = c.Diverged, c.Diverged == 0 && c.Dispute == wire.Change_OPEN
+	next.Diverged, next.Disputed, next.Parties = c.Diverged, c.Dispute == wire.Change_OPEN, c.Parties
 	return next
+}
+
+// Party returns nil unless a replica has an opinion that stands.
+func (s State) Party(replica uint64) *wire.Party {
+	if i := slices.IndexFunc(s.GetParties(), func(p *wire.Party) bool { return p.Replica == replica }); i >= 0 {
+		return s.Parties[i]
+	}
+	return nil
+}
+
+// Verdict returns what follows from the digests of the range's three members, which are by store.
+func (s State) Verdict(digests map[uint64]*wire.Digest) *wire.Change {
+	members, parties := s.Range.Members, s.unheard()
+	for i, m := range members {
+		own, a, b := digests[m.Store], digests[members[(i+1)%len(members)].Store], digests[members[(i+2)%len(members)].Store]
+		switch {
+		case len(parties) > 0, a.Sum != b.Sum:
+		case own.Sum == a.Sum:
+			return s.ending(0)
+		case independent(a, b):
+			return s.ending(m.Replica)
+		}
+	}
+	for _, m := range members {
+		first := slices.IndexFunc(members, func(o *seampb.Member) bool { return digests[o.Store].Sum == digests[m.Store].Sum })
+		parties = append(parties, &wire.Party{Replica: m.Replica, Store: m.Store, Opinion: members[first].Replica, Kept: s.Party(m.Replica).GetKept()})
+	}
+	return s.disputing(parties)
+}
+
+// unheard returns the parties whose opinion no member holds. They were replaced while they were away.
+func (s State) unheard() (parties []*wire.Party) {
+	for _, p := range s.Parties {
+		if !slices.ContainsFunc(s.Range.Members, func(m *seampb.Member) bool { return s.Party(m.Replica).GetOpinion() == p.Opinion }) {
+			parties = append(parties, &wire.Party{Replica: p.Replica, Store: p.Store, Opinion: p.Replica, Kept: p.Kept})
+		}
+	}
+	return parties
+}
+
+// independent reports whether no one store's fault could be in both answers.
+func independent(a, b *wire.Digest) bool {
+	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
+}
+
+// NoteKept returns the change by which a party is known to have kept a copy of its data.
+func (s State) NoteKept(p *wire.Party) *wire.Change {
+	next := s.edit()
+	next.Party(p.Replica).Kept = true
+	return s.disputing(next.Parties)
+}
+
+// Dismiss returns the change that strikes out a party. It ends the dispute if the other members are known
+// to agree. A party whose store still runs then counts as diverged, and so stays silent.
+func (s State) Dismiss(p *wire.Party, runs bool) *wire.Change {
+	rest := slices.DeleteFunc(slices.Clone(s.Parties), func(other *wire.Party) bool { return other == p })
+	differ := slices.ContainsFunc(rest, func(other *wire.Party) bool { return other.Opinion != rest[0].Opinion })
+	unjudged := slices.ContainsFunc(s.Range.Members, func(m *seampb.Member) bool { return s.Party(m.Replica) == nil })
+	switch {
+	case differ || unjudged:
+		return s.disputing(rest)
+	case runs:
+		return s.ending(s.Range.Replica(p.Replica).GetReplica())
+	}
+	return s.ending(0)
+}
+
+// MayReplace reports whether one replica's data may replace another's without silencing an opinion.
+func (s State) MayReplace(source, target uint64) bool {
+	p := s.Party(target)
+	return s.Diverged != source && (p == nil || p.Opinion == s.Party(source).GetOpinion())
+}
+
+// Restates reports whether a verdict would leave the state as it is.
+func (s State) Restates(c *wire.Change) bool { return s.judge(c).EqualVT(s.RangeState) }
+
+// ending ends any dispute, and may name a replica as diverged.
+func (s State) ending(diverged uint64) *wire.Change {
+	if diverged != 0 {
+		return &wire.Change{Generation: s.Range.Generation, Diverged: diverged}
+	}
+	return &wire.Change{Generation: s.Range.Generation, Dispute: wire.Change_CLOSE}
+}
+
+func (s State) disputing(parties []*wire.Party) *wire.Change {
+	return &wire.Change{Generation: s.Range.Generation, Dispute: wire.Change_OPEN, Parties: parties}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -43,6 +44,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		}
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
+		}
+		if r.checker.due = e.Change.GetCheck(); r.checker.due {
+			break
 		}
 	}
 	if !r.raft.FinishApplying() {
@@ -95,6 +99,9 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	case writes == nil:
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)
+	case r.doubted() && slices.ContainsFunc(calls, func(c Call) bool { return !blind(c.Request.Write) }):
+		r.requests.giveUp(calls) // they were proposed before the verdict
+		return r.applyWrites(b, r.span, writes, nil)
 	default:
 		return r.applyWrites(b, r.span, writes, calls)
 	}
@@ -186,9 +193,6 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 	case c.Abort != nil && r.raft.Leads():
 		r.env.Counters.MergeAborts.Add(1)
 		r.logger().Info("merge aborted", "right", c.Abort.Right)
-	case c.Diverged == r.ID():
-		r.env.Counters.Diverged.Add(1)
-		r.logger().Error("this replica's data is wrong, and will be rebuilt from its peers")
 	case c.GrantIds != nil && r.raft.Serving(): // a block that is lost is never missed
 		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: old.NextRangeId, Limit: next.NextRangeId})
 	}
@@ -227,6 +231,12 @@ func (r *Replica) afterApply(before *View) {
 	r.changed = false
 	r.raft.ReleaseApplied()
 	r.checkpoint()
+	if r.checker.due {
+		r.checker.takeDigest()
+	}
+	if changed {
+		r.checker.takeVerdict(before.RangeState)
+	}
 	r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
 	r.gc.consider()
 	if r.state == Frozen && before.RangeState.Frozen != r.rangeState.Frozen {

@@ -1,20 +1,25 @@
 package replica
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // checker is a replica's part in consistency checks (R22): it takes digests of its data, knows
-// which stores that data was copied from, and keeps a copy of it before it is replaced as
-// diverged. rangestate/verdict.go has the rules.
+// which stores that data was copied from, and keeps a copy of it when that is in
+// doubt. rangestate/verdict.go has the rules.
 type checker struct {
-	replica   *Replica
-	lineage   lineage
+	replica *Replica
+	lineage lineage
+	// due is set from applying a check's entry until the state that it left is pinned.
+	due bool
+	// digest is of the last check that was taken up. It has no sum while digesting is set.
+	digest    *wire.Digest
 	digesting bool
 	keeping   keeping
 }
@@ -29,53 +34,95 @@ func (c *checker) takeAgreement(agreed *wire.Digest) {
 	}
 }
 
-// answerDigest ignores a question that it cannot answer yet, as it will be repeated.
-func (c *checker) answerDigest(store uint64, q *wire.Digest) {
+// takeDigest pins the state at a check's entry, and hashes it in the background. It passes over
+// the checks of earlier leaders, which nobody waits for.
+func (c *checker) takeDigest() {
 	r := c.replica
-	able := func() bool {
-		return r.state.HasData() && r.View().trusted && r.desc().Generation == q.Generation &&
-			r.data.GCThreshold <= q.At && q.At <= r.data.Closed && settledAt(r.data.Holds.Holds(), holds.Everything, q.At)
-	}
-	if c.digesting || !able() {
+	applied := r.raft.Applied()
+	if c.due = false; c.digesting || applied.Term != r.raft.Term() {
 		return
 	}
-	c.digesting = true
-	r.host.Background(Idle, func() Job {
-		if c.digesting = able(); !c.digesting {
-			return nil
-		}
-		data, ok := r.pin()
-		if !ok {
-			return nil
-		}
-		answer := &wire.Digest{Generation: q.Generation, At: q.At, Sources: c.lineage.from(r.env.Store)}
-		c.lineage.answered = answer
-		return &digestJob{View: data, desc: r.desc(), at: q.At, report: func(sum uint64) {
-			r.host.Post(func() {
-				c.digesting, answer.Sum = false, sum
-				r.tell(store, r.rangeID, &wire.Control{DigestAnswer: answer})
-			})
-		}}
-	})
+	data, ok := r.pin()
+	if !ok {
+		return
+	}
+	digest := &wire.Digest{Index: applied.Index, Sources: c.lineage.from(r.env.Store)}
+	rest := r.data.Digest() + xxhash.Sum64(wire.Encode(r.rangeState.RangeState))
+	c.digesting = r.host.Digest(&digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
+		r.host.Post(func() {
+			if c.digesting, digest.Sum = false, rest+sum; r.raft.Running() && r.raft.HasLeader() {
+				c.answerDigest(r.raft.LeaderStore(), digest)
+			}
+		})
+	}})
+	if c.digesting {
+		c.digest, c.lineage.answered = digest, digest
+	}
+}
+
+// answerDigest ignores a question that it cannot answer yet, as it will be repeated.
+func (c *checker) answerDigest(store uint64, q *wire.Digest) {
+	r, answer := c.replica, c.digest
+	switch taken := answer.GetIndex() == q.Index; {
+	case r.View().Applied < q.Index, taken && c.digesting:
+		return
+	case !taken:
+		answer = &wire.Digest{Index: q.Index, Missed: true}
+	}
+	r.tell(store, r.rangeID, &wire.Control{DigestAnswer: answer})
 }
 
 type digestJob struct {
 	*mvcc.View
-	desc   *seampb.Descriptor
-	at     int64
-	report func(sum uint64)
+	thresholds mvcc.GCOptions
+	report     func(sum uint64)
 }
 
 func (j *digestJob) Step() (bool, error) {
-	var out seampb.Response
-	err := eval.Scan(j.View, j.desc.Span(), j.at, &seampb.Read{Shape: seampb.Read_DIGEST, Key: j.desc.Start, End: j.desc.End}, &out)
+	sum, err := j.Digest(j.thresholds)
 	if err == nil {
-		j.report(out.Digest)
+		j.report(sum)
 	}
 	return true, err
 }
 
-// Keeper saves the data of a diverged replica where an operator can find it.
+// takeVerdict follows a verdict's being published. The gate is closed by then, and the verdict
+// is made durable at once, so that no restart opens it again.
+func (c *checker) takeVerdict(before rangestate.State) {
+	r := c.replica
+	switch named := r.diverged() && before.GetDiverged() != r.ID(); {
+	case named:
+		r.host.AfterSync(func() {
+			r.env.Counters.Diverged.Add(1)
+			r.logger().Error("this replica's data is wrong, and will be rebuilt from its peers")
+		})
+	case r.rangeState.Disputed && !before.GetDisputed():
+		r.host.AfterSync(func() { r.logger().Error("this range's replicas differ, and it answers nothing until that is settled") })
+	case !r.doubted() && before.GetDisputed():
+		c.keeping = keeping{busy: c.keeping.busy}
+	}
+}
+
+// blind reports whether a write does the same whatever its key holds, and asks for no value.
+// A disputed range takes those, so that a key can be put right.
+func blind(w *seampb.Write) bool {
+	if w.Txn != nil {
+		return w.Txn.Kind == seampb.TxnCommand_RESOLVE
+	}
+	m := w.Mutation
+	overwrites := m.Kind == seampb.Mutation_PUT || m.Kind == seampb.Mutation_DELETE || m.Kind == seampb.Mutation_DELETE_SPAN
+	return overwrites && len(m.Conditions) == 0 && len(w.RequestId) == 0 && !w.WantPrevious
+}
+
+// answersInDispute reports whether a disputed range may serve a request. A digest tells only of its own replica.
+func answersInDispute(request *seampb.Request) bool {
+	if read := request.Read; read != nil {
+		return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
+	}
+	return request.Write == nil || blind(request.Write)
+}
+
+// Keeper saves the data of a replica that is in doubt where an operator can find it.
 type Keeper func(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (path string, err error)
 
 // keeping is how far a replica has got with that.
@@ -111,7 +158,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 					c.cannotKeep(err.Error())
 					return
 				}
-				r.logger().Error("kept a copy of the diverged replica's data", "kept", path)
+				r.logger().Error("kept a copy of this replica's data, which is in doubt", "kept", path)
 				c.keepCopy(store, replica)
 			})
 		}}
@@ -121,7 +168,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 func (c *checker) cannotKeep(why string) {
 	if k := &c.keeping; !k.complained {
 		k.complained = true
-		c.replica.logger().Error("this diverged replica stays as it is until a copy of its data can be kept", "why", why)
+		c.replica.logger().Error("this replica stays as it is until a copy of its data can be kept", "why", why)
 	}
 }
 

@@ -88,13 +88,9 @@ func (c *collector) start() Job {
 	}
 	d := &r.data
 	c.counting, d.SizeStale = d.SizeStale, false
-	return &gcJob{
-		View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d,
-		options: mvcc.GCOptions{
-			Closed: d.Closed, GCThreshold: d.GCThreshold,
-			RequestThreshold: d.RequestThreshold, DatedThreshold: d.DatedThreshold, MaxKeys: gcStepKeys,
-		},
-	}
+	options := d.Thresholds()
+	options.MaxKeys = gcStepKeys
+	return &gcJob{View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d, options: options}
 }
 
 type gcJob struct {

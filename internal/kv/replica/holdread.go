@@ -5,7 +5,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/holds"
 )
 
 // A key that a transaction holds for writing may yet get a version beneath the closed
@@ -26,12 +25,6 @@ func legOf(read *seampb.Read) *seampb.Leg {
 		return &seampb.Leg{Key: read.Key}
 	}
 	return &seampb.Leg{Key: read.Key, End: append([]byte{}, read.End...)}
-}
-
-// settledAt reports whether a leg's keys have all the versions that they will have at a timestamp.
-func settledAt(set *holds.Set, l *seampb.Leg, at int64) bool {
-	doubt := set.Doubt(l)
-	return doubt == 0 || at <= doubt
 }
 
 // avoidHolds is timestampFor for a read that could be answered at a timestamp if nothing were held.

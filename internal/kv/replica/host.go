@@ -45,6 +45,8 @@ type Host interface {
 	// Background queues a scan of the replica's data. When its turn comes, start
 	// pins the data and returns the job, or nil.
 	Background(urgency Urgency, start func() Job)
+	// Digest queues a job that has pinned its data already. If too many wait, it closes the job and reports false.
+	Digest(Job) bool
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
@@ -65,6 +67,8 @@ type Urgency int
 const (
 	// Idle jobs keep nobody waiting.
 	Idle Urgency = iota
+	// Checking jobs are digests, which keep their data pinned while they wait.
+	Checking
 	// Reclaiming jobs give back the room of deleted data.
 	Reclaiming
 	// Urgent jobs hold up a split or a merge.

@@ -30,7 +30,7 @@ func (l *lineage) from(store uint64) []uint64 { return append(slices.Clone(l.sou
 // reset forgets the sources if the others agreed with this very data, and reports whether it did.
 func (l *lineage) reset(agreed *wire.Digest) bool {
 	a := l.answered
-	if len(l.sources) == 0 || a == nil || a.Generation != agreed.Generation || a.At != agreed.At || a.Sum != agreed.Sum {
+	if len(l.sources) == 0 || a == nil || a.Index != agreed.Index || a.Sum != agreed.Sum {
 		return false
 	}
 	l.sources = nil

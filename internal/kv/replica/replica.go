@@ -189,6 +189,9 @@ func (r *Replica) setRangeState(s rangestate.State) {
 // diverged reports whether the log names this replica's data as wrong (R22).
 func (r *Replica) diverged() bool { return r.rangeState.GetDiverged() == r.ID() }
 
+// doubted reports whether the replica's data is wrong, or may be.
+func (r *Replica) doubted() bool { return r.diverged() || r.rangeState.GetDisputed() }
+
 // tell sends a control message to a store's replica of a range.
 func (r *Replica) tell(store, rangeID uint64, c *wire.Control) {
 	r.host.Send(store, r.env.Control(rangeID, c))

@@ -87,10 +87,10 @@ func TestStoreFailsWhenAnEntryToApplyCannotBeRead(t *testing.T) {
 				b.Messages = nil
 			}
 		}
+		before := c.info(s, 1).LastIndex
 		s.Submit([]*seampb.Request{put("a", value)}, responder(func(*seampb.Response) {}))
 		c.run(5 * time.Millisecond)
 		s, c.tap = c.restart(0), func(*wire.Batch) {}
-		applied := c.info(s, 1).Applied
 		if want == ErrCorrupt {
 			overwriteInLog(t, s.fs, value)
 		} else {
@@ -98,8 +98,8 @@ func TestStoreFailsWhenAnEntryToApplyCannotBeRead(t *testing.T) {
 		}
 		c.run(5 * time.Second)
 		broken.Store(false)
-		if !errors.Is(s.failure(), want) || c.info(s, 1).Applied != applied {
-			t.Errorf("the store failed with %v, want %v, and went from entry %d to %d", s.failure(), want, applied, c.info(s, 1).Applied)
+		if applied := c.info(s, 1).Applied; !errors.Is(s.failure(), want) || applied > before {
+			t.Errorf("the store failed with %v, want %v, and applied entry %d, though the write came after %d", s.failure(), want, applied, before)
 		}
 	}
 }

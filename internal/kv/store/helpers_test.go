@@ -85,6 +85,8 @@ type stepped struct {
 	tasks  []func()
 	// tap sees each batch on its way, and may change it.
 	tap func(*wire.Batch)
+	// tune changes each store's settings.
+	tune []func(*settings.Settings)
 }
 
 type steppedStore struct {
@@ -110,15 +112,15 @@ func (s *steppedStore) failure() error {
 }
 
 // newStepped returns once all three hold the first range.
-func newStepped(t testing.TB) *stepped {
-	c := bootstrapStepped(t)
+func newStepped(t testing.TB, tune ...func(*settings.Settings)) *stepped {
+	c := bootstrapStepped(t, tune...)
 	c.replicate()
 	return c
 }
 
 // bootstrapStepped returns when the first store holds it, and has not yet run.
-func bootstrapStepped(t testing.TB) *stepped {
-	c := &stepped{t: t, now: time.Second, tap: func(*wire.Batch) {}}
+func bootstrapStepped(t testing.TB, tune ...func(*settings.Settings)) *stepped {
+	c := &stepped{t: t, now: time.Second, tap: func(*wire.Batch) {}, tune: tune}
 	t.Cleanup(c.close)
 	for seed := range uint64(3) {
 		c.stores = append(c.stores, c.open(seed, vfs.NewMem()))
@@ -133,6 +135,9 @@ func bootstrapStepped(t testing.TB) *stepped {
 func (c *stepped) open(seed uint64, fs vfs.FS) *steppedStore {
 	s, cfg := &steppedStore{c: c, fs: fs}, c.gossip.config(seed, network(c.send))
 	cfg.Runtime, cfg.FS = s, fs
+	for _, tune := range c.tune {
+		tune(&cfg.Settings)
+	}
 	var err error
 	if s.Store, err = Open(cfg); err != nil {
 		c.t.Fatal(err)

@@ -7,14 +7,14 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
-// jobQueue runs a few background jobs at a time. A job pins its data only when
+// jobQueue runs a few background jobs at a time. But for a digest, a job pins its data only when
 // its turn comes, so a long queue holds on to nothing.
 type jobQueue struct {
 	mu      sync.Mutex
 	pace    pace
 	slots   int
 	waiting []queuedJob
-	// resting jobs are between steps, and keep their data pinned.
+	// resting jobs are between steps or before the first, and keep their data pinned.
 	resting []replica.Job
 }
 
@@ -29,6 +29,33 @@ func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
 	q.waiting = append(q.waiting, queuedJob{w, start})
 	q.mu.Unlock()
 	q.startNext(0)
+}
+
+// maxDigests bounds the digests that wait, and so what they pin.
+const maxDigests = 16
+
+func (w *worker) Digest(job replica.Job) bool {
+	q := &w.store.jobs[replica.Checking]
+	q.mu.Lock()
+	fits := len(q.resting) < maxDigests
+	if fits {
+		q.resting = append(q.resting, job)
+	}
+	q.mu.Unlock()
+	if !fits {
+		job.Close()
+		return false
+	}
+	w.Background(replica.Checking, func() replica.Job { return q.wake(job) })
+	return true
+}
+
+// wake takes a job out of those that rest.
+func (q *jobQueue) wake(job replica.Job) replica.Job {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.resting = slices.DeleteFunc(q.resting, func(other replica.Job) bool { return other == job })
+	return job
 }
 
 // startNext gives back some slots, and fills one if it can.
@@ -71,10 +98,7 @@ func (q *jobQueue) run(s *Store, job replica.Job) {
 			q.startNext(1)
 			return
 		}
-		q.mu.Lock()
-		q.resting = slices.DeleteFunc(q.resting, func(other replica.Job) bool { return other == job })
-		q.mu.Unlock()
-		q.run(s, job)
+		q.run(s, q.wake(job))
 	})
 }
 

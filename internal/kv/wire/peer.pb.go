@@ -1014,12 +1014,13 @@ func (x *Control) GetCopyKept() uint64 {
 	return 0
 }
 
-// Digest is a hash of one generation of a range, as it was at a timestamp.
+// Digest is a hash of all of a range's replicated state, as of a check's entry in its log.
 type Digest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	At         int64                  `protobuf:"fixed64,2,opt,name=at,proto3" json:"at,omitempty"`
-	Sum        uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// In an answer: the replica is past that entry, and has no digest of it.
+	Missed bool   `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
+	Sum    uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	// In an answer: the replica's store, and those of its Lineage.
 	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1056,18 +1057,18 @@ func (*Digest) Descriptor() ([]byte, []int) {
 	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Digest) GetGeneration() uint64 {
+func (x *Digest) GetIndex() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.Index
 	}
 	return 0
 }
 
-func (x *Digest) GetAt() int64 {
+func (x *Digest) GetMissed() bool {
 	if x != nil {
-		return x.At
+		return x.Missed
 	}
-	return 0
+	return false
 }
 
 func (x *Digest) GetSum() uint64 {
@@ -1758,12 +1759,10 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
 	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +
 	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
-	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"d\n" +
-	"\x06Digest\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x10R\x02at\x12\x10\n" +
+	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"b\n" +
+	"\x06Digest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
 	"\asources\x18< \x03(\x04R\asources\"\x89\x02\n" +
 	"\n" +

@@ -70,7 +70,7 @@ func (x Change_Dispute) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Dispute.Descriptor instead.
 func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type MemberChange_Kind int32
@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Identity is a store's first record.
@@ -290,7 +290,8 @@ type RangeState struct {
 	Diverged     uint64        `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	Incarnations *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The replicas' data differs, and nothing shows which is right.
-	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed      bool     `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Parties       []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +396,84 @@ func (x *RangeState) GetDisputed() bool {
 	return false
 }
 
+func (x *RangeState) GetParties() []*Party {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+// Party is a replica whose data may be the right one in a dispute. It need no longer be a member.
+type Party struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Store   uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	// Equal for parties whose data is alike, and never 0.
+	Opinion uint64 `protobuf:"varint,3,opt,name=opinion,proto3" json:"opinion,omitempty"`
+	// It has written its data to a file.
+	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Party) Reset() {
+	*x = Party{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Party) ProtoMessage() {}
+
+func (x *Party) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Party.ProtoReflect.Descriptor instead.
+func (*Party) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Party) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Party) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Party) GetOpinion() uint64 {
+	if x != nil {
+		return x.Opinion
+	}
+	return 0
+}
+
+func (x *Party) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
 // Incarnations name the incarnation of some members' stores (R19).
 type Incarnations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -405,7 +484,7 @@ type Incarnations struct {
 
 func (x *Incarnations) Reset() {
 	*x = Incarnations{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +496,7 @@ func (x *Incarnations) String() string {
 func (*Incarnations) ProtoMessage() {}
 
 func (x *Incarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +509,7 @@ func (x *Incarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnations.ProtoReflect.Descriptor instead.
 func (*Incarnations) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Incarnations) GetMembers() []*Incarnations_Member {
@@ -452,7 +531,7 @@ type AgeMark struct {
 
 func (x *AgeMark) Reset() {
 	*x = AgeMark{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +543,7 @@ func (x *AgeMark) String() string {
 func (*AgeMark) ProtoMessage() {}
 
 func (x *AgeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +556,7 @@ func (x *AgeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgeMark.ProtoReflect.Descriptor instead.
 func (*AgeMark) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgeMark) GetClosed() int64 {
@@ -525,7 +604,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +616,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +629,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -711,7 +790,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +802,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +815,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lineage) GetSources() []uint64 {
@@ -759,7 +838,7 @@ type ReplicaTombstone struct {
 
 func (x *ReplicaTombstone) Reset() {
 	*x = ReplicaTombstone{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +850,7 @@ func (x *ReplicaTombstone) String() string {
 func (*ReplicaTombstone) ProtoMessage() {}
 
 func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +863,7 @@ func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTombstone.ProtoReflect.Descriptor instead.
 func (*ReplicaTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaTombstone) GetReplica() uint64 {
@@ -814,7 +893,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +905,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +918,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -878,7 +957,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +969,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +982,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -944,7 +1023,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1035,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1048,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -997,7 +1076,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1088,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1101,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -1054,7 +1133,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1145,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1158,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1129,16 +1208,20 @@ type Change struct {
 	Thresholds  *Thresholds        `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
 	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
 	// A replica whose data differs from the others'.
-	Diverged      uint64         `protobuf:"varint,14,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	Record        *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
-	Dispute       Change_Dispute `protobuf:"varint,60,opt,name=dispute,proto3,enum=seam.wire.v1.Change_Dispute" json:"dispute,omitempty"`
+	Diverged uint64         `protobuf:"varint,14,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Record   *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
+	Dispute  Change_Dispute `protobuf:"varint,60,opt,name=dispute,proto3,enum=seam.wire.v1.Change_Dispute" json:"dispute,omitempty"`
+	// With OPEN, they replace the RangeState's.
+	Parties []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
+	// Each replica takes a digest of its state as of this entry.
+	Check         bool `protobuf:"varint,62,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1233,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1246,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1278,6 +1361,20 @@ func (x *Change) GetDispute() Change_Dispute {
 	return Change_UNCHANGED
 }
 
+func (x *Change) GetParties() []*Party {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *Change) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1290,7 +1387,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1399,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1412,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1351,7 +1448,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1460,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1473,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1413,7 +1510,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1522,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1535,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1484,7 +1581,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1593,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1606,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -1557,7 +1654,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1666,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1679,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1609,7 +1706,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1718,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1731,7 @@ func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnations_Member.ProtoReflect.Descriptor instead.
 func (*Incarnations_Member) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Incarnations_Member) GetReplica() uint64 {
@@ -1665,7 +1762,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\alineage\x18\x10 \x03(\x06R\alineage\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb5\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe4\x03\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -1677,7 +1774,13 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\x04R\bdiverged\x12>\n" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
-	"\bdisputed\x18< \x01(\bR\bdisputed\"\x91\x01\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
+	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\"e\n" +
+	"\x05Party\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x18\n" +
+	"\aopinion\x18\x03 \x01(\x04R\aopinion\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\bR\x04kept\"\x91\x01\n" +
 	"\fIncarnations\x12;\n" +
 	"\amembers\x18\x01 \x03(\v2!.seam.wire.v1.Incarnations.MemberR\amembers\x1aD\n" +
 	"\x06Member\x12\x18\n" +
@@ -1741,7 +1844,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\"\x8c\x06\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\"\xd1\x06\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1765,7 +1868,9 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
 	"\bdiverged\x18\x0e \x01(\x04R\bdiverged\x122\n" +
 	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\x126\n" +
-	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\"-\n" +
+	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\x12-\n" +
+	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12\x14\n" +
+	"\x05check\x18> \x01(\bR\x05check\"-\n" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
@@ -1813,69 +1918,72 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
 	(*Identity)(nil),            // 2: seam.wire.v1.Identity
 	(*Position)(nil),            // 3: seam.wire.v1.Position
 	(*RangeState)(nil),          // 4: seam.wire.v1.RangeState
-	(*Incarnations)(nil),        // 5: seam.wire.v1.Incarnations
-	(*AgeMark)(nil),             // 6: seam.wire.v1.AgeMark
-	(*Progress)(nil),            // 7: seam.wire.v1.Progress
-	(*Lineage)(nil),             // 8: seam.wire.v1.Lineage
-	(*ReplicaTombstone)(nil),    // 9: seam.wire.v1.ReplicaTombstone
-	(*OpenSplit)(nil),           // 10: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 11: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 12: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 13: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 14: seam.wire.v1.Writes
-	(*Change)(nil),              // 15: seam.wire.v1.Change
-	(*Split)(nil),               // 16: seam.wire.v1.Split
-	(*Commit)(nil),              // 17: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 18: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 19: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 20: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 21: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 22: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 23: seam.v1.Write
+	(*Party)(nil),               // 5: seam.wire.v1.Party
+	(*Incarnations)(nil),        // 6: seam.wire.v1.Incarnations
+	(*AgeMark)(nil),             // 7: seam.wire.v1.AgeMark
+	(*Progress)(nil),            // 8: seam.wire.v1.Progress
+	(*Lineage)(nil),             // 9: seam.wire.v1.Lineage
+	(*ReplicaTombstone)(nil),    // 10: seam.wire.v1.ReplicaTombstone
+	(*OpenSplit)(nil),           // 11: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 12: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 13: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 14: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 15: seam.wire.v1.Writes
+	(*Change)(nil),              // 16: seam.wire.v1.Change
+	(*Split)(nil),               // 17: seam.wire.v1.Split
+	(*Commit)(nil),              // 18: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 19: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 20: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 21: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 22: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 23: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 24: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
-	6,  // 0: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	22, // 1: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	10, // 2: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	12, // 3: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	13, // 4: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
-	5,  // 5: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
-	21, // 6: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	22, // 7: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	22, // 8: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	3,  // 9: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	11, // 10: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	11, // 11: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	3,  // 12: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	23, // 13: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	16, // 14: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	22, // 15: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	11, // 16: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	17, // 17: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	11, // 18: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	11, // 19: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	11, // 20: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	18, // 21: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	19, // 22: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	20, // 23: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	5,  // 24: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 25: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	13, // 26: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	22, // 27: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 28: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	6,  // 29: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 0: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
+	23, // 1: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	11, // 2: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	13, // 3: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	14, // 4: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	6,  // 5: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
+	5,  // 6: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
+	22, // 7: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	23, // 8: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	23, // 9: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	3,  // 10: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	12, // 11: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	12, // 12: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	3,  // 13: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	24, // 14: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	17, // 15: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	23, // 16: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	12, // 17: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	18, // 18: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	12, // 19: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	12, // 20: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	12, // 21: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	19, // 22: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	20, // 23: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	21, // 24: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	6,  // 25: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 26: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	5,  // 27: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	14, // 28: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	23, // 29: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 30: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	7,  // 31: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -1889,7 +1997,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

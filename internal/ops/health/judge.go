@@ -157,9 +157,6 @@ func (j *judge) judgeRange(route *seampb.Route) {
 		}
 	}
 	short := len(voters)-len(faults) < min(placement.Replication, max(j.usable, len(voters)))
-	if leader.has(seampb.Trouble_DISPUTED, d.Id) {
-		short, faults = true, append(faults, "the replicas hold different data, and nothing shows which is right")
-	}
 	if short {
 		j.UnderReplicated++
 	}
@@ -167,6 +164,8 @@ func (j *judge) judgeRange(route *seampb.Route) {
 
 	switch {
 	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
+	case leader.has(seampb.Trouble_DISPUTED, d.Id):
+		faults = append(faults, "the replicas hold different data, and nothing shows which is right")
 	case leader.stalledIn(route):
 		faults = append(faults, "the leader gets nothing committed and applied")
 	case leader.has(seampb.Trouble_FROZEN, d.Id):

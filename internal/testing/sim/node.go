@@ -170,6 +170,12 @@ func (n *Node) Corrupt(key []byte) error {
 	return errors.Join(b.Commit(), n.Store().Engine().Sync())
 }
 
+// Stored returns the newest value that the node's engine has of a key, whether or not it would serve it.
+func (n *Node) Stored(key []byte) ([]byte, error) {
+	v, err := n.Store().Engine().NewBatch().Get(key, math.MaxInt64, mvcc.Tombstones{})
+	return v.Value, err
+}
+
 // Backup returns a copy of the node's data folder.
 func (n *Node) Backup() *disk.Disk { return n.disk.Crash(disk.Loss{}) }
 

@@ -60,6 +60,9 @@ func (s *Script) lookCommand(verb string, a *args) bool {
 	case "kept":
 		n := a.node()
 		s.printf("%s keeps %v", n.Name, n.Kept())
+	case "stored":
+		n, key := a.runningNode(), a.key()
+		s.printf("%s stores %s=%s", n.Name, key, must(n.Stored(key)))
 	case "audit":
 		problems := must(a.runningNode().Store().Audit())
 		require(len(problems) == 0, "%s", strings.Join(problems, "; "))

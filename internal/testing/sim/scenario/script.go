@@ -85,6 +85,7 @@
 //	stats NODE FIELD...    of store.Stats
 //	staged NODE            counts the files in its staging folder
 //	kept NODE              lists what it has set aside, and the copies of diverged replicas
+//	stored NODE KEY        shows what its engine has, past the gate
 //	audit NODE             fails if it has data or files with no owner
 //	compare NODE           has each of its replicas scan all that it holds, to be judged
 //	rehearse NODE          shows that the others could recover everything

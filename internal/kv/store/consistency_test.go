@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// newChecked returns a range that is checked every few seconds, and whose replicas have been seen to agree.
+func newChecked(t *testing.T) *stepped {
+	c := newStepped(t, func(s *settings.Settings) { s.RangeCheckEvery = 2 * time.Second })
+	c.run(10 * time.Second)
+	c.lead(c.stores[0])
+	return c
+}
+
+// served tries the stores in turn, until one serves a request.
+func (c *stepped) served(request *seampb.Request) (answer *seampb.Response) {
+	c.t.Helper()
+	for i := 0; answer == nil || answer.Error != nil; i++ {
+		if i == 30 {
+			c.t.Fatalf("%v gave %v", request, answer)
+		}
+		answer = c.answerOf(c.stores[i%len(c.stores)], request)
+	}
+	return answer
+}
+
+func (c *stepped) answerOf(s *steppedStore, request *seampb.Request) (answer *seampb.Response) {
+	s.Submit([]*seampb.Request{request.CloneVT()}, responder(func(r *seampb.Response) { answer = r.CloneVT() }))
+	c.runUntil(time.Minute, func() bool { return answer != nil })
+	c.run(50 * time.Millisecond)
+	return answer
+}
+
+func (c *stepped) lead(s *steppedStore) {
+	c.served(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Store: s.ID()}})
+}
+
+// flipping makes a request, and flips a bit of some bytes of its entry in one follower's memory.
+func (c *stepped) flipping(request *seampb.Request, at *steppedStore, within string) {
+	flips := 0
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for _, entry := range m.Entries {
+				if i := bytes.Index(entry, []byte(within)); i >= 0 && b.To == at.ID() {
+					entry[i] ^= 1
+					flips++
+				}
+			}
+		}
+	}
+	c.served(request)
+	if c.tap = func(*wire.Batch) {}; flips == 0 {
+		c.t.Fatal("no bit was flipped")
+	}
+}
+
+// expectOnlyDiverged requires that one store's replica, and no other, is found to be wrong.
+func (c *stepped) expectOnlyDiverged(wrong *steppedStore) {
+	c.t.Helper()
+	c.run(20 * time.Second)
+	for i, s := range c.stores {
+		if named := s.Stats().Diverged; (named > 0) != (s == wrong) {
+			c.t.Errorf("store %d was named as diverged %d times", i, named)
+		}
+	}
+}
+
+// A replica that has missed a Resolve keeps the hold, and would skip every write that meets it.
+func TestReplicaWithAStrayHoldIsFound(t *testing.T) {
+	c := newChecked(t)
+	key, wrong, born := []byte("k"), c.stores[2], c.stores[0].Wall()
+	step := func(command *seampb.TxnCommand) *seampb.Request {
+		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: 0x4242424242424242, Born: born, Mutation: &seampb.Mutation{}, Txn: command}}
+	}
+	leg := &seampb.Leg{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("1")}}}
+	vote := c.served(step(&seampb.TxnCommand{Home: []byte("z"), Legs: []*seampb.Leg{leg}}))
+	c.flipping(step(&seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: vote.Timestamp + 1}}), wrong, "BBBBBBBB")
+	c.served(put("other", "1"))
+	c.expectOnlyDiverged(wrong)
+}
+
+// A wrong record of a request ID changes no value until the request is repeated. If it passed a check, a copy
+// of it would count as a second opinion, and the two would outvote the replica that applies the request once.
+func TestCopyOfAWrongRecordOutvotesNobody(t *testing.T) {
+	c := newChecked(t)
+	wrong := c.stores[1]
+	salary := &seampb.Request{Write: &seampb.Write{
+		Key: []byte("account"), RequestId: []byte("salary"), Nonce: 1, Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 100},
+	}}
+	c.flipping(salary, wrong, "salary")
+	c.expectOnlyDiverged(wrong)
+	for _, s := range c.stores {
+		if c.lead(s); c.served(salary).Total != 100 {
+			t.Error("the add was applied twice")
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RangeCheckEvery = 2 * time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "mark first", "transfer a A", "run 1s", "hold removal ^A>. r1 MsgApp .*REMOVE|^A>. r1 MsgApp .*ENTER", "corrupt C a")
+	if !s.RunUntil(time.Minute, func() bool { return s.Nodes[2].Store().Stats().Diverged > 0 }) {
+		t.Fatal("C was not found out")
+	}
+	do(t, s, "crash C kill", "partition away C A,B", "start C", "run 5s")
+	if got := do(t, s, "on C get a first"); !strings.Contains(got, "UNAVAILABLE") {
+		t.Fatalf("C had been named as diverged, but after a restart it answers %s", got)
+	}
+}
+
+// startDisputed leaves the one range disputed. B has a wrong value, leads, and has passed it to C in a snapshot.
+func startDisputed(t *testing.T) *Script {
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter = 8, 5*time.Second
+	config.Settings.RangeCheckEvery, config.Settings.HistoryKeep = 10*time.Second, 10*time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "run 1s", "crash C kill", "corrupt B a", "transfer a B", "fill b e 10", "run 2s", "start C", "until ^A r1 .*disputed")
+	return s
+}
+
+func expectUndecided(t *testing.T, s *Script) {
+	t.Helper()
+	for _, request := range []string{"get a", "on B get a recent", "add n 1"} {
+		if got := do(t, s, request); !strings.Contains(got, "UNAVAILABLE") {
+			t.Errorf("nothing shows which replica is right, and %q gave %q:\n%s", request, got, s.Status())
+		}
+	}
+}
+
+func TestReplacedDiskLeavesADisputeItsRightReplica(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "crash C kill", "wipe C", "start C", "until ^C r1 .*live", "run 100ms")
+	do(t, s, "crash A kill", "fill b e 10", "run 2s", "start A", "run 20s")
+	if got := do(t, s, "stored A a"); got != "A stores a=1\n" {
+		t.Errorf("A had the only right value, and now %s%s", got, s.Status())
+	}
+	expectUndecided(t, s)
+}
+
+func TestDisputedRangeIsRepairedWhenANodeDies(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "run 10s", "join", "crash C kill", "run 1m")
+	if spare := s.Nodes[3]; spare.Replica(1) == nil {
+		t.Errorf("a minute after C died, the spare node has no replica:\n%s", s.Status())
+	}
+	expectUndecided(t, s)
+}
+
+// All three members come to agree, on the wrong value, since the only right replica was replaced while it was away.
+func TestOpinionOutlastsItsReplica(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "run 10s", "join", "crash A kill", "until ^D r1 .*live", "run 1m", "start A", "until-no ^A r1", "run 1m")
+	expectUndecided(t, s)
+	if kept := do(t, s, "kept A"); strings.Contains(kept, "[]") {
+		t.Errorf("A had the only right value, and %s", kept)
+	}
+	do(t, s, "leave A", "until-no disputed")
+}
+
+func TestDisputedRangeOutlastsTwoRestartsInTurn(t *testing.T) {
+	t.Parallel()
+	for name, second := range map[string][]string{
+		"the second is down":      {"crash A kill", "run 10s"},
+		"the second has rebooted": {"crash A power-loss", "start A", "run 1m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startDisputed(t)
+			do(t, s, "run 10s", "crash C kill", "fill b e 10", "run 2s", "start C", "run 1m")
+			do(t, s, second...)
+			if out := do(t, s, "delete z"); out != "" {
+				t.Errorf("the range takes no write: %s%s", out, s.Status())
+			}
+		})
+	}
+}
+
+func TestDisputeEndsOnceTheWrongValueIsOverwrittenAndForgotten(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "put a 2", "run 1m", "until-no disputed")
+	if got := do(t, s, "get a"); got != "a=2\n" {
+		t.Errorf("got %s", got)
+	}
+}
