@@ -134,20 +134,12 @@ func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 
 // dialLimited returns a client with a new certificate, which allows only the keys with a prefix.
 func (r *run) dialLimited(name, prefix string) (*client.Client, error) {
-	dir := filepath.Join(r.cfg.Dir, name)
-	if err := certs.Issue(r.cfg.Certs, dir, certs.Grant{Role: certs.Client, Name: name, Prefixes: [][]byte{[]byte(prefix)}}); err != nil {
-		return nil, err
-	}
-	secure, err := certs.ClientTLS(dir, certs.Client)
+	secure, err := r.issue(certs.Grant{Role: certs.Client, Name: name, Prefixes: [][]byte{[]byte(prefix)}})
 	if err != nil {
 		return nil, err
 	}
-	via, err := dialGo(r.endpoints, secure)
-	if err != nil {
-		return nil, err
-	}
-	r.cleanups = append(r.cleanups, func() { via.Close() })
-	return via.Client, nil
+	via, err := r.dialAs(secure)
+	return via.Client, err
 }
 
 // alarms finds in the nodes' logs what no client sees, since it is rebuilt in silence: a replica

@@ -63,6 +63,8 @@ type Script struct {
 	cramped bool
 	// direct nodes have no proxies, and so no faults of the network.
 	direct bool
+	// secure nodes have certificates of the run's own, whatever the Config says.
+	secure bool
 	// build, if set, makes the program that the nodes run, in the given folder.
 	build func(ctx context.Context, dir string) (binary string, err error)
 	// env, if set, returns one more NAME=VALUE for the nodes' environment, given the same folder.
@@ -184,6 +186,12 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 
 // connect starts the script's cluster if it is a local one, and makes the clients.
 func (r *run) connect(script Script) (err error) {
+	if script.secure {
+		r.cfg.Certs = filepath.Join(r.cfg.Dir, "certs")
+		if err := certs.Generate(r.cfg.Certs, nil); err != nil {
+			return err
+		}
+	}
 	if script.nodes > 0 {
 		if err := r.launch(script); err != nil {
 			return fmt.Errorf("starting the cluster: %w", err)

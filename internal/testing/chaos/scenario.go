@@ -72,6 +72,7 @@ var Scenarios = []Scenario{
 	{"forgetful-wiped-ledger", Manual, withLedger(forgetfulMajority(true, false)), underTheLedger},
 	{"forgetful-wiped-reboot", Quick, recorded(forgetfulMajority(true, true)), "forgetful with an empty disk and a reboot"},
 	{"forgetful-wiped-reboot-ledger", Manual, withLedger(forgetfulMajority(true, true)), underTheLedger},
+	{"alone", Manual, oneSize(aloneScript()), "the last replica that is left answers reads of the past by itself, also after a restart"},
 	{"undecided", Manual, withLedger(outage.undecided), "a rebooted node waits for a dead one, until that is declared gone"},
 
 	// Threads that are held between two statements.
@@ -87,6 +88,7 @@ var Scenarios = []Scenario{
 	// Unusual callers in a storm.
 	{"wide", Quick, wideScript, "scans and counts of every range stay exact during a storm, on enough nodes to be relayed"},
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},
+	{"access", Manual, oneSize(accessScript()), "strangers, readers, and limited and revoked certificates get no more than they may, during a storm"},
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},
 
 	// Transactions. Every storm has them too.
@@ -111,6 +113,8 @@ var Scenarios = []Scenario{
 	{"disk-needed", Manual, oneSize(neededDiskScript()), "with one node dead, another's disk fills; reads, deletes and repair go on (needs root)"},
 	{"disk-full-start", Manual, oneSize(fullStartScript()), "a node that starts on a full disk answers, stays idle, and joins once there is room (needs root)"},
 	{"fsync", Manual, oneSize(fsyncScript()), "nothing is acknowledged on the strength of a failed fsync (needs strace)"},
+	{"space", Manual, oneSize(spaceScript()), "deleted data gives its space back, also on a node that missed the delete and on one that restarts"},
+	{"kept", Manual, oneSize(keptScript()), "a store that was set aside is not deleted while a range lacks a replica"},
 	{"cold", Manual, oneSize(coldScript()), "a storm on nodes with tiny caches, whose files are dropped from the page cache all the time"},
 	{"corrupt", System, oneSize(corruptScript()), "a damaged log, table, snapshot and replica are each found and replaced"},
 
