@@ -137,7 +137,7 @@ func (c caller) step(adds bool) *seampb.Step {
 	case n < 31:
 		s.Kind = seampb.Step_DELETE
 	case n < 32:
-		s.Kind, s.WantValue = seampb.Step_DELETE, false
+		s.Kind = seampb.Step_DELETE
 		s.Key, s.End = c.anySpan()
 	case n < 35:
 		s.Key, s.End = c.anySpan()

@@ -97,6 +97,9 @@ func (m *model) checkRead(o *op) {
 
 // run applies a write, and returns the answer that it should have had.
 func (m *model) run(o *op) string {
+	if o.got == readsTooLarge && m.mayReadTooMuch(o) {
+		return readsTooLarge
+	}
 	steps, answer := o.txn.Then, "then: "
 	switch failed := m.firstFalseCheck(o); {
 	case failed < 0:
@@ -120,6 +123,20 @@ func (m *model) run(o *op) string {
 		answer += m.step(o, s) + "; "
 	}
 	return answer
+}
+
+// mayReadTooMuch reports whether a named transaction, with all that its steps could return, is over the documented limit.
+func (m *model) mayReadTooMuch(o *op) bool {
+	const limit, perKey = 2 << 20, 256
+	size := o.txn.SizeVT()
+	for _, s := range slices.Concat(o.txn.Then, o.txn.Otherwise) {
+		for _, r := range m.rows(spanOf(s.Key, s.End), o.ts-1) {
+			if s.Kind == seampb.Step_READ || s.WantValue {
+				size += len(r.key) + len(r.value) + perKey
+			}
+		}
+	}
+	return o.name != "" && size > limit
 }
 
 // firstFalseCheck returns -1 if all of a write's checks hold.
@@ -204,6 +221,8 @@ func (m *model) step(o *op, s *seampb.Step) string {
 		return fmt.Sprint(len(gone), " ", textOf(gone, true))
 	case s.End == nil:
 		return was
+	case s.WantValue:
+		return textOf(gone, true)
 	}
 	return ""
 }

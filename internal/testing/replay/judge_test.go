@@ -81,6 +81,7 @@ func TestFlawedRecordsFail(t *testing.T) {
 		{"a wrong version", checkRead, func(s *story) { s.past.got = textOf([]row{firstA, {"b", "5", 20, 20, 2}}, true) }},
 		{"a floor that is passed", checkWrite, func(s *story) { s.overdraft.got = "then: ; ; " }},
 		{"a decline for no reason", checkWrite, func(s *story) { s.transfer.got = declined([]byte("a"), true, 100) }},
+		{"a small transaction that is called too large", checkWrite, func(s *story) { s.transfer.name, s.transfer.got = "id", readsTooLarge }},
 		{"the wrong branch", checkWrite, func(s *story) { s.otherwise.got = "then: -; " }},
 		{"two versions at one timestamp", checkTimestamps, func(s *story) { s.putB.ts = 30 }},
 		{"a stale current read", checkOrder, func(s *story) { stale(s.scan) }},

@@ -124,6 +124,9 @@ func textOf(rows []row, withValues bool) string {
 	return b.String()
 }
 
+// readsTooLarge is the answer to a named transaction that reads more than can be kept for its repeats.
+const readsTooLarge = "declined, as it reads too much"
+
 func declined(key []byte, isCounter bool, total int64) string {
 	return fmt.Sprintf("declined %s, a counter: %v, at %d", key, isCounter, total)
 }

@@ -105,6 +105,9 @@ func sendCommit(ctx context.Context, via *client.Client, o *op) answer {
 	case named:
 		a.text = declined(leg.Key, leg.Err != client.ErrNotCounter, leg.Total)
 		return a
+	case errors.Is(err, client.ErrReadsTooLarge):
+		a.text = readsTooLarge
+		return a
 	case err != nil:
 		a.err = err
 		return a
@@ -138,7 +141,7 @@ func build(txn *seampb.Txn) *client.Txn {
 		case s.Kind == seampb.Step_ADD:
 			t.Add(s.Key, s.Delta, options...)
 		case s.End != nil:
-			t.DeleteSpan(s.Key, s.End)
+			t.DeleteSpan(s.Key, s.End, options...)
 		default:
 			t.Delete(s.Key, options...)
 		}
@@ -148,13 +151,13 @@ func build(txn *seampb.Txn) *client.Txn {
 
 func legText(s *seampb.Step, leg client.LegResult) string {
 	switch was := rowOf(s.Key, leg.Item); {
-	case s.Kind == seampb.Step_READ && s.End != nil:
+	case s.End != nil:
 		return textOf(rowsOf(leg.Items), true)
 	case s.Kind == seampb.Step_READ && leg.Found:
 		return textOf([]row{was}, true)
 	case s.Kind == seampb.Step_ADD && s.WantValue:
 		return fmt.Sprint(was.text(true), " ", leg.Total)
-	case s.Kind != seampb.Step_READ && s.Kind != seampb.Step_ADD && s.End == nil:
+	case s.Kind != seampb.Step_READ && s.Kind != seampb.Step_ADD:
 		return was.text(s.WantValue)
 	}
 	return ""

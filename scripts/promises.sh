@@ -1,0 +1,62 @@
+#!/bin/bash
+# Checks the list of promises (docs/promise-list.md) from outside, with new seeds.
+#
+#   promises.sh OUT [LANE...]
+#
+# The four lanes are storms, replays, disks and scenarios. They run side by side, and each takes
+# about twelve minutes on four cores. Run it from the project's root. The lane disks needs root
+# and strace. OUT gets each run's log, and the evidence of those that fail.
+set -eu
+mkdir -p "$1"
+out=$(realpath "$1")
+shift
+(($# > 0)) || set -- storms replays disks scenarios
+go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
+"$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
+
+# play NAME ARGUMENT... is one run of seam-chaos.
+play() {
+	local name=$1 verdict=FAILED
+	shift
+	if "$out/bin/seam-chaos" "$@" --dir "$out/$name" >"$out/$name.log" 2>&1; then
+		verdict=passed
+		rm -r "${out:?}/$name"
+	fi
+	{
+		echo "$verdict $name: seam-chaos $*"
+		grep -aoE 'seed [0-9]+|[0-9]+ operations( were replayed)?|^FAIL .*' "$out/$name.log" | paste -sd ';' | sed 's/^/    /'
+	} | tee -a "$out/verdicts.txt"
+}
+
+replay() { play "$1" replay --set node.memory=512MiB "${@:2}"; }
+
+storms() {
+	play every-fault run --nodes 5 --duration 2m
+	play every-fault-tls run --nodes 3 --duration 2m --certs "$out/certs"
+	play copies run --nodes 5 --duration 2m --faults damage,clone,restore,forgetful,wipe,reboot,reboot-all,init-again
+	play tangle run --nodes 5 --duration 100s --faults tangle
+}
+
+replays() {
+	replay mixed --nodes 5 --duration 2m --faults damage,replace,hail,clone,forgetful,reboot-all,clock-one,flap,long-pause
+	replay limited --nodes 3 --duration 90s --certs "$out/certs" --odd-keys --faults hail,long-pause,partition,restore,stop
+	replay clocks --nodes 3 --duration 90s --faults clock-most,clock-all,kill,pause-all,hail
+	replay recover --nodes 4 --duration 90s --largest-value 1400000 --faults recover,kill,replace,pause
+}
+
+disks() {
+	replay power --nodes 3 --duration 2m --faults power-one,power-most,power-all,hail
+	replay slow-syncs --nodes 3 --duration 2m --faults slow-hail
+	for name in fsync corrupt disk-needed disk-all-full space kept; do play "$name" scenario "$name"; done
+}
+
+scenarios() {
+	for name in access alone bank dated-ids dead-callers deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
+		play "$name" scenario "$name"
+	done
+}
+
+git rev-parse HEAD >"$out/verdicts.txt"
+for lane; do "$lane" & done
+wait
+! grep -q '^FAILED' "$out/verdicts.txt"
