@@ -105,6 +105,14 @@ func TestLimitedClientCannotHalveAnothersTransfer(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeMayInquire(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	if answer := s.stepper(s.TLS(certs.Client)).send("k", 7, 1, &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}); answer.Error == nil {
+		t.Errorf("a client's Inquire is answered %v", answer.Txn)
+	}
+}
+
 // A planner is a coordinator's cluster and caller. It only keeps the step that is sent first.
 type planner struct {
 	txn.Cluster

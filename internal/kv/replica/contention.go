@@ -83,6 +83,9 @@ func (q *requests) admitStep(c Call) bool {
 	for _, l := range step.Legs {
 		latest = max(latest, l.Name.GetDate())
 	}
+	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
+		latest = max(latest, w.Born)
+	}
 	switch early := w.Born > limit && !step.Finishes(); {
 	case early && w.Replay: // which leaves the Commit in doubt
 		q.refuse(c, seampb.Error_BAD_BIRTH, "the transaction was born ahead of the clock")

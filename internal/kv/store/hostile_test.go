@@ -54,6 +54,19 @@ func TestSmallWritesCannotMultiplyAValueWithoutBound(t *testing.T) {
 	}
 }
 
+// A bar is kept until the GC threshold has passed its birth, and no span delete removes it.
+func TestInquireFromTheFutureLeavesNothingForEver(t *testing.T) {
+	c, s := leaderWithKey(t)
+	inquire := func(born int64) (stored int64) {
+		before := s.Replicas()[0].StoredBytes
+		c.ask(&seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: 1, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}}})
+		return s.Replicas()[0].StoredBytes - before
+	}
+	if far, near := inquire(math.MaxInt64/2), inquire(s.Now()+int64(time.Second)); far != 0 || near == 0 {
+		t.Errorf("an Inquire from the far future stored %d bytes, and one that is only a little early %d", far, near)
+	}
+}
+
 func expectSameItem(t *testing.T, c *stepped, key string) {
 	t.Helper()
 	c.run(time.Second)

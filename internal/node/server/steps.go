@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/certs"
@@ -16,15 +17,21 @@ import (
 // Without certificates nothing tells a node from anyone else.
 func (st *stream) recovers() bool { return st.grant.Role == certs.Node || st.s.cfg.Certs == nil }
 
+// No coordinator sends an Inquire. It leaves a record however full the disk is, since holds wait for it.
+var errInquire = errors.New("only a node may ask what became of a transaction")
+
 // admitStep makes a step that was permitted into what the ranges are given.
-func (st *stream) admitStep(w *seampb.Write) {
+func (st *stream) admitStep(w *seampb.Write) error {
 	if w.Txn.Scope = nil; st.recovers() {
-		return
+		return nil
+	} else if w.Txn.Kind == seampb.TxnCommand_INQUIRE {
+		return errInquire
 	}
 	w.Nonce = publicNonce(w.Nonce, w.Born)
 	for _, closed := range w.Txn.Closed {
 		closed.Nonce = publicNonce(closed.Nonce, closed.Born)
 	}
+	return nil
 }
 
 // publicNonce returns the nonce by which the ranges know a caller's attempt, and list its holds.

@@ -148,6 +148,9 @@ func (st *stream) receive(conn batches) error {
 func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
 	for i, req := range reqs {
 		err := permit(st.grant, req)
+		if err == nil && req.Write.GetTxn() != nil {
+			err = st.admitStep(req.Write)
+		}
 		if changesRange(req.RangeOp) {
 			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
 		}
@@ -155,9 +158,6 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 		case err != nil:
 			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
 		case req.Write != nil:
-			if req.Write.Txn != nil {
-				st.admitStep(req.Write)
-			}
 			writes = append(writes, req)
 		case req.Read.GetRelay() && st.s.cfg.Relay != nil:
 			if t := st.admit(reqs[i:i+1], false); t != nil {
