@@ -22,6 +22,10 @@ func readsSpan(l *seampb.Leg) bool {
 	return l.IsSpan() && (len(l.Checks) > 0 || l.Report == seampb.Leg_WHOLE)
 }
 
+// Scans reports whether applying a write may step over any number of keys. Deleted ones are among
+// them, which differ between replicas, so that work cannot count in State.Handled.
+func Scans(w *seampb.Write) bool { return slices.ContainsFunc(w.Txn.GetLegs(), readsSpan) }
+
 // lists reports whether the span's keys are still being added to the vote.
 func (p *spanPoll) lists(found *seampb.Outcome) bool {
 	return p.leg.Report == seampb.Leg_WHOLE && !found.SawTooMuch

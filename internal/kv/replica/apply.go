@@ -25,8 +25,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		return nil
 	}
 	state, tombstones, handled := r.rangeState, r.data.Tombstones.Len(), r.data.Handled
+	scanned := false // there is no telling how long that took, so it ends the range's round
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
-		if r.data.Handled-handled > maxHandled {
+		if scanned || r.data.Handled-handled > maxHandled {
 			r.host.Schedule(r)
 			break
 		}
@@ -48,6 +49,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		if r.checker.due = e.Change.GetCheck(); r.checker.due {
 			break
 		}
+		scanned = slices.ContainsFunc(writes.GetWrites(), eval.Scans)
 	}
 	if !r.raft.FinishApplying() {
 		return nil

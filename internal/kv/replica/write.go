@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -74,7 +75,9 @@ func (q *requests) proposeWaitingWrites() {
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
 			w := calls[len(writes.Writes)].Request.Write
 			writes.Writes = append(writes.Writes, w)
-			size += w.SizeVT()
+			if size += w.SizeVT(); eval.Scans(w) {
+				size = entryBytes // other ranges get their turn between entries, and not within one
+			}
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {

@@ -54,6 +54,27 @@ func TestSmallWritesCannotMultiplyAValueWithoutBound(t *testing.T) {
 	}
 }
 
+// Each may step over any number of deleted keys, while the worker's other ranges wait.
+func TestConditionsOnAnEmptiedSpanLeaveOtherRangesServing(t *testing.T) {
+	const callers = 50
+	c, s := leaderWithKey(t)
+	empty := &seampb.LegCheck{Id: &seampb.CheckID{Block: 1}, Condition: &seampb.Condition{Target: seampb.Condition_VERSION}}
+	var requests []*seampb.Request
+	for nonce := range uint64(callers) {
+		step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{{Key: []byte("day/"), End: []byte("day0"), Checks: []*seampb.LegCheck{empty}}}}
+		requests = append(requests, &seampb.Request{Write: &seampb.Write{Key: []byte("day/"), Nonce: 1 + nonce, Born: s.Now(), Mutation: &seampb.Mutation{}, Txn: step}})
+	}
+	rounds := map[time.Duration]bool{}
+	s.Submit(requests, responder(func(r *seampb.Response) {
+		if r.Error == nil {
+			rounds[c.now] = true
+		}
+	}))
+	if c.run(time.Second); len(rounds) != callers {
+		t.Errorf("%d transactions that read a span were applied in %d rounds", callers, len(rounds))
+	}
+}
+
 // A bar is kept until the GC threshold has passed its birth, and no span delete removes it.
 func TestInquireFromTheFutureLeavesNothingForEver(t *testing.T) {
 	c, s := leaderWithKey(t)
