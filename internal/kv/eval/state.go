@@ -61,7 +61,7 @@ type State struct {
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
 	h := hasher{s.Holds.Digest()}
-	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.RecordsUntil)
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil)
 	return h.sum
 }
 
