@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -80,4 +82,79 @@ func TestSlowNodeCatchesUpAfterARestart(t *testing.T) {
 			t.Fatalf("after 80 s, %d of %d ranges are still under-replicated", status.UnderReplicated, ranges)
 		}
 	}
+}
+
+const (
+	slowRanges = 8
+	slowSync   = 2 * time.Second
+	slowLimit  = 45 * time.Second
+)
+
+// slowLogCluster has its leaders on one node. The disks of the given nodes are slow once slow is called.
+func slowLogCluster(t *testing.T, leader int, nodes ...int) (c *testcluster.Cluster, kv *client.Client, slow func()) {
+	var delay atomic.Int64
+	inLog := func(path string) bool { return filepath.Base(filepath.Dir(path)) == "log" }
+	c = testcluster.Start(t, testcluster.Config{Prepare: delayedSyncs(&delay, inLog, nodes...)})
+	t.Cleanup(func() { delay.Store(0) })
+	kv = connect(t, c.Endpoints(), nil)
+	for i := range slowRanges {
+		must(t, kv.Split(t.Context(), keyOfRange(i)))
+	}
+	c.WaitHealthy()
+	for i := range slowRanges {
+		must(t, kv.TransferLeader(t.Context(), keyOfRange(i), c.Node(leader).StoreID()))
+	}
+	return c, kv, func() { delay.Store(int64(slowSync)) }
+}
+
+// writeEachRange has one caller for each range make some writes, one after another.
+func writeEachRange(t *testing.T, kv *client.Client, writes int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), slowLimit)
+	defer cancel()
+	began, acknowledged := time.Now(), make([]int, slowRanges)
+	var callers sync.WaitGroup
+	for i := range slowRanges {
+		callers.Go(func() {
+			for ctx.Err() == nil && acknowledged[i] < writes {
+				if _, err := kv.Put(ctx, keyOfRange(i), []byte("v")); err == nil {
+					acknowledged[i]++
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if t.Logf("in %v the ranges acknowledged %v writes of %d", time.Since(began).Round(time.Second), acknowledged, writes); slices.Min(acknowledged) < writes {
+		t.FailNow()
+	}
+}
+
+// "A range with a reachable majority serves for as long as a fault lasts." Two nodes whose syncs take 2 s
+// commit writes under the third's leaders. When that dies, they must elect one of themselves.
+func TestNodesWithSlowDisksServeAfterAFailover(t *testing.T) {
+	t.Parallel()
+	c, kv, slow := slowLogCluster(t, 0, 1, 2)
+	slow()
+	writeEachRange(t, kv, 1)
+	c.Kill(0)
+	writeEachRange(t, kv, 1)
+}
+
+// The same promise, with no election. A slow leader must not leave its writes for another replica to answer,
+// when no other can lead.
+func TestSlowLeaderThatIsNeededAcknowledgesWrites(t *testing.T) {
+	t.Parallel()
+	c, kv, slow := slowLogCluster(t, 1, 1)
+	c.Kill(0)
+	writeEachRange(t, kv, 1)
+	slow()
+	writeEachRange(t, kv, 3)
+}
+
+// The same, with every node up, and every disk as slow.
+func TestThreeSlowDisksAcknowledgeWrites(t *testing.T) {
+	t.Parallel()
+	_, kv, slow := slowLogCluster(t, 0, 0, 1, 2)
+	slow()
+	writeEachRange(t, kv, 3)
 }

@@ -135,7 +135,8 @@ type Controller struct {
 	// since is when the term began.
 	since, reconcileAt time.Duration
 	// changeIndex is the latest change proposed. One is in flight at a time.
-	changeIndex uint64
+	changeIndex      uint64
+	changeProposedAt time.Duration
 
 	moves       moves
 	transfer    transfer
@@ -199,7 +200,7 @@ func (ctl *Controller) changing() bool {
 func (ctl *Controller) propose(c *wire.Change) bool {
 	index, ok := ctl.group.ProposeChange(c)
 	if ok {
-		ctl.changeIndex = index
+		ctl.changeIndex, ctl.changeProposedAt = index, ctl.clock.Now()
 		ctl.group.HurryNotices()
 	} else {
 		ctl.ReconcileIn(retrySoon)

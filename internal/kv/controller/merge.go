@@ -12,6 +12,8 @@ import (
 const (
 	// mergeTimeout is when the leader gives up waiting for a majority to freeze.
 	mergeTimeout = 2 * time.Second
+	// Slow disks get more: freezing may take so many times as long as the Begin did, up to a limit.
+	freezeCommits, longestFreeze = 4, 30 * time.Second
 	// stragglerWait is how long a majority waits for a live straggler, which would
 	// otherwise risk needing a snapshot. The right range is paused meanwhile.
 	stragglerWait = 10 * time.Millisecond
@@ -21,8 +23,8 @@ const (
 
 // merging is the leader's progress with the open attempt.
 type merging struct {
-	index                     uint64
-	since, sentAt, majorityAt time.Duration
+	index                        uint64
+	deadline, sentAt, majorityAt time.Duration
 	// frozen lists the stores that have reported.
 	frozen  []uint64
 	refused bool
@@ -31,7 +33,11 @@ type merging struct {
 func (ctl *Controller) drive() *merging {
 	d := &ctl.merging
 	if index := ctl.state().Merge.Attempt.Index; d.index != index {
-		*d = merging{index: index, since: ctl.clock.Now()}
+		now := ctl.clock.Now()
+		*d = merging{index: index, deadline: now + mergeTimeout}
+		if index == ctl.changeIndex {
+			d.deadline += min(freezeCommits*(now-ctl.changeProposedAt), longestFreeze)
+		}
 	}
 	return d
 }
@@ -60,7 +66,7 @@ func (ctl *Controller) driveMerge() {
 			return
 		}
 		ctl.propose(&wire.Change{Commit: commit})
-	case d.refused || now >= d.since+mergeTimeout:
+	case d.refused || now >= d.deadline:
 		d.sentAt = 0
 		ctl.propose(&wire.Change{Abort: attempt})
 	default:

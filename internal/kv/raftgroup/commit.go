@@ -44,7 +44,7 @@ func (g *Group) countAcks() {
 // counting by the wrong members.
 func (g *Group) LearnCommitted(at *wire.Position) {
 	if g.run != nil && g.leader == nil && at.Index > g.meta.Commit && g.holds(at) {
-		g.ballot = ballot{}
+		g.ballots = ballots{}
 		g.commit(at.Index)
 	}
 }

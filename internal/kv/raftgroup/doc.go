@@ -11,8 +11,8 @@
 //   - commit.go: what is committed;
 //   - entry.go: what a leader may propose.
 //
-// The rest decides only when things happen: election.go when to campaign, replicate.go and
-// lead.go what a leader sends, snapshot.go and install.go when the log is not enough.
+// The rest decides only when things happen: election.go and patience.go when to campaign,
+// replicate.go and lead.go what a leader sends, snapshot.go and install.go when the log is not enough.
 // To check the rule for returning disks (R19), read package quorum, and then incarnation.go,
 // count.go and survey.go. phase.go has the states that a Group can be in.
 //

@@ -38,6 +38,7 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	patience
 }
 
 func (g *Group) tickElection() {
@@ -47,7 +48,7 @@ func (g *Group) tickElection() {
 	}
 	if g.lead != 0 {
 		g.watchLeader()
-	} else if g.clock.Due(g.campaignAt) {
+	} else if g.campaignDue() {
 		g.campaign()
 	}
 }

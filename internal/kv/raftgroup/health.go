@@ -74,6 +74,12 @@ func (g *Group) enoughAtLeast(health peers.Health) bool {
 	}))
 }
 
+// GivingWay reports whether another replica may soon lead, or does: this one does not, or has no quorum,
+// or its disk has stalled and the others can do without it.
+func (g *Group) GivingWay() bool {
+	return !g.Leads() || !g.leader.quorum || !g.Healthy() && g.enoughAtLeast(peers.Exhausted)
+}
+
 // CaughtUp reports whether a follower has about all of a leader's log, and counts in full.
 func (g *Group) CaughtUp(replica uint64) bool {
 	f := g.leader.follower(replica)

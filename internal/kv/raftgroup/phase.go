@@ -67,9 +67,11 @@ type run struct {
 	unlisted map[uint64]uint64
 
 	election
-	ballot ballot
-	survey *survey
-	stuck  *stuckCommit
+	// unsyncedSteps counts the steps of elections that wait for the log.
+	unsyncedSteps int
+	ballots       ballots
+	survey        *survey
+	stuck         *stuckCommit
 }
 
 // Running reports whether Raft runs.

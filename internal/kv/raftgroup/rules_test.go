@@ -54,7 +54,7 @@ func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
 		t.Error("it may not campaign, though the change is only logged")
 	}
 	g.seekPreVotes()
-	if g.LearnCommitted(g.lastEntry()); g.mayCampaign() || g.ballot.term != 0 {
+	if g.LearnCommitted(g.lastEntry()); g.mayCampaign() || g.ballots.preVotes.term != 0 {
 		t.Error("it campaigns by the old members")
 	}
 	host.sync(math.MaxInt)
@@ -111,7 +111,7 @@ func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 			t.Errorf("it campaigns with %s unapplied", name)
 		}
 		applyAll(g)
-		if g.Settle(false); g.ballot.term != 6 {
+		if g.Settle(false); g.ballots.votes.term != 6 {
 			t.Errorf("it forgot the request while it applied %s", name)
 		}
 	}

@@ -19,7 +19,7 @@ func (g *Group) promise(term, vote uint64) {
 // takeRole follows a change of term or leader, and ends any campaign. It publishes before any
 // message is sent, so a deposed leader serves no read once it has voted.
 func (g *Group) takeRole(lead uint64) {
-	g.lead, g.leader, g.stuck, g.ballot = lead, nil, nil, ballot{}
+	g.lead, g.leader, g.stuck, g.ballots = lead, nil, nil, ballots{}
 	if lead == 0 {
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+g.campaignBackoff())
 	} else {

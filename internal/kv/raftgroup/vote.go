@@ -7,13 +7,22 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// ballot is a campaign, and the votes or the pre-votes that it has been granted.
-// Its term is 0 while there is none.
+// ballots are the campaigns under way. Votes that a slow disk has kept waiting still count
+// while the replica is already asking for pre-votes in the next term.
+type ballots struct{ preVotes, votes ballot }
+
+// ballot is the votes or the pre-votes that have been granted for a term, which is 0 if none are sought.
 type ballot struct {
-	// kind is the kind of message that grants one.
-	kind  wire.Message_Kind
 	term  uint64
 	words []quorum.Word
+}
+
+// grantedBy returns the ballot that a kind of answer is for.
+func (b *ballots) grantedBy(response wire.Message_Kind) *ballot {
+	if response == wire.Message_PRE_VOTE_RESPONSE {
+		return &b.preVotes
+	}
+	return &b.votes
 }
 
 // mayCampaign reports whether the replica is a voter that knows who the voters are. Were a
@@ -28,6 +37,7 @@ func (g *Group) seekVotes() {
 	g.promise(g.meta.Term+1, g.id)
 	g.takeRole(0)
 	g.solicit(wire.Message_VOTE, wire.Message_VOTE_RESPONSE, g.meta.Term)
+	g.holdCampaign()
 }
 
 // seekPreVotes asks who would vote for the replica in the next term.
@@ -36,7 +46,9 @@ func (g *Group) seekPreVotes() {
 }
 
 func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
-	g.ballot = ballot{kind: response, term: term}
+	if b := g.ballots.grantedBy(response); b.term != term { // or it only asks again
+		*b = ballot{term: term}
+	}
 	run, last := g.run, g.lastEntry()
 	g.host.AfterLog(func() { // its own vote counts like any other
 		if g.run == run {
@@ -83,7 +95,9 @@ func (g *Group) upToDate(request *wire.Message) bool {
 }
 
 func (g *Group) respond(to Sender, answer *wire.Message) {
-	g.tellCommitted(answer)
+	if g.tellCommitted(answer); !answer.Reject {
+		g.holdCampaign()
+	}
 	g.answer(to, answer)
 }
 
@@ -94,18 +108,18 @@ func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
 }
 
 func (g *Group) takeGrant(kind wire.Message_Kind, term uint64, word quorum.Word) {
-	if b := &g.ballot; b.kind == kind && b.term == term {
+	if b := g.ballots.grantedBy(kind); b.term == term {
 		b.words = append(slices.DeleteFunc(b.words, func(w quorum.Word) bool { return w.Replica == word.Replica }), word)
 		g.countBallot()
 	}
 }
 
 func (g *Group) countBallot() {
-	switch b := g.ballot; {
-	case len(b.words) == 0 || !g.enough(b.words, 0):
-	case b.kind == wire.Message_PRE_VOTE_RESPONSE:
-		g.seekVotes()
-	default:
+	won := func(b ballot) bool { return len(b.words) > 0 && g.enough(b.words, 0) }
+	switch {
+	case won(g.ballots.votes):
 		g.takeRole(g.id)
+	case won(g.ballots.preVotes):
+		g.seekVotes()
 	}
 }

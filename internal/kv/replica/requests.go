@@ -26,6 +26,8 @@ type requests struct {
 	writes   []Call
 	proposed []proposal
 	commits  commitTime
+	// appliedAt is when the log last got on.
+	appliedAt time.Duration
 	// lazyUntil is when the writes must be proposed, if they are all steps that may wait for an entry to ride in.
 	lazyUntil time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.
@@ -121,7 +123,7 @@ func (q *requests) park(c Call, why string) {
 		limit = followerTimeout
 	} else if r.raft.CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.arrived) && r.raft.Leads() && r.raft.Healthy() && r.state == Live {
+	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.arrived) && !r.raft.GivingWay() && r.state == Live {
 		limit = proposalTimeout // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {
@@ -155,12 +157,13 @@ func (q *requests) startOver() {
 func (q *requests) expire() {
 	r := q.replica
 	q.unpark()
-	timeout := proposalTimeout
-	if len(q.proposed) > 0 && !(r.raft.Leads() && r.raft.HasQuorum() && r.raft.Healthy()) {
-		timeout = parkTimeout // another replica may well be able to say what became of them
-	}
+	givingWay := len(q.proposed) > 0 && r.raft.GivingWay()
 	q.proposed = slices.DeleteFunc(q.proposed, func(p proposal) bool {
-		expired := r.clock.Due(p.at + timeout)
+		deadline := max(p.at, q.appliedAt) + proposalTimeout
+		if givingWay {
+			deadline = p.at + parkTimeout // another replica may well be able to say what became of it
+		}
+		expired := r.clock.Due(deadline)
 		if expired {
 			q.giveUp(p.calls)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// proposalTimeout is when a write still not applied is reported as unknown.
+	// proposalTimeout is how long the log may stand still before the writes in it are reported as unknown.
 	proposalTimeout = 5 * time.Second
 	// entryBytes is the size at which an entry takes no more writes.
 	entryBytes = 256 << 10
@@ -122,6 +122,7 @@ func (q *requests) proposedAt(at rangestate.Position) *wire.Writes {
 // takeProposal returns the local proposal that became the entry, if there is
 // one. A proposal that another entry replaced can never apply, and is tried again.
 func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
+	q.appliedAt = q.replica.host.Now()
 	for len(q.proposed) > 0 {
 		p := q.proposed[0]
 		if p.Index > at.Index && p.Term >= at.Term {
