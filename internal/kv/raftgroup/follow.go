@@ -80,6 +80,14 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	return first != 0
 }
 
+// AskToBePressed asks the leader to bring this replica up to date though its disk is unwell,
+// because it is in the way of a snapshot that another range cannot do without.
+func (g *Group) AskToBePressed() {
+	if g.HasLeader() && g.leader == nil {
+		g.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead, Pressing: true})
+	}
+}
+
 // AskToAdvance asks the leader to raise the closed timestamp.
 func (g *Group) AskToAdvance(to int64) {
 	g.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})

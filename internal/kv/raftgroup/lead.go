@@ -15,6 +15,8 @@ const (
 	followerCheck = 100 * time.Millisecond
 	// maxBeatSkip spaces out the heartbeats to a follower that never answers.
 	maxBeatSkip = 8
+	// neededFor is how long a follower is pressed at its own request, which it repeats while it is in the way.
+	neededFor = 5 * time.Second
 )
 
 // leader is what a replica knows only while it leads, for one term.
@@ -52,8 +54,10 @@ type follower struct {
 	advancedAt time.Duration
 	// told and toldKept are the commit index and the group's kept index, as last sent.
 	told, toldKept uint64
-	// pressed is set while its disk is unwell, and nothing commits without it.
-	pressed bool
+	// pressed is set while its disk is unwell, and nothing commits without it: in this
+	// range or, until neededUntil, in one that it is in the way of.
+	pressed     bool
+	neededUntil time.Duration
 	// It is stalled if it matches no more than at the last check, and less than
 	// the log held then.
 	checkedMatch, checkedLast uint64
@@ -172,12 +176,21 @@ func (g *Group) tickFollowers() {
 }
 
 // leavesBehind reports whether to stop trying to bring a follower up to date. One
-// whose disk is stalled or exhausted is pressed only if there is no majority without it.
+// whose disk is stalled or exhausted is pressed only if some range has no majority without it.
 func (g *Group) leavesBehind(f *follower) bool {
 	health := g.env.Peers.Health(f.store)
 	unwell := health == peers.Sick || health == peers.Exhausted
-	f.pressed = unwell && !g.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy)
+	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy))
 	return health != peers.Healthy && !f.pressed
+}
+
+// takePoke answers a follower that asks for a heartbeat.
+func (g *Group) takePoke(m *wire.Message) {
+	if f := g.leader.follower(m.From); f != nil && m.Pressing {
+		f.neededUntil = g.clock.Now() + neededFor
+		g.watchFollowers()
+	}
+	g.heartbeat(m.From)
 }
 
 func (g *Group) heartbeat(replica uint64) {

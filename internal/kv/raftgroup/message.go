@@ -30,7 +30,7 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 			g.forgetLeader() // it no longer thinks that it leads
 		}
 	case m.Kind == wire.Message_POKE:
-		g.heartbeat(m.From)
+		g.takePoke(m)
 	default:
 		g.owner.AdvanceTo(m.Timestamp)
 	}

@@ -84,7 +84,10 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 			continue
 		}
 		if err := s.maySubsume(h, held.Value, plan); err != nil {
-			s.workerOf(held.Value.RangeID()).Post(held.Value.Wake)
+			w := s.workerOf(held.Value.RangeID())
+			if w.Post(held.Value.Wake); h.Pressing {
+				w.Post(held.Value.Raft().AskToBePressed)
+			}
 			return plan, fmt.Errorf("range %d is in the way: %w", held.Value.RangeID(), err)
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)

@@ -580,6 +580,7 @@ type Message struct {
 	Timestamp    int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Control      *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
 	// From the leader: nothing commits without the receiver, so it should use its disk's reserve.
+	// In a poke: the sender is in the way of such a snapshot, and asks to be treated likewise.
 	Pressing bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
 	// The incarnation that a vote is granted to, or that has acknowledged the log up
 	// to a heartbeat's commit index. It means nothing to any other.

@@ -121,3 +121,37 @@ func TestFollowerCatchesUpAtThreeSnapshotsASecond(t *testing.T) {
 		t.Errorf("3 minutes after its restart C has installed %d snapshots, and is level in %d ranges of %d", c.Store().Stats().SnapshotsApplied, level, len(keys))
 	}
 }
+
+// A voter with a full disk is sent a snapshot only by a range that cannot do without it. Here its replica of the
+// left neighbor is from before the split, and so in the way. The neighbor could do without it, but must catch it up.
+func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
+	config := Config()
+	config.Settings.LogMaxEntries = 4
+	s := start(t, config)
+	do(t, s, `
+		transfer a A
+		put m 1
+		drop deaf ^.>C (r\d|snapshot)
+		split m
+		transfer m A
+		fill a c 10
+		run 2s
+
+		# Only the right half moves from B to D.
+		drop stay ^.>D (r1 |snapshot OFFER.* r1 )
+		join
+		leave B
+		until ^D r2 .*live$
+		until-no ^B r2
+		stay B
+		run 2s
+
+		space C exhausted
+		run 1s
+		release deaf
+		crash D kill
+		run 10s`)
+	if got, err := s.Run("delete m"); err != nil || got != "" {
+		t.Fatalf("A and C are up, and the range takes no delete: %s%v\n%s", got, err, s.Status())
+	}
+}
