@@ -33,8 +33,11 @@ func (g *Group) trusted(replica uint64) uint64 {
 func (g *Group) Recorded() bool { return g.members.Full(g.id, g.env.Incarnation) }
 
 // Unrecorded reports whether the replica is a voter that is not Recorded. A learner from
-// before the restart may have become one unawares.
-func (g *Group) Unrecorded() bool { return !g.Recorded() && (g.votes() || g.reloaded) }
+// before the restart may have become one unawares. It stays so until the next process would
+// know of the record too.
+func (g *Group) Unrecorded() bool {
+	return (!g.Recorded() || g.run != nil && g.unsyncedRecords > 0) && (g.votes() || g.reloaded)
+}
 
 // votes reports whether the replica is a voter.
 func (g *Group) votes() bool { return g.isVoter(g.id) }
@@ -85,8 +88,16 @@ func (g *Group) proposeRecord() {
 }
 
 // RecordApplied is called when a record of incarnations has been applied, after SetState.
-func (g *Group) RecordApplied() {
+func (g *Group) RecordApplied(record *wire.Incarnations) {
 	g.saveMeta() // or a restart would not know that it is committed
+	if run := g.run; record.Of(g.id) == g.env.Incarnation {
+		run.unsyncedRecords++
+		g.host.AfterLog(func() {
+			if run.unsyncedRecords--; g.run == run {
+				g.owner.Publish()
+			}
+		})
+	}
 	if g.awaited.Store(nil); g.Leads() {
 		g.countQuorum()
 	}

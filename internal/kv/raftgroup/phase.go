@@ -59,6 +59,8 @@ type run struct {
 	stable   uint64
 	unstable []uint64
 	onStable func()
+	// unsyncedRecords counts the applied records of this incarnation that the log does not yet show to be committed.
+	unsyncedRecords int
 	// takenBytes is what the entries taken since FinishApplying weigh.
 	takenBytes int
 	// kept is the index up to which the leader says that nobody needs the log.

@@ -187,7 +187,7 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 	}
 	switch r.setRangeState(next); {
 	case c.Record != nil:
-		r.raft.RecordApplied()
+		r.raft.RecordApplied(c.Record)
 	case c.Members != nil:
 		r.raft.MembersChanged(c.Members)
 	case c.Thresholds != nil:

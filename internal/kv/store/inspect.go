@@ -150,6 +150,9 @@ func (s *Store) Stats() Stats {
 	}
 	for _, r := range s.index.unordered() {
 		v := r.View()
+		if v.Unrecorded && v.State != replica.Cleared { // until then a restart would bring it back
+			stats.Unrecorded++
+		}
 		if v.State >= replica.Destroyed {
 			continue
 		}
@@ -158,9 +161,6 @@ func (s *Store) Stats() Stats {
 		stats.Holds, stats.Decisions = stats.Holds+v.Holds.Len(), stats.Decisions+v.Decisions
 		for h := range v.Holds.All() {
 			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)
-		}
-		if v.Unrecorded {
-			stats.Unrecorded++
 		}
 		if v.RangeState.GetDiverged() == r.ID() {
 			stats.Wrong++

@@ -42,7 +42,7 @@ type Store struct {
 	control *control
 	index   index
 
-	unrecorded unrecordedSpans
+	unrecorded unrecordedKeys
 
 	confirmer *readindex.Confirmer
 	scans     scanQueue
@@ -183,6 +183,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	if len(replicas) > 0 {
 		s.env.Peers.NoteLag()
 	}
+	s.unrecorded.remain = s.syncsAtOpen > 0 // a store that has logged nothing has no vote anywhere
 	for _, r := range replicas {
 		s.index.add(r)
 		if v := r.View(); v.State.HasData() {
@@ -190,9 +191,6 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
 			}
 			s.index.assign(nil, holding{Span: v.Span(), Value: r})
-			if v.Unrecorded {
-				s.unrecorded.spans = append(s.unrecorded.spans, v.Span())
-			}
 		}
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)

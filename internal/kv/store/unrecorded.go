@@ -1,38 +1,32 @@
 package store
 
-import (
-	"sync"
+import "sync"
 
-	"github.com/seamkv/seam/internal/base/keys"
-)
-
-// unrecordedSpans are the keys that the store held when it started, and whose ranges are not
-// yet known to have recorded its incarnation (R19).
+// unrecordedKeys are the keys whose ranges are not yet known, since the store started, to have
+// recorded its incarnation or to have no use for it (R19). At first that is all of them.
 //
-// Its replicas alone cannot tell. A snapshot may carry one past a split, and the store is
-// then a voter of a right half that it has no replica of.
-type unrecordedSpans struct {
-	mu    sync.Mutex
-	spans []keys.Span
+// Its replicas alone cannot tell. A snapshot may have carried one past a split, in this boot or
+// an earlier one, and the store is then a voter of a right half that it has no replica of.
+type unrecordedKeys struct {
+	mu sync.Mutex
+	// They are all from one key on, if any remain.
+	remain bool
+	from   []byte
 }
 
-// count first drops what it can from the front of each span. settled returns the end of a
-// run of keys, from the given one, that need not be waited for.
-func (u *unrecordedSpans) count(settled func(key []byte) (end []byte, ok bool)) int {
+// count first drops what it can from the front, and returns 1 if any keys remain. settled
+// returns the end of a run of keys, from the given one, that need not be waited for.
+func (u *unrecordedKeys) count(settled func(key []byte) (end []byte, ok bool)) int {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	left := u.spans[:0]
-	for _, span := range u.spans {
-		end, ok := settled(span.Start)
-		for ; ok && keys.CompareEnds(end, span.End) < 0; end, ok = settled(span.Start) {
-			span.Start = end
-		}
+	for u.remain {
+		end, ok := settled(u.from)
 		if !ok {
-			left = append(left, span)
+			return 1
 		}
+		u.from, u.remain = end, len(end) > 0
 	}
-	u.spans = left
-	return len(left)
+	return 0
 }
 
 // recordedAt reports whether the range of a key has recorded the store's incarnation or has
@@ -44,5 +38,5 @@ func (s *Store) recordedAt(key []byte) (end []byte, ok bool) {
 		}
 	}
 	desc := s.env.Directory.Lookup(key).GetRange()
-	return desc.GetEnd(), desc.OnStore(s.env.Store) == nil
+	return desc.GetEnd(), desc != nil && desc.OnStore(s.env.Store) == nil
 }
