@@ -169,6 +169,9 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return
+	case g.lead != 0 && g.Healthy() && g.env.Peers.Health(g.storeOf(g.lead)) == peers.Sick:
+		// The sender knows whether the others can do without that store. This replica's
+		// descriptor may be old, or it may have none.
 	case g.lead != 0:
 		g.deferred = &received{m, from}
 		g.env.Peers.Doubt(g.storeOf(g.lead))

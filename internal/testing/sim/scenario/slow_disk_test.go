@@ -122,3 +122,60 @@ func TestSlowDisksFinishAMerge(t *testing.T) {
 		}
 	}
 }
+
+// A replica that is waiting for its first snapshot has no descriptor, so cannot tell that the others can do without a leader
+// whose disk has hung. It must not put off the pre-votes of the third voter, which has all the data and could fill it.
+//
+// B and C are healthy and connected throughout.
+func TestHungLeaderIsReplacedThoughAVoterIsEmpty(t *testing.T) {
+	config := Config()
+	config.Settings.LogMaxEntries = 4
+	s := start(t, config)
+	do(t, s, `
+		transfer a A
+		crash C kill
+		split m
+		transfer m A
+		put m 1
+		fill a c 10
+		run 5s`)
+	s.Nodes[0].Hold(func(w sim.Work) bool { return w.Task != "" }) // as the storms' "hung disk" does
+	do(t, s, `
+		start C
+		run 30s
+		put a 1`) // the left half, of which C has an old replica, has a new leader
+	s.RunFor(time.Minute)
+	if status := do(t, s, "status ^[BC] r2 .* leader"); status == "" {
+		t.Fatalf("90 s after A's disk hung, B and C have elected nobody:\n%s", do(t, s, "status"))
+	}
+	if got := do(t, s, "put m 2", "get m"); got != "m=2\n" {
+		t.Fatal(got)
+	}
+}
+
+// The same when only writes hang, as on a frozen file system. The leader could then send the snapshot,
+// but it has just been elected in a right half, and waits for ever to apply the entry that settles the split (R12).
+func TestLeaderWithAFrozenLogIsReplacedAfterASplit(t *testing.T) {
+	config := Config()
+	config.Settings.LogMaxEntries = 4
+	s := start(t, config)
+	do(t, s, `
+		transfer a A
+		crash C kill
+		fill a c 10
+		run 2s
+		begin halves split m
+		until ^A r2 .* leader
+		stall frozen A log
+		run 3s
+		start C
+		run 30s
+		put a 1`)
+	s.RunFor(time.Minute)
+	if status := do(t, s, "status ^[BC] r2 .* leader"); status == "" {
+		t.Fatalf("90 s after A's log froze, B and C have elected nobody:\n%s", do(t, s, "status"))
+	}
+	if got := do(t, s, "put m 2", "get m"); got != "m=2\n" {
+		t.Fatal(got)
+	}
+}
