@@ -62,6 +62,8 @@ type Config struct {
 	// ReconcileShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	ReconcileShare time.Duration
+	// watchReads is for a real clock. Pebble's goroutines, which read too, keep no simulated time.
+	watchReads bool
 	// Uncached is for simulations. It says whether reading a key, or the log if that is nil, would wait for the disk.
 	Uncached func(key []byte) bool
 }

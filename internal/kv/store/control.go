@@ -194,7 +194,8 @@ func (c *control) health() peers.Health {
 	if sick {
 		limit = logStall
 	}
-	hung := slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(w.busySince.Load(), limit) }) ||
+	readHangs := time.Duration(s.reads.Poll())*peers.Interval > limit+slack
+	hung := readHangs || slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(w.busySince.Load(), limit) }) ||
 		stalled(s.callFetches.busySince(), limit) || stalled(s.replicaFetches.busySince(), limit)
 	c.hung.Store(hung)
 	c.stalled.Store(sick || hung)
@@ -210,7 +211,7 @@ func (c *control) health() peers.Health {
 // Stalled reports whether the disk has stopped answering.
 func (s *Store) Stalled() bool { return s.control.stalled.Load() }
 
-// Hung reports whether a worker or a fetch is stuck, and with it the requests that it holds.
+// Hung reports whether a worker, a fetch or a read of a table is stuck, and with it the requests that it holds.
 // Their senders had better try elsewhere.
 func (s *Store) Hung() bool { return s.control.hung.Load() }
 

@@ -18,7 +18,7 @@ func Start(cfg Config) (*Running, error) {
 	for range max(cfg.Workers, 1) + 1 {
 		m.wake = append(m.wake, make(chan struct{}, 1))
 	}
-	cfg.Runtime = m
+	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
 	if err != nil {
 		return nil, err

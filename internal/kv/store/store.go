@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -55,6 +56,7 @@ type Store struct {
 
 	// logBusySince is when the log's current sync began, or 0.
 	logBusySince atomic.Int64
+	reads        pagecache.Watch
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]
@@ -81,7 +83,9 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Boot = random.Uint64() | 1
 	s.confirmer = readindex.New(&s.env.Env, forReads{s}, random.Uint64()>>32)
 
-	cfg.FS = watchedFS{cfg.FS, s.fail}
+	if cfg.FS = (watchedFS{cfg.FS, s.fail}); cfg.watchReads {
+		cfg.FS = s.reads.Wrap(cfg.FS)
+	}
 	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}.keep
 	s.env.Recoverer = cfg.Recoverer
 	err := s.openFiles(cfg, random)
