@@ -313,7 +313,7 @@ func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
 
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Found a cluster even though most of the node's seeds are silent.
+	// The nodes that answer are all that there are: found a cluster, or let a sole voter go on, without the rest.
 	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -765,6 +765,8 @@ type NodeStatus struct {
 	// Replicas that take no part since a restart, until these stores answer.
 	Waiting    uint32   `protobuf:"varint,13,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,14,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Why it keeps out of service the ranges of which it is the only voter.
+	Doubt string `protobuf:"bytes,15,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// A new store has its address, as after a wipe. It may yet return at another.
 	Displaced bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// It answers gossip, but its peers cannot work with it. It counts as silent or dead.
@@ -908,6 +910,13 @@ func (x *NodeStatus) GetWaitingFor() []uint64 {
 		return x.WaitingFor
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetDisplaced() bool {
@@ -2274,7 +2283,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
-	"\bDISPUTED\x10\b\"\x8a\x05\n" +
+	"\bDISPUTED\x10\b\"\xa0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2292,7 +2301,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04load\x18\f \x01(\x01R\x04load\x12\x18\n" +
 	"\awaiting\x18\r \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
-	"waitingFor\x12\x1c\n" +
+	"waitingFor\x12\x14\n" +
+	"\x05doubt\x18\x0f \x01(\tR\x05doubt\x12\x1c\n" +
 	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\x12\x1a\n" +
 	"\bunusable\x18\x1e \x01(\bR\bunusable\x12\x1a\n" +
 	"\bstranded\x18\x1f \x01(\rR\bstranded\x12\x12\n" +

@@ -24,9 +24,10 @@ func newInit() *cobra.Command {
 accepts writes. It waits for a node that is still starting. It fails harmlessly
 on a node that is in a cluster or can see one.
 
-Nodes in --join that are not running yet may start later. One that is silent may
-be a paused or cut-off member of a cluster, so then most of --join must answer
-that they are in none.`,
+A node in --join that does not answer may be a stopped or cut-off member of a
+cluster. So all must answer that they are in none, or of a longer list most, and
+at least three. --force is your word that the nodes which answer are all that
+hold data. It also lets a range's only voter go on, if "seam status" asks for it.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {
@@ -45,7 +46,7 @@ that they are in none.`,
 		}
 		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if most --join nodes are silent, another cluster knows their addresses, or their clocks are behind")
+	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }
 

@@ -70,6 +70,8 @@ type nodeJSON struct {
 	// Waiting replicas take no part until the nodes in WaitingFor answer.
 	Waiting    uint32   `json:"waiting,omitempty"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Doubt is why the node keeps out of service the ranges of which it is the only voter.
+	Doubt string `json:"doubt,omitempty"`
 	// Kept names the first few stores that it has set aside, and copies of diverged replicas.
 	Kept      []string `json:"kept,omitempty"`
 	KeptBytes int64    `json:"kept_bytes,omitempty"`
@@ -79,7 +81,7 @@ type nodeJSON struct {
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
-		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting,
+		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
 		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason()}
 }
 
@@ -155,6 +157,10 @@ func (c statusJSON) write(w io.Writer) error {
 		}
 		if len(n.Kept) > 0 {
 			fmt.Fprintf(t, "%s keeps %s of data that was set aside, or copied from diverged replicas, in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))
+		}
+		if n.Doubt != "" {
+			fmt.Fprintf(t, "%s is the only voter of some ranges, and keeps them out of service: %s. They may since have moved to nodes that it does not know.\n"+
+				"Start those nodes. If there are none, say so with \"seam init --force --endpoints %[1]s\".\n", n.Addr, n.Doubt)
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",

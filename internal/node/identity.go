@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/seamkv/seam/internal/node/membership"
 )
 
 // errUnused is for a store that has never been in a cluster, and may be a copy. A machine
@@ -31,11 +33,36 @@ func (n *Node) discardUnused() error {
 	return disk.RemoveAll(trash)
 }
 
-// accompanied reports whether --join names any node but this one.
-func (n *Node) accompanied() bool {
-	return slices.ContainsFunc(n.cfg.Join, func(addr string) bool {
-		return addr != n.addr && !leadsOnlyTo(addr, n.port.Addr().(*net.TCPAddr))
+// company returns the --join addresses that may name another node.
+func (n *Node) company() []string {
+	return slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool {
+		return addr == n.addr || leadsOnlyTo(addr, n.port.Addr().(*net.TCPAddr))
 	})
+}
+
+// doubtful is asked by a sole voter that has not proved its disk.
+func (in *instance) doubtful() bool {
+	l := in.links.Load()
+	return l == nil || l.members.Doubt() != ""
+}
+
+// explainDoubt turns a store's wait for itself into words, for the log and for gossip.
+func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
+	l := in.links.Load()
+	if l == nil {
+		return
+	}
+	if unrecorded == 0 {
+		l.members.Recorded()
+	}
+	if i := slices.Index(usage.WaitingFor, in.id); i >= 0 {
+		usage.WaitingFor, usage.Doubt = slices.Delete(usage.WaitingFor, i, i+1), l.members.Doubt()
+	}
+	if usage.Doubt != in.doubt && usage.Doubt != "" {
+		in.n.cfg.Logger.Warn(`this node is the only voter of some ranges, which wait in case they have since moved to nodes that it does not know. `+
+			`Start those nodes. If there are none, run "seam init --force" on this one`, "why", usage.Doubt)
+	}
+	in.doubt = usage.Doubt
 }
 
 // leadsOnlyTo reports whether addr is another name for a listener. In doubt it is not.

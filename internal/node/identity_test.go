@@ -88,6 +88,10 @@ func TestFounderThatWasToldOfOneOtherNodeDoesNotServeAlone(t *testing.T) {
 func TestHistoryOfAFounderThatServedAloneReplacesNothing(t *testing.T) {
 	t.Parallel()
 	c := restoredFounder(t, func(*testcluster.Cluster) []string { return nil })
+	eventually(t, "an operator's mistake", func() bool {
+		_, err := c.Admin(0).Init(t.Context(), &seampb.InitRequest{Force: true})
+		return err == nil
+	})
 	alone, copied := connect(t, c.Endpoints()[:1], nil), c.Node(0).StoreID()
 	for _, key := range "zyxwvutsrqponm" { // its generations overtake the cluster's
 		must(t, alone.Split(t.Context(), []byte{byte(key)}))

@@ -40,6 +40,8 @@ type instance struct {
 	space       spaceVerdict
 	troubles    troubles
 	census      census
+	// doubt is the last that was logged. It belongs to facts.
+	doubt string
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -80,7 +82,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Rebuild: n.rebuilding, Recoverer: n.client,
-		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Accompanied: n.accompanied(),
+		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful,
 	})
 	if err != nil {
 		return nil, err
@@ -95,7 +97,10 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	l := &links{network: transport.NewNetwork(endpoint, in.store)}
 	l.members, err = membership.Start(membership.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
-		Self:      membership.Self{Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Seeds: cfg.Join, Cluster: cfg.Cluster, Versions: cfg.versions()},
+		Self: membership.Self{
+			Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Rewound: in.store.Rewound(),
+			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
+		},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -188,9 +193,10 @@ func (in *instance) facts() *membership.Facts {
 			usage.WaitingFor = append(usage.WaitingFor, info.WaitingFor...)
 		}
 		slices.Sort(usage.WaitingFor)
-		distinct := slices.Compact(usage.WaitingFor)
-		usage.WaitingFor = slices.Clone(distinct[:min(len(distinct), maxWaitingFor)])
+		usage.WaitingFor = slices.Compact(usage.WaitingFor)
 	}
+	in.explainDoubt(usage, stats.Unrecorded)
+	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])
 	return &membership.Facts{
 		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining(), Full: in.store.Space() != storeenv.Ample, Usage: usage,

@@ -87,8 +87,8 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		return err
 	}
 	peers := saved.Peers()
-	if len(peers) == 0 && n.accompanied() { // the list of peers is damaged too
-		peers = n.cfg.Join
+	if len(peers) == 0 { // the list of peers is damaged too
+		peers = n.company()
 	}
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)

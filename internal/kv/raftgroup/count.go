@@ -51,6 +51,9 @@ func (g *Group) quorumReachable() bool {
 		awaited = c.Stores(c.Voters() &^ heard)
 	case verdict == quorum.IfSurveyed && !g.surveyed(words):
 		verdict, awaited = quorum.Short, g.unsurveyed()
+		if g.doubtful() {
+			awaited = append(awaited, g.env.Store)
+		}
 	}
 	if !slices.Equal(awaited, g.WaitingFor()) {
 		g.awaited.Store(new(awaited))
@@ -59,7 +62,7 @@ func (g *Group) quorumReachable() bool {
 }
 
 // WaitingFor lists the stores that must answer, or be declared gone, before the range
-// can record a restart and go on. It may be called from anywhere.
+// can record a restart and go on. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
 func (g *Group) WaitingFor() []uint64 {
 	if awaited := g.awaited.Load(); awaited != nil {
 		return *awaited

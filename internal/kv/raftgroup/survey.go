@@ -113,13 +113,18 @@ func (g *Group) waitsAlone() bool {
 	return g.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
 }
 
+// doubtful reports whether the replica is a sole voter that may have brought in stores which nobody here has heard of.
+func (g *Group) doubtful() bool {
+	return g.members.Voters().Len() == 1 && g.env.Doubtful != nil && g.env.Doubtful()
+}
+
 func (g *Group) concludeSurvey() {
 	s := g.survey
+	doubtful := g.doubtful() // first, so that any store which ends the doubt is counted below
 	if s.missing = len(g.unsurveyed()); s.missing > 0 || g.env.Superseded(g.meta.Start, s.generation) != nil {
 		return
 	}
-	// A sole voter may have brought in stores that nobody here has heard of.
-	if g.env.Cluster().Len() <= 1 && g.env.Accompanied || g.waitsAlone() {
+	if doubtful || g.waitsAlone() {
 		return
 	}
 	s.passed = true

@@ -85,3 +85,6 @@ func (s *Store) SyncsAtOpen() uint64 { return s.syncsAtOpen }
 
 // Restarted reports whether the store is past its first incarnation, as every copy is.
 func (s *Store) Restarted() bool { return s.env.Incarnation != s.env.Store }
+
+// Rewound reports whether the sync counter showed the disk to be an old copy.
+func (s *Store) Rewound() bool { return s.rewound }

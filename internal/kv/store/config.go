@@ -54,9 +54,9 @@ type Config struct {
 	Logger      *slog.Logger
 	// Affiliation is what the store's surroundings say that it belongs to.
 	Affiliation Affiliation
-	// Accompanied is set if the node was told of other nodes. On a disk that is not
-	// shown to be current, it then serves nothing until it has found one.
-	Accompanied bool
+	// Doubtful, if set, reports whether the cluster may have stores that Cluster does not list.
+	// On a disk that is not shown to be current, a sole voter then serves nothing.
+	Doubtful func() bool
 	// DiskBytes is the size of the disk, or 0 if that is not known.
 	DiskBytes int64
 	// ReconcileShare is what each replica adds to the time between an idle range's

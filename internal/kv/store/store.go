@@ -33,6 +33,7 @@ type Store struct {
 	runtime     Runtime
 	network     Network
 	syncCounter SyncCounter
+	rewound     bool
 	syncsAtOpen uint64
 	staging     *staging.Area
 
@@ -71,7 +72,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Accompanied, s.env.Pacing = cfg.Accompanied, controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
+	s.env.Doubtful, s.env.Pacing = cfg.Doubtful, controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -22,9 +22,9 @@ var ErrCorrupt = errors.New("replica state is corrupt")
 // Env is a store as its replicas see it. It is safe for concurrent use.
 type Env struct {
 	Store, Incarnation, Boot uint64
-	// Accompanied means that the node was told of other nodes, so its cluster
-	// may have grown, whatever an old copy of its disk says (R19).
-	Accompanied bool
+	// Doubtful, if set, reports whether the cluster may have stores that Cluster
+	// does not list, because this disk is an old copy (R19).
+	Doubtful func() bool
 
 	Settings  *settings.Settings
 	Log       *raftlog.Log

@@ -64,7 +64,7 @@ func Load(disk vfs.FS, dir string) (*Saved, error) {
 	if !id.complete() {
 		id = nil
 	} else if records.Cluster != id.Cluster {
-		records = new(Records)
+		records = &Records{Copied: !id.Founding}
 	}
 	return &Saved{identity: id, records: records}, nil
 }
@@ -203,6 +203,9 @@ func readFile(disk vfs.FS, dir, name string, m message) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if records, ok := m.(*Records); ok && records.File != fileID(f) {
+		records.Copied = true
+	}
 	return nil
 }
 
@@ -227,16 +230,18 @@ func encodeFile(version byte, body []byte) []byte {
 
 // writeFile replaces a file durably and in one step.
 func writeFile(disk vfs.FS, dir, name string, m message) error {
-	body, err := m.MarshalVT()
-	if err != nil {
-		return err
-	}
 	path := disk.PathJoin(dir, name)
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(encodeFile(fileVersion, body))
+	if records, ok := m.(*Records); ok {
+		records.File = fileID(f)
+	}
+	body, err := m.MarshalVT()
+	if err == nil {
+		_, err = f.Write(encodeFile(fileVersion, body))
+	}
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -6,16 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // Founding a cluster takes three steps. The founder surveys every node that it
@@ -24,10 +22,9 @@ import (
 // who share any node one waits for the other, and they cannot both be waiting. Last
 // it records the identity, and offers it to those that it claimed.
 //
-// A seed that does not answer is absent if the network says that nothing runs
-// there, and otherwise silent: it may be a paused or cut-off member of the
-// cluster that the founder was in before it was wiped. So while any is silent,
-// most seeds must say that they are in no cluster.
+// A seed that does not answer may be a stopped, paused or cut-off member of the cluster
+// that the founder was in before it was wiped. So every seed must say that it is in no
+// cluster. Of a longer list most must, and no fewer than a range has replicas.
 const (
 	// seedTimeout is how long a founder waits for seeds that it can do without,
 	// and silentTimeout for those that it cannot.
@@ -45,7 +42,7 @@ var (
 	// ErrContested means that another node began founding, and has not finished.
 	ErrContested = errors.New("another init is under way")
 	// ErrSilentSeeds means that the node's seeds may be in a cluster.
-	ErrSilentSeeds = errors.New("most --join nodes do not answer, and may be in a cluster already")
+	ErrSilentSeeds = errors.New("some --join nodes do not answer, and may be in a cluster already")
 	// ErrClockAhead means that the founder would start the cluster's time in the future.
 	ErrClockAhead = errors.New("this node's clock is ahead of all the others")
 	// ErrSought means that the node, or one beside it, may be a wiped member of a cluster.
@@ -92,7 +89,6 @@ type poll struct {
 	seeds    []string          // sorted and distinct
 	present  map[uint64]string // each store that was reached, this one included
 	answered map[string]uint64 // the store at each address that answered
-	silent   map[string]bool   // the others that have ever seemed to be occupied
 	leads    []time.Duration   // of this node's clock over each other's, or a little less
 	taken    bool              // some node that answered is in a cluster
 }
@@ -110,7 +106,7 @@ func (p *poll) doubt() error {
 		}
 	}
 	missing := p.missing()
-	if len(stores) > len(missing) || !slices.ContainsFunc(missing, func(addr string) bool { return p.silent[addr] }) {
+	if len(missing) == 0 || len(stores) > len(missing) && len(stores) >= placement.Replication {
 		return nil
 	}
 	return fmt.Errorf("%w (%s)", ErrSilentSeeds, strings.Join(missing, ", "))
@@ -125,20 +121,11 @@ func (p *poll) checkClock() error {
 	return fmt.Errorf("%w, by %v: set it right, or run init on another node", ErrClockAhead, slices.Min(p.leads).Round(time.Second))
 }
 
-// isAbsent reports whether a greeting failed because no node runs at the address:
-// there is no such host, its port is closed, or a proxy there has nothing behind it.
-func isAbsent(err error) bool {
-	if dns, ok := errors.AsType[*net.DNSError](err); ok {
-		return dns.IsNotFound
-	}
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, io.EOF)
-}
-
 func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	p := &poll{
 		self: m.self.store, seeds: m.protocol.self.Seeds,
 		present:  map[uint64]string{m.self.store: m.self.addr},
-		answered: map[string]uint64{m.self.addr: m.self.store}, silent: map[string]bool{},
+		answered: map[string]uint64{m.self.addr: m.self.store},
 	}
 	for began := time.Now(); m.identity.Load() == nil; {
 		m.mu.Lock()
@@ -194,8 +181,6 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 						p.leads = append(p.leads, asked.Sub(time.Unix(0, w.Wall)))
 					}
 					visit(w.Contacts)
-				} else if !isAbsent(err) {
-					p.silent[addr] = true
 				}
 			})
 		}
@@ -211,7 +196,12 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, fo
 	defer cancel()
 	for _, store := range slices.Sorted(maps.Keys(present)) {
 		for {
-			w := m.claim(ctx, store, present[store])
+			w, err := m.claim(ctx, store, present[store])
+			if err != nil && force {
+				break
+			} else if err != nil {
+				return fmt.Errorf("%w (%s has stopped answering)", ErrSilentSeeds, present[store])
+			}
 			if granted, err := w.Grants(force); err != nil {
 				return err
 			} else if granted {
@@ -225,19 +215,16 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, fo
 	return context.Cause(ctx)
 }
 
-// claim returns a node's answer to the founder. One that has died since the survey
-// does not hold it up.
-func (m *Membership) claim(ctx context.Context, store uint64, addr string) *Welcome {
+// claim returns a node's answer to the founder.
+func (m *Membership) claim(ctx context.Context, store uint64, addr string) (*Welcome, error) {
 	g := &Greeting{Claim: true}
 	if store == m.self.store || m.identity.Load() != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		return m.protocol.Welcome(m.protocol.Peer(), g, time.Now())
+		return m.protocol.Welcome(m.protocol.Peer(), g, time.Now()), nil
 	}
-	if _, w, err := m.greet(ctx, addr, g); err == nil {
-		return w
-	}
-	return &Welcome{ClaimGranted: true}
+	_, w, err := m.greet(ctx, addr, g)
+	return w, err
 }
 
 // offerAll tells the claimed nodes of the cluster, as their own seeds might not.

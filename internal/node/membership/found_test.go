@@ -37,11 +37,12 @@ func TestFoundingWithMissingSeeds(t *testing.T) {
 		force   bool
 		want    error
 	}{
-		{"the others have not started", 1, []*host{closed, emptyProxy}, false, nil},
+		{"the others are stopped", 1, []*host{closed, emptyProxy}, false, ErrSilentSeeds},
 		{"one is paused and one dead", 1, []*host{paused, closed}, false, ErrSilentSeeds},
 		{"half are silent", 1, []*host{paused}, false, ErrSilentSeeds},
 		{"the operator insists", 1, []*host{paused, closed}, true, nil},
-		{"most are in no cluster", 2, []*host{paused}, false, nil},
+		{"two of three are in no cluster", 2, []*host{closed}, false, ErrSilentSeeds},
+		{"three of five are in no cluster", 3, []*host{paused, closed}, false, nil},
 	}
 	done := make(chan struct{})
 	for _, c := range cases {

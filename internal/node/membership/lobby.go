@@ -65,9 +65,12 @@ func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 	switch {
 	case s.kin(p):
 		g.Yours = s.record(p.Store)
+		if slices.Contains(s.self.Company, dialed) {
+			s.found[dialed] = p.Store
+		}
 	case p.Cluster == "" && s.identity != nil && s.fenced == nil:
 		g.Identity, g.Seeds, g.Dialed = s.identity.withoutKey(), s.self.Seeds, dialed
-		if p.Credentials.GetTerms().metBy(s.self.Store, g) {
+		if s.hospitable() && p.Credentials.GetTerms().metBy(s.self.Store, g) {
 			s.letIn(p)
 			g.Identity = s.identity
 		}
@@ -123,7 +126,7 @@ func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 		}
 		w.ClaimGranted = g.Claim && s.lobby.claim(p.Store, now)
 	case s.identity == nil:
-	case p.Cluster == "" && s.fenced == nil && p.Credentials.GetTerms().allow(s.identity):
+	case p.Cluster == "" && s.hospitable() && p.Credentials.GetTerms().allow(s.identity):
 		s.letIn(p)
 		w.Identity = s.identity
 	default:

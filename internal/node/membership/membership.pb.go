@@ -346,7 +346,9 @@ type Usage struct {
 	Kept      []string `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	KeptBytes int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// How often its log has been synced. A disk that shows fewer is an old copy.
-	Syncs         uint64 `protobuf:"varint,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Syncs uint64 `protobuf:"varint,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	// Why it keeps out of service the ranges of which it is the only voter.
+	Doubt         string `protobuf:"bytes,63,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Usage) GetSyncs() uint64 {
 		return x.Syncs
 	}
 	return 0
+}
+
+func (x *Usage) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 // Mark is an operator's word about a store, or that of the node which set it aside.
@@ -938,7 +947,11 @@ type Records struct {
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Store   uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The cluster's version. The store may hold what only a build that can run at it can read.
-	Version       uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// What the file system called this very file when it was written. A copy is called otherwise.
+	File string `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
+	// The folder was found to be a copy, and its ranges have yet to record that start.
+	Copied        bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1012,20 @@ func (x *Records) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Records) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *Records) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // Greeting opens the greeting lane, and is answered by one Welcome.
@@ -1382,7 +1409,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\x85\x04\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\x9b\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1406,7 +1433,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
-	"\x05syncs\x18> \x01(\x04R\x05syncsJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\x05syncs\x18> \x01(\x04R\x05syncs\x12\x14\n" +
+	"\x05doubt\x18? \x01(\tR\x05doubtJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
@@ -1443,12 +1471,14 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
 	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
-	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\x89\x01\n" +
+	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\xb5\x01\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\rR\aversion\"\xa6\x02\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x12\n" +
+	"\x04file\x18\x05 \x01(\tR\x04file\x12\x16\n" +
+	"\x06copied\x18\x06 \x01(\bR\x06copied\"\xa6\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +

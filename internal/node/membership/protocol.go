@@ -30,9 +30,12 @@ type Self struct {
 	Store, Incarnation, Boot uint64
 	// Syncs is how often the store's log had been synced when it opened.
 	Syncs uint64
-	Addr  string
-	// Seeds is the --join list. Cluster, if set, is the only one that it may join.
-	Seeds    []string
+	// Rewound is set if the machine's sync counter showed more than that.
+	Rewound bool
+	Addr    string
+	// Seeds is the --join list, and Company those of them that may name another node.
+	Seeds, Company []string
+	// Cluster, if set, is the only one that it may join.
 	Cluster  string
 	Versions Versions
 }
@@ -56,6 +59,10 @@ type Protocol struct {
 	tenure   *Tenure
 	lobby    lobby
 	fenced   error
+	// found is the store of this cluster that last answered at each of self.Company.
+	found map[string]uint64
+	// copied is Records.Copied, and vouched an operator's word (alone.go).
+	copied, vouched bool
 	// agreed is the cluster's version. The roster has it once it is on disk.
 	agreed version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
@@ -69,6 +76,7 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
 		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
+		found:  map[string]uint64{}, copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
 	}
 }
 
@@ -269,7 +277,7 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 		return nil, nil
 	}
 	position, agreed := s.roster.position, s.agreed
-	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed}
+	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed, Copied: s.copied}
 	return records, func() { s.roster.saved, s.roster.version = position, agreed }
 }
 

@@ -114,7 +114,7 @@ func (m *Membership) publish(now time.Time) {
 // startles reports whether a peer has been missed or found, a trouble or a slowness has begun or ended,
 // or the replicas have doubled or halved, as they do only while a cluster grows.
 func startles(now, was *Usage) bool {
-	return len(now.Troubles) != len(was.Troubles) || now.Stalled != was.Stalled || now.Slowness.GetShed() != was.Slowness.GetShed() ||
+	return len(now.Troubles) != len(was.Troubles) || now.Doubt != was.Doubt || now.Stalled != was.Stalled || now.Slowness.GetShed() != was.Slowness.GetShed() ||
 		!slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
 }
 

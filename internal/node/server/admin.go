@@ -42,6 +42,9 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	if members == nil {
 		return nil, errNoStore
 	}
+	if req.Force && members.Vouch() {
+		return s.resume(ctx, members)
+	}
 	founding, err := members.Found(ctx, req.Force)
 	switch {
 	case errors.Is(err, membership.ErrInCluster):
@@ -76,6 +79,20 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 		return nil, status.Errorf(codes.DeadlineExceeded, "the cluster was founded, but its first range has only %d voters so far", resp.Voters)
 	}
 	return resp, nil
+}
+
+// resume waits until a sole voter has gone on, now that an operator has vouched for its disk.
+func (s *Server) resume(ctx context.Context, members *membership.Membership) (*seampb.InitResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, initTimeout)
+	defer cancel()
+	if await(ctx, func() bool {
+		self, _ := members.View().Member(members.Process().Store)
+		return self.Facts.GetUsage().GetWaiting() == 0
+	}) != nil {
+		return nil, status.Error(codes.DeadlineExceeded, `the node took your word, but still waits for nodes that it knows: see "seam status"`)
+	}
+	live := count(members.View().Members, func(m membership.Member) bool { return m.Status == placement.Live })
+	return &seampb.InitResponse{Cluster: members.ClusterID(), Nodes: uint32(live)}, nil
 }
 
 // Draining reports whether the node has been asked to shed its leaders.

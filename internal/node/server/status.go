@@ -38,7 +38,7 @@ func describe(m membership.Member) *health.Node {
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
-		node.Waiting, node.WaitingFor = u.GetWaiting(), u.GetWaitingFor()
+		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
 		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
 	}
 	return node

@@ -50,7 +50,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 			}
 		}
 		for _, other := range info.WaitingFor {
-			note(seampb.Trouble_WAITING, other, 0, 0)
+			if other != store { // which the node explains itself
+				note(seampb.Trouble_WAITING, other, 0, 0)
+			}
 		}
 		for _, other := range info.Behind {
 			note(seampb.Trouble_BEHIND, other, 0, gracePeriod)

@@ -183,7 +183,8 @@ func (s strike) neighbor() error {
 	defer s.etcd[n.Index].withdrawn.Unlock()
 	s.kill(n)
 	s.note("start a node of a new cluster at the address of %v", n)
-	stray, err := s.stray(n, dir, true, n.Addr, "127.0.0.1:1")
+	// Its --join has an address that the cluster does not know, and that answers.
+	stray, err := s.stray(n, dir, true, n.Addr, strings.Replace(n.Addr, "127.0.0.1", "localhost", 1))
 	if err != nil {
 		return err
 	}

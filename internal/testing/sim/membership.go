@@ -151,6 +151,9 @@ func (p *process) seek() {
 	}
 	m.Publish(&membership.Facts{Incarnation: m.self.Incarnation, Usage: &membership.Usage{Syncs: p.store.Syncs()}}, p.Wall())
 	m.Notice(p.directory.Span(keys.Span{}, 0))
+	if p.store.Unrecorded() == 0 {
+		m.Recorded()
+	}
 	targets := slices.Clone(n.seeds)
 	for _, r := range m.Records() {
 		if r.Facts != nil && r.Store != m.self.Store {
@@ -272,9 +275,10 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 		return nil, err
 	}
 	config.Affiliation = saved.Affiliation()
-	config.Accompanied = slices.ContainsFunc(n.seeds, func(addr string) bool { return addr != n.addr })
+	config.Doubtful = func() bool { return p.member.Doubt(p.member.View(c.time())) != "" }
 	if st, err = store.Open(config); err == nil {
-		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Addr: n.addr, Seeds: n.seeds}
+		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}
+		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
 		p.store = st
 		p.member = c.newMember(self, n.memberFolder(), saved, st)
 		return st, nil

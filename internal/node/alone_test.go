@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// soleVotersWait outlasts the time that a sole voter gives others to find it.
+const soleVotersWait = 6 * time.Second
+
+// awaitDoubt waits until a sole voter says why it waits, and which command ends that.
+func (m *machine) awaitDoubt(why string) {
+	m.site.t.Helper()
+	m.awaitNode("status to say that "+why, func(n *seampb.NodeStatus) bool { return strings.Contains(n.Doubt, why) })
+	if line := m.site.warned(why); !strings.Contains(line, "seam init --force") {
+		m.site.t.Errorf("it logged %q", line)
+	}
+}
+
+// outgrow has a lone node joined by two others, and k overwritten. It then stops them all.
+func (s *site) outgrow(first *machine, later []*machine) (all []*machine) {
+	all = append([]*machine{first}, later...)
+	s.start(later...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	s.kill(all...)
+	return all
+}
+
+func TestFoundersOldDiskDoesNotServeAlone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	founder := s.found(1)[0]
+	backup := founder.backUp()
+	all := s.outgrow(founder, s.add(2, founder))
+	founder.replaceDisk(backup)
+	s.start(founder)
+	founder.awaitDoubt("is a copy")
+
+	// Its folder is no better for having been run.
+	s.powerOff(founder)
+	s.start(founder)
+	s.expectOnly("new", soleVotersWait, founder)
+	s.start(all[1:]...)
+	s.awaitWhole(all...)
+	s.expect("new", founder)
+}
+
+// A snapshot of a file system brings back the very same files. The machine's sync counter still tells.
+func TestFoundersRolledBackDiskDoesNotServeAlone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	founder := s.found(1)[0]
+	founder.kill()
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(founder.dir)))
+	must(t, os.Remove(filepath.Join(backup, "PEERS")))
+	must(t, os.Link(filepath.Join(founder.dir, "PEERS"), filepath.Join(backup, "PEERS")))
+	s.start(founder)
+	s.outgrow(founder, s.add(2, founder))
+	founder.dir = backup
+	s.start(founder)
+	s.expectOnly("new", soleVotersWait, founder)
+}
+
+func TestFoundersOldDiskDoesNotServeWithANewNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.add(3)
+	founder := all[0]
+	s.start(founder)
+	_, err := s.operator(founder).Init(t.Context(), true)
+	must(t, err)
+	s.put("old", founder)
+	backup := founder.backUp()
+	s.outgrow(founder, all[1:])
+
+	founder.replaceDisk(backup)
+	spare := s.add(1, all...)[0]
+	s.start(founder, spare)
+	s.expectOnly("new", soleVotersWait, founder)
+	s.start(all[1:]...)
+	s.awaitWhole(append(all, spare)...)
+	s.expect("new", spare)
+}
+
+// recoveredBackup recovers a cluster from its first node, and copies that while it is the only voter.
+func (s *site) recoveredBackup(all []*machine) string {
+	lost := storesOf(all[1:]...)
+	for _, m := range all[1:] {
+		m.replaceDisk("")
+	}
+	must(s.t, s.operator(all[0]).Recover(s.t.Context(), lost, nil))
+	return all[0].backUp()
+}
+
+func TestSurvivorsOldDiskDoesNotServeAlone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	backup := s.recoveredBackup(all)
+	s.outgrow(all[0], all[1:])
+	all[0].replaceDisk(backup)
+	s.start(all[0])
+	s.expectOnly("new", soleVotersWait, all[0])
+	s.start(all[1:]...)
+	s.awaitWhole(all...)
+	s.expect("new", all[0])
+}
+
+// A disk image that was rolled back looks just the same.
+func TestSoleVoterWaitsForItsSeedsAfterAReboot(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.add(3)
+	s.start(all[0])
+	_, err := s.operator(all[0]).Init(t.Context(), true)
+	must(t, err)
+	s.put("old", all[0])
+	s.powerOff(all[0])
+	s.start(all[:2]...)
+	all[0].awaitDoubt("answered at " + all[2].addr)
+	s.expectOnly("", soleVotersWait, all[0])
+	s.start(all[2])
+	s.expect("old", all[0])
+}
+
+func TestLoneNodeServesAfterARebootAndOnAWordAfterARestore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	lone := s.found(1)[0]
+	reboot := func() {
+		s.powerOff(lone)
+		s.start(lone)
+	}
+	reboot()
+	s.expect("old", lone)
+
+	lone.replaceDisk(lone.backUp())
+	s.start(lone)
+	lone.awaitDoubt("is a copy")
+	if _, err := s.operator(lone).Init(t.Context(), false); err == nil {
+		t.Error("init passed without --force")
+	}
+	_, err := s.operator(lone).Init(t.Context(), true)
+	must(t, err)
+	s.expect("old", lone)
+	reboot()
+	s.expect("old", lone)
+}
+
+func TestInitOnAWipedNodeFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.kill(all...)
+	all[0].replaceDisk("")
+	s.start(all[0])
+	if _, err := s.operator(all[0]).Init(t.Context(), false); err == nil || !strings.Contains(err.Error(), all[1].addr) {
+		t.Fatalf("init ended with %v", err)
+	}
+	s.start(all[1:]...)
+	s.awaitWhole(all...)
+	s.expect("old", all[0])
+}

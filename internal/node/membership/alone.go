@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// A range's only voter can bring in other stores without anybody's help. An old copy of its disk has
+// never heard of them, so its survey (R19) would not ask them. Two things lie outside the folder, and
+// are not rolled back with it: the command line, and what the machine knows of the folder's files.
+//
+// So a sole voter that has not proved its disk goes on only if every --join address has led to a store
+// that its survey asks, and its folder is not known to be a copy. Otherwise it takes an operator's word.
+
+// Doubt says why a sole voter may not trust a survey of the stores in a view, or returns "".
+func (s *Protocol) Doubt(v *View) string {
+	if s.vouched {
+		return ""
+	} else if s.copied {
+		return "its data folder is a copy, or has lost its list of peers"
+	}
+	asked := func(m Member) bool { return m.Store != s.self.Store && m.Status != placement.Gone }
+	missing := slices.DeleteFunc(slices.Clone(s.self.Company), func(addr string) bool {
+		if s.found[addr] == s.self.Store { // a name for several nodes may lead elsewhere next time
+			return slices.ContainsFunc(v.Members, asked)
+		}
+		m, known := v.Member(s.found[addr])
+		return known && asked(m)
+	})
+	if len(missing) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("no member of its cluster has answered at %s", strings.Join(missing, ", "))
+}
+
+// Vouch takes an operator's word that the cluster has no stores but those that this process knows.
+func (s *Protocol) Vouch() {
+	s.vouched = true
+	s.Recorded()
+}
+
+// Recorded notes that every range of the store has recorded its incarnation, so that it no
+// longer matters where the folder came from. It reports whether that must be saved.
+func (s *Protocol) Recorded() bool {
+	was := s.copied
+	if s.copied = false; was {
+		s.roster.position++
+	}
+	return was
+}
+
+// hospitable is false for a copy that knows no other store. It may be about to yield to its
+// cluster, and a node that joined it would keep the two apart for good.
+func (s *Protocol) hospitable() bool {
+	return s.fenced == nil && (!s.copied || len(s.roster.entries) > 1)
+}
+
+// Doubt is the Protocol's, for the present view.
+func (m *Membership) Doubt() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Doubt(m.View())
+}
+
+// Vouch ends a sole voter's wait on an operator's word. It reports false if there is no such wait.
+func (m *Membership) Vouch() bool {
+	m.mu.Lock()
+	waits := m.own.GetUsage().GetDoubt() != ""
+	if waits {
+		m.protocol.Vouch()
+	}
+	m.mu.Unlock()
+	if waits {
+		m.cfg.Logger.Warn("going on as the only voter, on an operator's word")
+		_ = m.save() // or the word is needed again after a reboot
+	}
+	return waits
+}
+
+// Recorded is the Protocol's.
+func (m *Membership) Recorded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.protocol.Recorded() {
+		signal(m.unsaved)
+	}
+}

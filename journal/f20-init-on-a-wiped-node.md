@@ -1,0 +1,18 @@
+# `seam init` on a wiped node
+
+**How it showed.** One node of three was wiped while the other two were stopped. `seam init` founded a second, empty cluster on it, which answered as if no key had ever been written (P12, P50, X10).
+
+**The cause.** A closed port was taken to mean that no node had started there yet. And a node that did not answer the founder's claim was taken to have granted it.
+
+**The fix.** Every `--join` node must answer that it is in no cluster. Of a longer list most must, and at least three, which is as much as a list of three can show. A claim with no answer fails the command. `--force` overrides both.
+
+**The tests.** `TestInitOnAWipedNodeFoundsNoSecondCluster` and `TestFoundingWithMissingSeeds`.
+
+**What it cost.** Founding a cluster before its `--join` nodes have started now takes `--force`. The refusal comes after eight seconds, and names the nodes.
+
+**What is left.** If all the seeds are wiped and no other member reaches them, they are exactly a new cluster. The operator's command is then the only word there is; `--cluster` guards against it.
+
+## Changed tests
+
+- `TestFoundingWithMissingSeeds` required a founding to succeed with closed ports, and with two of three seeds. Both must now be refused, and a new case has three of five.
+- The fault `new-cluster-at-old-address` gave its new node a second seed at a closed port. That is now another name for the node itself, which the old cluster does not know either. It must still be founded without `--force`.
