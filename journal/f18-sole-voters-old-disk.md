@@ -26,3 +26,5 @@ are the same. Refusing both would break P11, since a lone node would need an ope
 ## Changed tests
 
 `TestHistoryOfAFounderThatServedAloneReplacesNothing` needs a founder's copy to serve by itself, which it no longer does unasked. It now gives the copy `init --force` first, and requires the same as before.
+
+`TestCopyRestoreAndWipe`, which tests the tool that runs local clusters, restores a lone node and expects its old value. It now gives that word too.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
@@ -47,6 +48,12 @@ func TestCopyRestoreAndWipe(t *testing.T) {
 	must(t, n.Restore(backup))
 	must(t, n.ForgetSyncCounter())
 	must(t, n.Start(ctx))
+	for deadline := time.Now().Add(time.Minute); ; { // a lone node's copy serves only on an operator's word
+		if _, err = c.Run(ctx, "init", "--force"); err == nil || time.Now().After(deadline) {
+			break
+		}
+	}
+	must(t, err)
 	add("2")
 
 	n.Kill()
