@@ -46,7 +46,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	if s.syncCounter != nil {
 		incarnation, sequence = s.syncCounter.Load()
 	}
-	s.rewound = incarnation != 0 && sequence > s.env.Log.Sequence()
+	s.rewound = incarnation != 0 && s.env.Log.Sequence() < sequence
 	if !isNew && (incarnation != identity.Incarnation || sequence > s.env.Log.Sequence()) {
 		identity.Incarnation = random.Uint64() | 1<<63
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
