@@ -10,10 +10,15 @@ were there in part, and the command had said nothing of transactions.
 
 - A rebuilt home has forgotten the decisions that never reached its survivor. It answers an Inquire with "barred", and the asker drops a hold that had committed.
 - The time that was shown was the survivor's closed timestamp. A held key can get a version beneath that (R28).
+- The caller was answered as soon as the home had decided. Until its Resolve, a write in a healthy range thus rested on another range's majority.
 
 ## The fix
 
-The plan now asks each store for its holds and decisions, applied or only logged, at one instant (`replica/underway.go`). From those,
+**A transaction is answered only once its writes are resolved (R30).** So a range that keeps its majority loses no acknowledged write, whatever becomes of the home.
+A repeat under a request ID can find its record while other legs are still held. It cannot name the first attempt, so it sends a new step, Await, which waits for the holds
+that voted before the outcome. If a range does not answer in time, the outcome is reported as unknown. Waiting for one held range would not do, since that may be lost with the home.
+
+**The command shows the rest.** The plan now asks each store for its holds and decisions, applied or only logged, at one instant (`replica/underway.go`). From those,
 `inquiry/doubt.go` finds, and the command shows before it asks:
 
 - for each lost span, the earlier of the closed timestamp and the first undecided vote;
@@ -37,16 +42,37 @@ computed from it since. Only logging every leg in every range that a transaction
 **A hold whose home is lost cannot be decided.** L holds a credit for a transfer whose debit is at its home R. In one history R commits it. In the
 other R declines it, for want of funds. Neither entry reaches C, and the caller dies. What is left is the same, so the hold is dropped and shown.
 
+One case is shown but not prevented. A caller that is paused between its Commit and its Resolves for the whole of a recovery, or that repeats afterwards, finds the holds gone. It
+cannot tell that they were dropped, and may report success for a transaction that the command listed as in doubt.
+
 ## Tests
 
-The script `recover_with_transactions` forces five cases, and three mutants show that it notices a missing part. `TestRecoveryLosesOnlyWhatItShows`
-is the first report, on real processes.
+The script `recover_with_transactions` forces seven cases, and five mutants show that it notices a missing part. `TestRecoveryLosesOnlyWhatItShows`
+is the first report, on real processes, and now allows no loss at all in a range that was not rebuilt.
 
 ## What it cost
 
-`Inspect` and `ReplicaInfo` have new fields. A store's workers pause while it lists its transactions, once for each run of the command. Even `--dry-run` now needs an
+A transaction that writes in several ranges waits for three commits, not two, and its Resolves no longer wait to share entries. A repeat waits for one more too.
+Three nodes and the driver shared four cores of a busy machine, with the disks in memory, for two runs of 6 s each:
+
+| transfers | before | after |
+| --- | --- | --- |
+| p50 at 1,000 a second | 1.1 and 1.3 ms | 1.5 and 2.4 ms |
+| a second, 512 at a time | 12,200 and 17,700 | 13,900 and 15,300 |
+
+If a written range becomes unavailable after its vote, the caller now waits for it, and may get "outcome unknown" where it used to get its answer. So may a repeat.
+
+The protocol has the step `AWAIT`. `Inspect` and `ReplicaInfo` have new fields. A store's workers pause while it lists its transactions, once for each run of the command. Even `--dry-run` now needs an
 admin certificate, since the list has values. The command shows more than is lost: a follower that lags lists holds that have been resolved.
 
 ## Changed tests
 
 The last transcript of `txn_reshaping` has two more lines, since the script's `recover` now prints the attempts in doubt. Its commands and its answers are the same.
+
+Five scripts (`txn_waiting`, `txn_reads`, `txn_reserved_adds`, `txn_decision_outlasts_history`, `txn_reshaping`) kept a transaction's Resolves back and then waited for its answer, in 20 places,
+to set up a committed transaction with holds. The answer no longer comes then, so `wait X` became `decided X`. That ends at the same event as before, when the coordinator hears the decision, and
+fails unless it is a commit. That changed no transcript. The oracle already treated a transaction as known from when its home answered, so it judges the reads that follow as strictly.
+
+The second script of `txn_waiting` gave a Resolve and then a read 5 ms in all. The simulated client sends one request in twenty to a random node, and with the new order of events that fell on this
+Resolve. The trace shows the read served at 4.6 ms, ahead of the younger add, and its answer on the way. The script now waits for X's answer, which marks the Resolve, and gives the read 3 ms
+from there. A read that is overtaken waits 50 ms for the add to be recovered, so it fails as before.

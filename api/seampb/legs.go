@@ -171,7 +171,9 @@ func (o *Outcome) Declined() (first *Obstacle) {
 
 // Finishes reports whether the command only ends what another began. Nothing may keep it out
 // of the log, since others wait for it.
-func (c *TxnCommand) Finishes() bool { return c.GetKind() >= TxnCommand_RESOLVE }
+func (c *TxnCommand) Finishes() bool {
+	return c.GetKind() >= TxnCommand_RESOLVE && c.Kind <= TxnCommand_CLOSE
+}
 
 func (c *TxnCommand) hasUnknownFields() bool {
 	unknown := len(c.unknownFields)

@@ -38,6 +38,8 @@ const (
 	TxnCommand_INQUIRE TxnCommand_Kind = 3
 	// Lets a range forget decisions whose holds have all been resolved.
 	TxnCommand_CLOSE TxnCommand_Kind = 4
+	// Waits until no hold on the legs that voted before the outcome's timestamp is undecided. It changes nothing.
+	TxnCommand_AWAIT TxnCommand_Kind = 5
 )
 
 // Enum value maps for TxnCommand_Kind.
@@ -48,6 +50,7 @@ var (
 		2: "RESOLVE",
 		3: "INQUIRE",
 		4: "CLOSE",
+		5: "AWAIT",
 	}
 	TxnCommand_Kind_value = map[string]int32{
 		"PREPARE": 0,
@@ -55,6 +58,7 @@ var (
 		"RESOLVE": 2,
 		"INQUIRE": 3,
 		"CLOSE":   4,
+		"AWAIT":   5,
 	}
 )
 
@@ -1347,7 +1351,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xea\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xf5\x03\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1365,14 +1369,15 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"unrepeated\x18\t \x01(\bR\n" +
 	"unrepeated\x12$\n" +
 	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\x12\x14\n" +
-	"\x05asked\x18\x15 \x01(\x10R\x05asked\"D\n" +
+	"\x05asked\x18\x15 \x01(\x10R\x05asked\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x01\x12\v\n" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
-	"\x05CLOSE\x10\x04\"A\n" +
+	"\x05CLOSE\x10\x04\x12\t\n" +
+	"\x05AWAIT\x10\x05\"A\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +

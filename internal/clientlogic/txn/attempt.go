@@ -214,16 +214,7 @@ func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err 
 		co.abort(a.id, held)
 		a.refused(resp)
 	default:
-		outcome := resp.Txn.Outcome
-		if len(held) > 0 {
-			co.pace.committed(co.cluster.Mono()-a.began, a.patience, a.bars)
-			co.resolve(a.id, held, a.forLegs(outcome), func(resolved bool) {
-				if resolved {
-					co.close(a.id, a.home, a.homeRange, commit.Replay)
-				}
-			})
-		}
-		a.done(a.resultOf(outcome, false), nil)
+		a.committed(commit, resp.Txn.Outcome)
 	}
 }
 
@@ -240,7 +231,7 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 func (a *attempt) refused(resp *seampb.Response) {
 	switch resp.Txn.GetStatus() {
 	case seampb.TxnReply_REPLAY:
-		a.done(a.resultOf(resp.Txn.Outcome, true), nil)
+		a.replayed(resp.Txn.Outcome)
 		return
 	case seampb.TxnReply_REUSED:
 		a.done(nil, ErrRequestIDReused)

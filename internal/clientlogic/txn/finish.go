@@ -43,15 +43,19 @@ func bare(legs []*seampb.Leg) []*seampb.Leg {
 	return list
 }
 
-// A resolution tells the ranges of some legs what became of an attempt.
-type resolution struct {
+// A round sends one kind of step to every range that has a key of some legs.
+type round struct {
 	co *Coordinator
 	id
-	// outcome is nil if it has aborted.
+	kind seampb.TxnCommand_Kind
+	// outcome is nil if the attempt has aborted.
 	outcome *seampb.Outcome
+	// caller is nil if nobody waits for the round.
+	caller  Caller
 	awaited atomic.Int32
-	failed  atomic.Bool
-	then    func(ok bool)
+	failure atomic.Pointer[error]
+	// then is given nil if every range has answered.
+	then func(error)
 }
 
 // abort drops the holds of an attempt that will never commit.
@@ -61,27 +65,44 @@ func (co *Coordinator) abort(attempt id, legs []*seampb.Leg) {
 
 // resolve tells then whether every key of the legs is known to be resolved.
 func (co *Coordinator) resolve(attempt id, legs []*seampb.Leg, outcome *seampb.Outcome, then func(ok bool)) {
-	r := &resolution{co: co, id: attempt, outcome: outcome, then: then}
+	r := &round{co: co, id: attempt, kind: seampb.TxnCommand_RESOLVE, outcome: outcome}
+	r.start(legs, func(err error) { then(err == nil) })
+}
+
+func (r *round) start(legs []*seampb.Leg, then func(error)) {
+	r.then = then
 	r.awaited.Store(1)
 	r.send(legs)
 }
 
-// send goes on with some legs, in place of a Resolve that was awaited.
-func (r *resolution) send(legs []*seampb.Leg) {
+// send goes on with some legs, in place of a step that was awaited.
+func (r *round) send(legs []*seampb.Leg) {
 	for len(legs) > 0 {
 		var part []*seampb.Leg
 		part, legs = r.co.firstRange(legs)
-		w := r.step(seampb.TxnCommand_RESOLVE, part[0].Key)
-		w.Txn.Outcome, w.Txn.Lazy = r.outcome, r.outcome != nil && r.co.window.busy.Load()
-		r.awaited.Add(1)
-		r.co.finish(w, func(resp *seampb.Response, err error) {
+		w := r.step(r.kind, part[0].Key)
+		if w.Txn.Outcome = r.outcome; r.kind == seampb.TxnCommand_AWAIT {
+			w.Txn.Legs = part
+		}
+		answered := func(resp *seampb.Response, err error) {
 			if err != nil {
-				r.failed.Store(true)
+				r.failure.Store(new(err))
 			}
 			r.send(beyond(part, resp.GetResume()))
-		})
+		}
+		if r.awaited.Add(1); r.caller != nil {
+			r.caller.Send(w, answered)
+		} else {
+			w.Txn.Lazy = r.outcome != nil && r.co.window.busy.Load()
+			r.co.finish(w, answered)
+		}
 	}
-	if r.awaited.Add(-1) == 0 {
-		r.then(!r.failed.Load())
+	if r.awaited.Add(-1) > 0 {
+		return
 	}
+	var err error
+	if failure := r.failure.Load(); failure != nil {
+		err = *failure
+	}
+	r.then(err)
 }

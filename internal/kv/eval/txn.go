@@ -12,6 +12,7 @@ import (
 //	hold the legs, and vote <--- Prepare
 //	                             Commit, with the votes -> applies its own legs, and keeps the decision
 //	apply them, and let go  <--- Resolve
+//	                             (the caller is answered)
 //	                             Close ------------------> forgets the decision
 //
 // Whoever tires of a hold sends Inquire to the home, which gives the decision or bars the
@@ -29,6 +30,8 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 		err = a.resolve(a.w.Txn.Outcome)
 	case seampb.TxnCommand_INQUIRE:
 		err = a.inquire(&reply)
+	case seampb.TxnCommand_AWAIT:
+		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
 	}
 	if !blocked {
 		a.close()
@@ -140,7 +143,11 @@ func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (mo
 			mode = seampb.Hold_EXCLUSIVE
 		}
 		for h := range set.On(l) {
-			if h.Blocks(holds.IDOf(w), mode) && !fn(h) {
+			blocks := h.Blocks(holds.IDOf(w), mode)
+			if w.Txn.Kind == seampb.TxnCommand_AWAIT {
+				blocks = h.Undecided() && h.Timestamp < w.Txn.Outcome.GetTimestamp()
+			}
+			if blocks && !fn(h) {
 				return
 			}
 		}

@@ -23,7 +23,7 @@ const (
 func validateTxn(w *seampb.Write) *seampb.Error {
 	c := w.Txn
 	switch ts := c.Outcome.GetTimestamp(); {
-	case c.Kind < seampb.TxnCommand_PREPARE || c.Kind > seampb.TxnCommand_CLOSE:
+	case c.Kind < seampb.TxnCommand_PREPARE || c.Kind > seampb.TxnCommand_AWAIT:
 		return invalid("unknown step of a transaction %d", c.Kind)
 	case w.Nonce == 0 || w.Born == 0 || len(w.RequestId) > 0 || w.Mutation.SizeVT() > 0:
 		return invalid("a step of a transaction has a nonce and a birth, and no request ID or mutation")

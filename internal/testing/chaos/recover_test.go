@@ -30,7 +30,7 @@ func succeed(t *testing.T, errs ...error) {
 }
 
 // Two nodes of five die under transactions, with their coordinators, some seconds after a third was cut off.
-// Every acknowledged write must then be there, unless "seam range recover" showed its key with an earlier time.
+// Every acknowledged write must then be there, unless "seam range recover" rebuilt its key, and showed an earlier time.
 func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	if !canPartition() {
 		t.Skip("the proxies cannot tell nodes apart on this system")
@@ -67,6 +67,7 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 
 	type span struct {
 		Start, End string
+		Rebuilt    bool
 		Until      int64 `json:"until,string"`
 	}
 	var shown struct{ Spans []span }
@@ -83,7 +84,9 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 		return err
 	}))
 	for key, at := range missing {
-		if !slices.ContainsFunc(shown.Spans, func(s span) bool { return s.Start <= key && (s.End == "" || key < s.End) && s.Until < at }) {
+		if !slices.ContainsFunc(shown.Spans, func(s span) bool {
+			return s.Rebuilt && s.Start <= key && (s.End == "" || key < s.End) && s.Until < at
+		}) {
 			t.Errorf("%s was acknowledged at %d, and is lost", key, at)
 		}
 	}

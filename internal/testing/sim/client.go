@@ -30,8 +30,9 @@ type Call struct {
 	// Response is nil until the call is done. It may be an error.
 	Response *seampb.Response
 
-	// Result is a transaction's.
-	Result *seampb.TxnResult
+	// Result is a transaction's. Its coordinator hears the Decision first.
+	Result   *seampb.TxnResult
+	Decision *seampb.Outcome
 
 	// wanted, if it is set, says whether the caller is still there to retry.
 	wanted func() bool

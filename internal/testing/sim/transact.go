@@ -181,6 +181,8 @@ func (t *txnCall) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 			if err := t.oracle.Recorded(reply.Outcome); err != nil {
 				t.c.Failf("%w", err)
 			}
+		} else if w.Txn.Kind == seampb.TxnCommand_COMMIT {
+			t.Decision = reply.GetOutcome()
 		}
 		then(response, err)
 	})

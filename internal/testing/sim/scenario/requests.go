@@ -25,6 +25,8 @@ func (s *Script) requestCommand(verb string, a *args) {
 		}
 	case "wait":
 		s.report(named(a, s.calls))
+	case "decided":
+		s.awaitDecision(named(a, s.calls))
 	case "pending":
 		require(named(a, s.calls).Response == nil, "it has been answered")
 	case "answered":

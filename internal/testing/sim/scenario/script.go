@@ -28,6 +28,7 @@
 //
 //	if KEY VALUE    if-empty FROM TO    else    id NAME
 //	get KEY         put KEY VALUE       delete-span FROM TO    add KEY DELTA [floor N]
+//	decided NAME           waits until it has heard that it has committed; its answer comes later
 //	holds FROM TO          is a request for those of one range
 //
 // Each of these lasts until "release NAME...". A packet meets the rules in the

@@ -49,6 +49,14 @@ func (s *Script) step(verb string, a *args) *seampb.Step {
 	return step
 }
 
+// awaitDecision waits until a coordinator has heard that its transaction has committed.
+func (s *Script) awaitDecision(call *sim.Call) {
+	s.RunUntil(waitTimeout, func() bool { return call.Decision != nil })
+	require(call.Decision != nil && call.Decision.Declined() == nil && len(call.Decision.Failed) == 0, "the decision is {%v}", call.Decision)
+	s.last = call.Decision.Timestamp
+	s.printf("committed")
+}
+
 func describeResult(r *seampb.TxnResult) string {
 	words := []string{"committed"}
 	if d := r.Decline; d != nil {
