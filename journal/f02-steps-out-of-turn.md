@@ -31,7 +31,7 @@ The cut of an entry still rests on the bytes that it handles. Those are of value
 ## The tests
 
 `TestArbitraryStepsLeaveUnlikeReplicasAlike` gives one random log to four replicas. One keeps its garbage and its cache, one collects, one restarts, and one takes snapshots. It compares
-every answer, the work counted, the holds and the recent history, by get and by scan. `TestStepsThatWriteAKeyTwiceChangeNothing`, `TestResolveCannotWriteBeneathItsOwnCommit`,
+every answer, the work counted, the holds and the recent history, by get and by scan. `TestRandomStepsLeaveReplicasAlike` sends the same writes to whole stores, which restart and check each other. `TestStepsThatWriteAKeyTwiceChangeNothing`, `TestResolveCannotWriteBeneathItsOwnCommit`,
 `TestEveryHoldHasARecordOfItsOwn` and `TestVersionAtOrBeneathTheNewestIsRefused` show one guard each.
 
 ## What it cost

@@ -25,7 +25,8 @@ told `ErrRequestIDReused`, which is true.
 
 A transaction with a request ID sends its keys once more, and takes one more hash. Fingerprints have changed, so records from before would not match. Logs and records are no larger.
 
-## What is left
+## Span deletes
 
-The record of a span delete is kept under its first key, with a fingerprint that is not a cryptographic hash. It holds only a timestamp. A client that may write that key, knows the request ID
-beforehand and computes a collision could have another's span delete taken for a repeat.
+A span delete's record also speaks for other keys than the one that it is kept under. Its fingerprint was an xxHash, which is easy to invert. So a client that could write the span's first key, and knew
+the request ID beforehand, could leave a record with the same fingerprint. The span delete was then acknowledged, and deleted nothing. `TestNoOtherWriteLeavesASpanDeletesRecord` has such a collision.
+The fingerprint of a span delete is now from the SHA-256 of its end, and has a first bit that no other write's has.

@@ -3,7 +3,6 @@ package eval
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/arbitrary"
 )
 
 // What an entry does depends on nothing but the log (R26). Four replicas get one log of arbitrary
@@ -40,7 +40,7 @@ var habits = []func(*twin){
 }
 
 func playArbitraryLog(t *testing.T, seed uint64) {
-	log := &arbitraryLog{Rand: rand.New(rand.NewPCG(seed, 0)), onlyAdds: seed%5 == 0}
+	log := arbitrary.New(seed)
 	var twins []*twin
 	for range habits {
 		twins = append(twins, newTwin(t))
@@ -59,7 +59,7 @@ func playArbitraryLog(t *testing.T, seed uint64) {
 		everywhere("garbage", (*twin).makeGarbage)
 	}
 	for range 150 {
-		switch log.now = twins[0].closed(); log.IntN(25) {
+		switch now := twins[0].closed(); log.IntN(25) {
 		case 0:
 			everywhere("split or merge", (*twin).reshape)
 		case 1:
@@ -68,7 +68,7 @@ func playArbitraryLog(t *testing.T, seed uint64) {
 		case 2, 3, 4:
 			everywhere("look", (*twin).contents)
 		default:
-			w, proposal := log.write(), Proposal{At: log.now + log.Int64N(2), NamesFull: log.IntN(10) == 0}
+			w, proposal := log.Next(now), Proposal{At: now + log.Int64N(2), NamesFull: log.IntN(10) == 0}
 			if ValidateWrite(w) == nil {
 				everywhere(fmt.Sprintf("%.600v", w), func(r *twin) string { return r.take(proposal, w) })
 			}
@@ -80,94 +80,6 @@ func playArbitraryLog(t *testing.T, seed uint64) {
 		}
 	}
 	everywhere("look", (*twin).contents)
-}
-
-// arbitraryLog makes writes whose keys, nonces and timestamps are few, so that they meet.
-type arbitraryLog struct {
-	*rand.Rand
-	onlyAdds  bool
-	now, born int64
-}
-
-var arbitraryKeys = []string{"a", "b", "c"}
-
-func (g *arbitraryLog) key() []byte  { return []byte(arbitraryKeys[g.IntN(len(arbitraryKeys))]) }
-func (g *arbitraryLog) stamp() int64 { return max(g.now+2-g.Int64N(6), 1) }
-
-func (g *arbitraryLog) value() []byte {
-	if g.IntN(20) == 0 {
-		return make([]byte, 64<<10) // which the cache does not keep
-	}
-	return fmt.Append(nil, g.IntN(100))
-}
-
-func (g *arbitraryLog) write() *seampb.Write {
-	if g.born == 0 || g.IntN(12) == 0 {
-		g.born = g.stamp()
-	}
-	w := &seampb.Write{Key: g.key(), Nonce: 1 + g.Uint64N(2), Born: g.born + g.Int64N(6)/5, Replay: g.IntN(3) == 0, Mutation: new(seampb.Mutation)}
-	c := new(seampb.TxnCommand)
-	switch n := g.IntN(20); {
-	case n < 6:
-		c.Legs, c.Home, c.Insists = g.legs(), g.key(), g.IntN(2) == 0
-	case n < 10:
-		if c.Kind, c.Legs, c.Outcome = seampb.TxnCommand_COMMIT, g.legs(), g.outcome(); g.IntN(2) == 0 {
-			c.Held = []*seampb.Leg{{Key: g.key()}}
-		}
-	case n < 15:
-		c.Kind, c.Outcome = seampb.TxnCommand_RESOLVE, g.outcome()
-	case n < 16:
-		c.Kind = seampb.TxnCommand_INQUIRE
-	case n < 17:
-		c.Kind, c.Closed, c.Unrepeated = seampb.TxnCommand_CLOSE, []*seampb.Attempt{{Nonce: w.Nonce, Born: w.Born}}, g.IntN(2) == 0
-	default:
-		w.Mutation = []*seampb.Mutation{put(string(g.value())), add(1), deleteUpTo("d"), {Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_TOUCH}}[g.IntN(5)]
-		if w.WantPrevious = g.IntN(2) == 0; g.IntN(3) == 0 {
-			w.RequestId, w.Dated = g.key(), g.IntN(2) == 0
-		}
-		return w
-	}
-	w.Txn = c
-	return w
-}
-
-func (g *arbitraryLog) outcome() *seampb.Outcome {
-	switch g.IntN(8) {
-	case 0:
-		return nil
-	case 1:
-		return &seampb.Outcome{Timestamp: g.stamp(), Failed: []*seampb.CheckID{{Block: 1}}}
-	}
-	return &seampb.Outcome{Timestamp: g.stamp()}
-}
-
-func (g *arbitraryLog) legs() (legs []*seampb.Leg) {
-	for i := range uint32(1 + g.IntN(2)) {
-		l := &seampb.Leg{Key: g.key(), Index: i}
-		if legs = append(legs, l); g.onlyAdds {
-			l.Writes = []*seampb.LegWrite{{Kind: seampb.Step_ADD, Delta: 1 + g.Int64N(100)}}
-			continue
-		}
-		if g.IntN(3) == 0 {
-			l.End = append(g.key(), 'z')
-		} else if g.IntN(8) == 0 {
-			l.Name = &seampb.Name{Fingerprint: g.Uint64N(2), Date: g.Int64N(2) * g.born}
-		}
-		for range []int{0, 1, 1, 1, 1, 2}[g.IntN(6)] {
-			w := &seampb.LegWrite{Kind: seampb.Step_DELETE}
-			if l.Writes = append(l.Writes, w); !l.IsSpan() {
-				w.Kind, w.Value, w.Delta = seampb.Step_PUT+seampb.Step_Kind(g.IntN(4)), g.value(), g.Int64N(20)-5
-			}
-			if g.IntN(8) == 0 {
-				w.Floor, w.Guard = new(int64), []int32{g.Int32N(3) - 1}
-			}
-		}
-		if g.IntN(6) == 0 {
-			written := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER, Number: g.Int64N(3)}
-			l.Report, l.Checks = seampb.Leg_VALUE, []*seampb.LegCheck{{Id: &seampb.CheckID{Block: 1}, Condition: written}}
-		}
-	}
-	return legs
 }
 
 // A twin is one store's replicas of the whole keyspace, which is one range or two.
@@ -288,10 +200,10 @@ func (r *twin) takeSnapshot() {
 	}
 }
 
-// contents describes the holds, and each key at the latest times at which it can be read.
+// contents describes each key at the latest times at which it can be read, and digests all else.
 func (r *twin) contents() string {
 	var lines []string
-	for _, name := range arbitraryKeys {
+	for _, name := range arbitrary.Keys {
 		key := []byte(name)
 		part := r.rangeOf(key)
 		latest := mvcc.Earliest(part.Closed, part.Holds.Holds().Doubt(&seampb.Leg{Key: key}))
@@ -308,12 +220,14 @@ func (r *twin) contents() string {
 		}
 	}
 	for _, part := range r.ranges {
-		for h := range part.Holds.Holds().All() {
-			lines = append(lines, fmt.Sprintf("%v hold of %v on %s at %d", h.Mode, h.ID(), h.Leg.Key, h.Timestamp))
-		}
-		lines = append(lines, fmt.Sprint(part.Holds.Decisions(), " decisions, in a table of ", part.Holds.Bytes()))
+		check(r.t, part.batch.Commit())
+		v, err := part.engine.Pin(part.bounds, part.Tombstones)
+		check(r.t, err)
+		stored, err := v.Digest(part.Thresholds())
+		v.Close()
+		check(r.t, err)
+		lines = append(lines, fmt.Sprintf("%d bytes of holds and decisions, and the digests %x and %x", part.Holds.Bytes(), part.Digest(), stored))
 	}
-	slices.Sort(lines)
 	return strings.Join(lines, "\n")
 }
 

@@ -133,6 +133,23 @@ func TestResolveCannotWriteBeneathItsOwnCommit(t *testing.T) {
 	}
 }
 
+// The range's own vote said that the write cannot be done. The Resolve leaves that out.
+func TestResolveThatDeniesTheVoteWritesNothing(t *testing.T) {
+	overdraft := writing("counter", seampb.Step_ADD)
+	overdraft.Report, overdraft.Writes[0].Delta, overdraft.Writes[0].Floor = seampb.Leg_VALUE, -6, new(int64)
+	text := writing("text", seampb.Step_ADD)
+	text.Report = seampb.Leg_VALUE
+	for _, l := range []*seampb.Leg{overdraft, text, writing("absent", seampb.Step_TOUCH)} {
+		s := steps{newReplica(t), 1}
+		s.do("counter", put("5"))
+		s.do("text", put("five"))
+		before := s.get(string(l.Key))
+		if s.resolve(s.prepare(l) + 1); !s.get(string(l.Key)).EqualVT(before) {
+			t.Errorf("%s became %v", l.Key, s.get(string(l.Key)))
+		}
+	}
+}
+
 func TestEveryHoldHasARecordOfItsOwn(t *testing.T) {
 	r := newReplica(t)
 	steps{r, 1}.prepare(writing("a", seampb.Step_ADD), writing("b", seampb.Step_ADD)) // keeps the others from being written

@@ -123,7 +123,14 @@ func refuse(out *seampb.Response, why *seampb.Error) error {
 
 // fingerprintOf hashes what a write asks for. It is stored, so it does not rest
 // on a protobuf encoding, which may change.
+//
+// A span delete's record speaks for other keys than its own. Whoever may write just that one
+// could find a write with any hash of the quick kind, so the two kinds differ in their first bit.
 func fingerprintOf(w *seampb.Write) uint64 {
+	if w.Mutation.Kind == seampb.Mutation_DELETE_SPAN {
+		sum := sha256.Sum256(w.Mutation.End)
+		return binary.BigEndian.Uint64(sum[:]) | 1<<63
+	}
 	var h hasher
 	h.flag(w.WantPrevious)
 	for m := w.Mutation; m != nil; m = m.Otherwise {
@@ -136,7 +143,7 @@ func fingerprintOf(w *seampb.Write) uint64 {
 			h.bytes(c.Value)
 		}
 	}
-	return h.sum
+	return h.sum &^ (1 << 63)
 }
 
 func (a *attempt) answerFromRecord(id mvcc.RecordID, threshold int64, fingerprint uint64, out *seampb.Response) (bool, error) {

@@ -235,3 +235,14 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add([]byte{recordFormat, 0, 0, 0, 0, 0, 0, 0, 0, 0x28, 1})
 	f.Fuzz(func(_ *testing.T, record []byte) { _ = decodeRecord(record, 0, new(seampb.Response)) })
 }
+
+// A caller that may write only the span's first key has found a write whose hash is that of the span delete.
+func TestNoOtherWriteLeavesASpanDeletesRecord(t *testing.T) {
+	r := newReplica(t)
+	r.do("k", put("v"))
+	alike := &seampb.Mutation{Conditions: []*seampb.Condition{{Number: 9005046703506232322, Value: []byte("z")}}}
+	r.apply(&seampb.Write{Key: []byte("a"), RequestId: []byte("archive"), Mutation: alike})
+	if got := r.apply(&seampb.Write{Key: []byte("a"), RequestId: []byte("archive"), Mutation: deleteUpTo("z")}); got.Error == nil && r.get("k") != nil {
+		t.Error("the span delete is acknowledged, and has deleted nothing")
+	}
+}

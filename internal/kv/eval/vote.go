@@ -188,12 +188,17 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 		h.Mode, h.Nonce, h.Born, h.Timestamp, h.At = seampb.Hold_COMMITTED, a.w.Nonce, a.w.Born, ts, a.proposed.Applied
 		a.s.Holds.Add(h)
 		return nil
-	case w.Kind == seampb.Step_ADD:
+	case mode == seampb.Hold_RESERVED:
 		return a.add(l.Key, w.Delta, 1, ts)
 	}
 	present, err := a.b.Present(l.Key, a.s.Tombstones)
-	switch {
-	case err != nil:
+	if err != nil {
+		return err
+	}
+	switch obstacle, _ := obstacleTo(w, present); {
+	case obstacle != seampb.Decline_UNSPECIFIED: // the vote said so, and a forged outcome has left that out (R26)
+	case w.Kind == seampb.Step_ADD:
+		return a.add(l.Key, w.Delta, 1, ts)
 	case w.Kind == seampb.Step_PUT:
 		return a.put(l.Key, present, w.Value, 1, ts)
 	case w.Kind == seampb.Step_TOUCH:
@@ -202,7 +207,7 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 	case present.Live():
 		return a.delete(l.Key, mvcc.LiveSize(l.Key, present.Value), 0, ts)
 	}
-	return err
+	return nil
 }
 
 // sharesKey reports whether other adds hold a leg's key.

@@ -1,0 +1,22 @@
+# A caller forges a Resolve of its own transaction
+
+[The design](transactions.md#what-is-not-done) admitted that a caller could forge a Resolve, and apply half of its own transaction (P29). That reproduces: Prepare two keys in two ranges,
+and resolve one as committed and the other as aborted.
+
+## What is now refused
+
+- Forging a step of *another's* transaction, [which was the harm](f56-forged-steps.md).
+- An outcome that writes a key twice, or beneath the attempt's own Commit, [which made replicas differ](f02-steps-out-of-turn.md).
+- An outcome that leaves out what the range's own vote said. It could take a counter beneath its floor, overflow it, add to text, or touch an absent key into being. Such a write is now
+  left undone, which `TestResolveThatDeniesTheVoteWritesNothing` shows. The check looks again at a value that was about to be replaced anyway.
+
+## Why the rest cannot be refused
+
+Two ways were considered. The home could sign its decision, or a range could believe no caller's Resolve and always ask the home. Either would cost every transaction, and neither would help.
+
+Nothing but the caller's word says that two legs belong to one transaction. It can give each Prepare a different nonce or home, and then commit one and abandon the other. Every step of that is
+one that an honest coordinator sends, for two transactions of which one was given up, so no range may refuse it. The keys, values, timestamps and holds that others see are the same as after the
+forgery. Even a coordinator inside the node would not help, since the caller could leave the leg out of its request.
+
+So a caller that forges its own Resolve has made a smaller transaction, on keys that it may write. Other callers' floors still hold, since a reserved add is admitted only if they survive
+whatever becomes of it. `TestArbitraryStepsLeaveUnlikeReplicasAlike` checks that nothing which could once be read changes afterwards.
