@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,8 +21,8 @@ var (
 	// repeats: 2 MiB, counting both branches and 256 bytes for each key, or 3.6 MiB with its own size. It is also an ErrInvalid.
 	ErrReadsTooLarge = fmt.Errorf("%w: the transaction reads too much to be kept with its request ID", ErrInvalid)
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
-	// which it read could not be fetched. It comes with the rest of the result, and with the [LegError] if a
-	// condition failed. It is also an ErrUnknownOutcome, since any other error would say that nothing has changed.
+	// which it read could not be fetched. The message says when, and which branch ran. It is also an
+	// ErrUnknownOutcome, since any other error would say that nothing has changed.
 	ErrReadsLost = fmt.Errorf("%w in part: what the transaction read could not be fetched", ErrUnknownOutcome)
 )
 
@@ -110,8 +109,8 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 		}
 		go func() {
 			if err := c.fetch(ctx, &result, unread); err != nil {
-				// The cause is not wrapped: its kind would say that nothing has changed.
-				failure = errors.Join(fmt.Errorf("%w, though it was decided at %d: %v", ErrReadsLost, result.Timestamp, err), failure)
+				// Nothing else is wrapped. The cause would say that nothing has changed, and a LegError that the result is whole.
+				failure = fmt.Errorf("%w, though it was decided at %d (its conditions held: %v): %v", ErrReadsLost, result.Timestamp, failure == nil, err)
 			}
 			done(result, failure)
 		}()

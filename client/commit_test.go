@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -219,5 +220,21 @@ func TestTotalOfAPaddedCounter(t *testing.T) {
 	r := must(c.Commit(t.Context(), client.NewTxn().Transfer(key("a"), key("z"), 5, client.WithTotal())))
 	if r.Legs[0].Total != 95 || r.Legs[1].Total != 105 {
 		t.Errorf("the totals are %d and %d", r.Legs[0].Total, r.Legs[1].Total)
+	}
+}
+
+// A LegError is an answer, whose caller believes what the legs of Else found.
+func TestLostReadsDoNotPassForAnAnswer(t *testing.T) {
+	c, key := books(t)
+	must(c.Put(t.Context(), key("m"), nil))
+	txn, lost := client.NewTxn().If(key("m"), client.VersionIs(0)).Else().Scan(key("a"), key("z")), 0
+	for patience := 10 * time.Microsecond; lost < 3 && patience < time.Second; patience += patience / 50 {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		r, err := c.Commit(ctx, txn)
+		if cancel(); errors.Is(err, client.ErrConditionFailed) && len(r.Legs[1].Items) != 1 {
+			t.Fatalf("the span is said to be empty: %v", err)
+		} else if errors.Is(err, client.ErrReadsLost) {
+			lost++
+		}
 	}
 }

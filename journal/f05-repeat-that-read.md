@@ -13,7 +13,8 @@ bounded, so one that reads over 2 MiB is declined with `ErrReadsTooLarge`. The d
 coordinator refused by itself, a repeat of a paid transaction whose span has since grown would be told that nothing had changed.
 
 A transaction with no ID still fetches. If that fails it gets `ErrReadsLost`, which says that it was decided. That is a kind of
-`ErrUnknownOutcome`, so that a caller who knows no better does not take it for a failure.
+`ErrUnknownOutcome`, so that a caller who knows no better does not take it for a failure. At first it also wrapped the `LegError` of a failed condition.
+A storm found within minutes that callers then took the unfetched span for an empty one, which `TestLostReadsDoNotPassForAnAnswer` now shows.
 
 **The tests** are `TestRepeatGetsTheFirstAnswerAfterTheHistoryHasGone` and `TestNamedTransactionThatReadsTooMuchToKeepChangesNothing` in `client`.
 The mutants are `keeps-reads` and `too-much-read`.
