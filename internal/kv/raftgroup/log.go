@@ -180,7 +180,7 @@ func (g *Group) Truncate() {
 	if g.run == nil {
 		return
 	}
-	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings.LogMaxBytes
+	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings.LogMaxBytes/2 // see raftlog.Options.MaxBytes
 	if g.leader != nil {
 		kept := g.meta.Commit
 		for _, f := range g.leader.followers {

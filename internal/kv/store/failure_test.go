@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -130,4 +131,35 @@ func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
 	}
 	n := 0
 	answersAllAsItFails(t, c, broken, func() *seampb.Request { n++; return put(fmt.Sprint(n%keys), fmt.Sprint(n)) })
+}
+
+// A node that is killed while it receives snapshots leaves their files behind, up to
+// snapshot.max-staged-bytes. If the disk is then full, those files hold the room that it needs to start.
+func TestLeftoverStagedFilesDoNotKeepAStoreShut(t *testing.T) {
+	c := newStepped(t)
+	if !c.ask(put("a", "1")) {
+		t.Fatal("the write was refused")
+	}
+	disk := copyOf(t, c.stores[0].fs, "store")
+	const leftover = "store/staging/000001.sst"
+	f, err := disk.Create(leftover, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = f.Write(make([]byte, 32<<20))
+	f.Close()
+
+	// The disk has no room but what the leftover takes. Files that exist can be written over.
+	full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, err := disk.Stat(leftover); err == nil && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for range 3 {
+		if err = c.tryToOpen(full); err == nil {
+			return
+		}
+	}
+	t.Errorf("three starts failed, and each left the 32 MiB that nobody owns: %v", err)
 }

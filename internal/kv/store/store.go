@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -126,8 +127,12 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, logFolder), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
-		KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
+		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 	})
+	// Staged snapshots have no owners now (R13), and may hold the room that opening needs.
+	if err == nil || errors.Is(err, syscall.ENOSPC) {
+		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)))
+	}
 	if err != nil {
 		return err
 	}
@@ -153,7 +158,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.establishIdentity(identity, cfg.SyncCounter, random); err != nil {
 		return err
 	}
-	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "staging"), s.env.Engine, cfg.Settings.SnapshotBudget)
+	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stagingFolder), s.env.Engine, cfg.Settings.SnapshotBudget)
 	if err != nil {
 		return err
 	}

@@ -15,10 +15,11 @@ import (
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
-// The two halves of a store.
+// A store's folder holds its two halves, and the snapshots that it is receiving.
 const (
-	logFolder   = "log"
-	stateFolder = "state"
+	stagingFolder = "staging"
+	logFolder     = "log"
+	stateFolder   = "state"
 )
 
 // The log and the engine can each find a hole in themselves, but neither can tell a lost

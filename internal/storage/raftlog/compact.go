@@ -53,7 +53,7 @@ func (l *Log) compact() ([]*segment, error) {
 //
 // The files may hold twice what is live. Most entries are then truncated before
 // their segment's turn comes, and in the long run no more is copied than was
-// written in the first place.
+// written in the first place. Near Options.MaxBytes they hold less, and more is copied.
 func (l *Log) chooseCut() (cut uint64, due bool) {
 	reserve := l.reserve()
 	l.mu.Lock()
@@ -61,7 +61,10 @@ func (l *Log) chooseCut() (cut uint64, due bool) {
 	last := len(l.segments) - 1
 	// A file that grew in a burst can be freed only once it is no longer the last.
 	l.retire = len(l.spares) > 0 && l.segments[last].size > maxSpareFactor*reserve
-	excess := totalSize(l.segments[:last]) - 2*l.live.Load() - reserve
+	live := l.live.Load()
+	// The last file, the spares and what is written until the next call need room too.
+	limit := l.opts.MaxBytes - l.segments[last].size - maxSpareFactor*reserve - l.demand.peak
+	excess := totalSize(l.segments[:last]) - min(2*live, max(limit-reserve, live+live/8)) - reserve
 	// Leave time to top up the spares.
 	excess = min(excess, 2*l.demand.peak+4*l.opts.SegmentBytes)
 	n := 0

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,9 @@ type Options struct {
 	// SegmentBytes is the size of a busy log's files; a quiet log uses smaller
 	// ones. The default is 16 MiB.
 	SegmentBytes int64
+	// MaxBytes is what the files may take, provided that no more than half of it is live. The rest
+	// is for spares, and for what is truncated but shares a file with what is not. 0 is no limit.
+	MaxBytes int64
 	// KeepFree is the disk space that spare files leave alone.
 	KeepFree int64
 	// Seed should be random. It picks a new log's first segment number, which
@@ -105,6 +109,7 @@ type Log struct {
 
 func newLog(fs vfs.FS, dir string, opts Options) *Log {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
+	opts.MaxBytes = cmp.Or(opts.MaxBytes, math.MaxInt64)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	return &Log{
 		fs: fs, path: dir, opts: opts,

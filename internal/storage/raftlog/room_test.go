@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,26 @@ func TestUnreleasedFollowsEveryWayThatEntriesGo(t *testing.T) {
 		l.Write(b, nil)
 		if got := l.Unreleased(); got != step.want {
 			t.Errorf("after step %d it is %d, want %d", i, got, step.want)
+		}
+	}
+}
+
+// Each range is busy for a while and then idle, and truncates only when it must, as while a follower is away.
+func TestFilesStayWithinMaxBytes(t *testing.T) {
+	const limit = 4 << 20
+	l, err := Open(vfs.NewMem(), "log", Options{SegmentBytes: limit / 16, MaxBytes: limit})
+	must(t, err)
+	defer l.Close()
+	for round := range uint64(300) {
+		id := 1 + round/4
+		for range 20 {
+			add(t, l, id, 4<<10)
+		}
+		if l.LiveBytes() > limit/2 {
+			l.Range(id).Truncate(math.MaxUint64)
+		}
+		if must(t, l.Maintain()); l.Bytes() > limit {
+			t.Fatalf("in round %d the files take %d bytes, for %d that are live", round, l.Bytes(), l.LiveBytes())
 		}
 	}
 }

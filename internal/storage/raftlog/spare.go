@@ -12,6 +12,8 @@ const (
 	// maxSpareFactor is how far the spares may exceed the reserve, so that an
 	// uneven load does not make and delete files by turns.
 	maxSpareFactor = 3
+	// reservesInMax keeps the spares to a small part of Options.MaxBytes.
+	reservesInMax = 16
 	// fillBytes is how much of a new file is written for each sync. More would
 	// queue up in the device, ahead of the writers' syncs.
 	fillBytes = 256 << 10
@@ -35,7 +37,7 @@ func (d *demand) observe(end uint64) {
 
 // reserve is how many bytes of spares should be ready.
 func (l *Log) reserve() int64 {
-	return max(min(2*l.demand.peak, maxReserved*l.opts.SegmentBytes), l.smallestSegment())
+	return max(min(2*l.demand.peak, maxReserved*l.opts.SegmentBytes, l.opts.MaxBytes/reservesInMax), l.smallestSegment())
 }
 
 func (l *Log) smallestSegment() int64 {
