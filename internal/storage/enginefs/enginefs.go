@@ -39,10 +39,10 @@ type FS struct {
 	doomed   []string
 }
 
-// New wraps a disk for the engine in dir. Compactions leave keepFree bytes of it free.
-func New(disk vfs.FS, dir string, key Key, keepFree int64, failure *Failure) *FS {
+// New wraps a disk for the engine in dir.
+func New(disk vfs.FS, dir string, key Key, room Room, failure *Failure) *FS {
 	fs := &FS{dir: dir}
-	tables := Sealed(roomFS{disk, dir, keepFree, &fs.Backoff}, key, failure)
+	tables := Sealed(roomFS{disk, dir, room, &fs.Backoff}, key, failure)
 	fs.logs = &logFS{FS: newFailStopFS(tables, failure, &fs.Backoff), failure: failure}
 	fs.FS = maskedFS{fs.logs, key}
 	return fs

@@ -15,14 +15,22 @@ const (
 	forCompaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
+// Room says how much of the disk compactions may take.
+type Room struct {
+	// KeepFree returns how much they must leave, or 0 if the disk is not to be looked at.
+	KeepFree func() int64
+	// Admit is asked before each table that one writes, while Pebble holds no lock. Its error fails the compaction.
+	Admit func() error
+}
+
 // roomFS fails a compaction, which Pebble tries again, once the disk is nearly full.
 // One that went on to the last block would fail whichever log wrote next, and the
 // store would have no room to reopen.
 type roomFS struct {
 	vfs.FS
-	dir      string
-	keepFree int64
-	backoff  *Backoff
+	dir     string
+	room    Room
+	backoff *Backoff
 }
 
 func (fs roomFS) Unwrap() vfs.FS { return fs.FS }
@@ -33,8 +41,15 @@ func HasRoom(disk vfs.FS, dir string, bytes int64) bool {
 	return err != nil || int64(usage.AvailBytes) >= bytes
 }
 
+// GetDiskUsage tells Pebble only of the room that it may use, by which it sizes its compactions.
+func (fs roomFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	usage.AvailBytes -= min(usage.AvailBytes, uint64(fs.room.KeepFree()))
+	return usage, err
+}
+
 func (fs roomFS) check() error {
-	if fs.keepFree > 0 && !HasRoom(fs.FS, fs.dir, fs.keepFree) {
+	if keepFree := fs.room.KeepFree(); keepFree > 0 && !HasRoom(fs.FS, fs.dir, keepFree) {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -45,6 +60,9 @@ func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 		return fs.FS.Create(name, category)
 	}
 	fs.backoff.wait() // Pebble holds no lock here
+	if err := fs.room.Admit(); err != nil {
+		return nil, err
+	}
 	if err := fs.check(); err != nil {
 		return nil, err
 	}

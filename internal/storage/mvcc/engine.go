@@ -84,7 +84,12 @@ type Engine struct {
 	// Upkeep.
 	removed, deleted removals
 	janitor          janitor
-	prefaulted       sync.Once
+	room             room
+	// recalled is set once the removals of earlier runs have been added.
+	recalled atomic.Bool
+	// openedAt is the position at which this run began.
+	openedAt   uint64
+	prefaulted sync.Once
 	// writtenAtReclaim is how much had been logged at the last Reclaim.
 	writtenAtReclaim atomic.Int64
 }

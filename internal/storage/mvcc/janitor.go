@@ -32,8 +32,16 @@ func (j *janitor) start(db *pebble.DB) {
 
 func (j *janitor) stop() {
 	j.start(nil)
+	j.release()
+}
+
+// release closes all its iterators, and returns the database if it is at work.
+func (j *janitor) release() *pebble.DB {
 	j.tidy()
 	j.tidy()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.db
 }
 
 // compactionEnded is called just before readers are given the new tables.
@@ -70,6 +78,7 @@ func (j *janitor) tidy() {
 // the last call, and lets a failed compaction try again. Call it about once a second,
 // away from requests: it may take a while.
 func (e *Engine) Tidy() {
+	e.cutRefused()
 	e.fs.Backoff.End(false)
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())

@@ -18,7 +18,7 @@ import (
 func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine {
 	opts = opts.withDefaults()
 	e := &Engine{disk: disk, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
-	e.fs, e.wedged = enginefs.New(disk, dir, key, opts.KeepFree, e.failure), make(chan struct{})
+	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Room{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
@@ -36,6 +36,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	e := newEngine(disk, dir, key, opts)
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
+	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()
 	}
@@ -60,7 +61,10 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		e.fs.Backoff.Allow()
 		e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 		e.behind.buffers = []*buffer{e.newBuffer()}
-		err = errors.Join(e.settleRecovered(), e.leaveFirstLog())
+		var position int64
+		position, err = e.position()
+		e.openedAt = uint64(position)
+		err = errors.Join(err, e.settleRecovered(), e.leaveFirstLog())
 	}
 	if err != nil {
 		return nil, openError(dir, errors.Join(err, e.closePebble()))

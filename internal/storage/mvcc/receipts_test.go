@@ -191,7 +191,7 @@ func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
 	t.Parallel()
 	disk := &shrinkingFS{FS: vfs.NewMem()}
 	disk.full.Store(true)
-	e := must(Open(disk, "db", Options{KeepFree: 2 << 20}))
+	e := must(Open(disk, "db", Options{KeepFree: 8 << 20}))
 	for ts := int64(1); e.sublevels() < stallSublevels; ts++ {
 		fill(t, e, "k", 1, ts)
 		check(t, flush(e))

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -16,6 +17,8 @@ const (
 	worthCompacting = 8
 	// Deleted data is worth more trouble than old versions, since its owner expects the room.
 	deletedWorthCompacting = 64
+	// A disk that is nearly full is worth almost any.
+	pressedWorthCompacting = 1024
 	// deletedWaits is how many calls of Reclaim it may wait for writes to pause.
 	deletedWaits = 10
 )
@@ -86,30 +89,50 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
 		return err
 	}
+	if m.Table.InitialStatsCollectionComplete && m.Table.PendingStatsCollectionCount == 0 && m.MemTable.Count <= 1 && !e.recalled.Swap(true) {
+		if err := e.recallRemovals(); err != nil {
+			return err
+		}
+	}
+	pressed := e.lacks(pressedBelow)
 	compact := func(rs *removals, share int64, waits int) error {
 		enough := max(m.Total().TablesSize/share, memTable/256)
+		if pressed {
+			enough, share, waits = memTable/256, pressedWorthCompacting, 0
+		}
 		return e.compact(ctx, rs, rs.take(enough, int64(m.WAL.BytesIn), memTable/8, waits), share)
 	}
 	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
 }
 
-// compact puts back the removals that are less than one part in share of their spans.
-func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) error {
-	for i, r := range taken {
-		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
-		if err == nil && r.bytes < int64(onDisk)/share {
-			rs.add(r)
-		} else if err == nil {
-			err = e.db.Compact(ctx, r.lower, r.upper, false)
-		}
-		if err != nil {
-			for _, r := range taken[i:] {
-				rs.add(r)
-			}
-			return err
+// recallRemovals finds what earlier runs deleted and did not compact. The deletions are
+// still in the tables, and Pebble estimates how much each table's would free.
+func (e *Engine) recallRemovals() error {
+	levels, err := e.db.SSTables()
+	for _, t := range slices.Concat(levels...) {
+		freed := t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate
+		if freed > 0 && uint64(t.SmallestSeqNum) < e.openedAt {
+			e.deleted.add(removal{bytes.Clone(t.Smallest.UserKey), append(bytes.Clone(t.Largest.UserKey), 0), int64(freed)})
 		}
 	}
-	return nil
+	return err
+}
+
+// compact puts back the removals that are less than one part in share of their spans, and
+// what is left of those that fail. The others may yet make room for these.
+func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) (first error) {
+	for _, r := range taken {
+		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
+		if err == nil && r.bytes >= int64(onDisk)/share {
+			if r, err = e.compactInPieces(ctx, r); err == nil {
+				continue
+			}
+		}
+		if rs.add(r); !errors.Is(err, errTablesHeld) {
+			first = cmp.Or(first, err)
+		}
+	}
+	return first
 }
 
 // shedLogs gives back the room that write-ahead logs take, once writes have all but stopped.

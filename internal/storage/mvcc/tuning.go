@@ -2,11 +2,13 @@ package mvcc
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,6 +70,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				e.fs.Backoff.Begin()
+				if errors.Is(err, errTablesHeld) {
+					return
+				}
 				if n := failures.Add(1); n&(n-1) == 0 { // a disk may stay full for days
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
@@ -79,6 +84,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 				e.tables.Reshaped()
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
+				} else if errors.Is(info.Err, syscall.ENOSPC) {
+					e.room.noteRefused(info)
 				}
 			},
 		},

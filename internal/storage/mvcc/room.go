@@ -1,0 +1,184 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
+)
+
+// Freeing space must not need more than there is. A compaction keeps its inputs until it
+// ends, and so does every reader that began before that. So:
+//
+//   - Reclaim compacts a piece at a time, each a small part of the free space.
+//   - While room is tight, the engine lets go of replaced tables at once, and compactions wait
+//     for those that others still read.
+//   - A compaction that is refused for want of room is cut in two, until it fits. Pebble
+//     would try it again for ever, ahead of any that Reclaim asks for.
+
+// These are multiples of Options.KeepFree, of which a disk that counts as full has under three.
+const (
+	tightBelow   = 8
+	pressedBelow = 4
+)
+
+// A piece is at most one part in piecesPerRoom of the room, and pieceMemTables memtables.
+const piecesPerRoom, pieceMemTables = 8, 8
+
+var errTablesHeld = errors.New("mvcc: replaced tables are still being read")
+
+type room struct {
+	reclaiming atomic.Int32
+	// refused is the span of the last compaction that found no room.
+	refused atomic.Pointer[removal]
+}
+
+// keepFree is less while Reclaim works, or a disk that deletes have filled further could never
+// be emptied; and while level 0 is so deep that deletes are refused. The memtables must still fit.
+func (e *Engine) keepFree() int64 {
+	if e.room.reclaiming.Load() > 0 || e.lastSublevels.Load() >= stallSublevels/2 {
+		return min(e.opts.KeepFree, e.opts.KeepFree/3+e.Unflushed())
+	}
+	return e.opts.KeepFree
+}
+
+func (e *Engine) lacks(multiple int64) bool {
+	return e.opts.KeepFree > 0 && !enginefs.HasRoom(e.disk, e.dir, multiple*e.opts.KeepFree)
+}
+
+// admitCompaction returns errTablesHeld if the disk would fill with tables that only wait to
+// be deleted. But level 0 must be compacted in time whoever reads, or writes would stall.
+func (e *Engine) admitCompaction() error {
+	if !e.lacks(tightBelow) {
+		return nil
+	}
+	db := e.janitor.release()
+	if db == nil { // it is opening or closing
+		return nil
+	}
+	e.tables.Refresh(db)
+	if e.lacks(pressedBelow) && e.sublevels() < behindSublevels && db.Metrics().Table.ZombieSize > uint64(e.opts.MemTableBytes) {
+		return errTablesHeld
+	}
+	return nil
+}
+
+// compactInPieces returns what is left of the removal if it fails, or must wait.
+func (e *Engine) compactInPieces(ctx context.Context, r removal) (removal, error) {
+	e.room.reclaiming.Add(1)
+	defer e.room.reclaiming.Add(-1)
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(r.lower, r.upper))
+	if err != nil {
+		return r, err
+	}
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
+	for {
+		budget, last := e.pieceBytes(), r.upper
+		for ; len(tables) > 0 && bytes.Equal(last, r.upper); tables = tables[1:] {
+			end := tables[0].Largest.UserKey
+			if budget -= int64(tables[0].Size); budget <= 0 && bytes.Compare(r.lower, end) < 0 && bytes.Compare(end, r.upper) < 0 {
+				last = end
+			}
+		}
+		if err := e.compactPiece(ctx, r.lower, last); err != nil {
+			return r, err
+		}
+		if r.lower = append(bytes.Clone(last), 0); bytes.Compare(r.lower, r.upper) >= 0 {
+			return r, nil
+		}
+	}
+}
+
+func (e *Engine) pieceBytes() int64 {
+	most := pieceMemTables * e.opts.MemTableBytes
+	if usage, err := e.disk.GetDiskUsage(e.dir); err == nil {
+		return min(most, (int64(usage.AvailBytes)-e.keepFree())/piecesPerRoom)
+	}
+	return most
+}
+
+// compactPiece includes the last key.
+func (e *Engine) compactPiece(ctx context.Context, first, last []byte) error {
+	for {
+		err := e.db.Compact(ctx, first, last, false)
+		if !errors.Is(err, syscall.ENOSPC) || !e.cutRefused() {
+			return err
+		}
+		e.fs.Backoff.End(false)
+	}
+}
+
+func (r *room) noteRefused(info pebble.CompactionInfo) {
+	var span removal
+	for _, level := range info.Input {
+		for _, t := range level.Tables {
+			if span.lower == nil || bytes.Compare(t.Smallest.UserKey, span.lower) < 0 {
+				span.lower = t.Smallest.UserKey
+			}
+			if bytes.Compare(t.Largest.UserKey, span.upper) > 0 {
+				span.upper = t.Largest.UserKey
+			}
+		}
+	}
+	r.refused.Store(&span)
+}
+
+// cutRefused divides the tables of the last compaction that found no room, and reports whether it could.
+//
+// It excises a span in which no key can be. Pebble then treats each table around that as two,
+// and writes nothing but its manifest. The cut is where a table of the lowest level begins, since
+// a file that is cut keeps its room until both halves are gone.
+func (e *Engine) cutRefused() bool {
+	span := e.room.refused.Swap(nil)
+	if span == nil || e.err() != nil || !e.hasRoomToCompact() {
+		return false
+	}
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return false
+	}
+	all := slices.Concat(levels...)
+	for _, level := range slices.Backward(levels) {
+		var gaps []pebble.KeyRange
+		for _, t := range level {
+			if gap, ok := gapBefore(t.Smallest.UserKey); ok && straddles(span.lower, span.upper, gap) {
+				gaps = append(gaps, gap)
+			}
+		}
+		// Any that cuts no table was tried before.
+		gaps = slices.DeleteFunc(gaps, func(gap pebble.KeyRange) bool {
+			return !slices.ContainsFunc(all, func(t pebble.SSTableInfo) bool { return straddles(t.Smallest.UserKey, t.Largest.UserKey, gap) })
+		})
+		if len(gaps) > 0 {
+			slices.SortFunc(gaps, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+			defer e.tables.Reshaped()
+			return e.db.Excise(context.Background(), gaps[len(gaps)/2]) == nil
+		}
+	}
+	return false
+}
+
+// hasRoomToCompact is false if not even one table would fit, however it was cut.
+func (e *Engine) hasRoomToCompact() bool {
+	return enginefs.HasRoom(e.disk, e.dir, e.keepFree()+e.tuning.TargetFileSizes[0])
+}
+
+// gapBefore returns a span just before all the entries of a stored key's owner. It holds no key.
+func gapBefore(stored []byte) (gap pebble.KeyRange, ok bool) {
+	at := kindOffset(stored)
+	if at < 0 {
+		return gap, false
+	}
+	return pebble.KeyRange{Start: append(stored[:at:at], kindFirst), End: append(stored[:at:at], kindVersion)}, true
+}
+
+func straddles(first, last []byte, gap pebble.KeyRange) bool {
+	return bytes.Compare(first, gap.Start) < 0 && bytes.Compare(gap.End, last) < 0
+}

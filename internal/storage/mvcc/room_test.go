@@ -1,0 +1,201 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The proportions are a store's, on a disk of 64 MiB.
+const (
+	smallMemTable = 512 << 10
+	smallReserve  = 16 * smallMemTable
+	smallKeepFree = smallReserve * 3 / 8
+	largeValue    = 4 << 10
+	largeKeys     = 8000
+)
+
+// meteredDisk reports the room that is left of its size, and remembers the most that was used.
+type meteredDisk struct {
+	vfs.FS
+	size, peak atomic.Int64
+}
+
+func (d *meteredDisk) used() (bytes int64) {
+	names, _ := d.List("db")
+	for _, name := range names {
+		if info, err := d.Stat("db/" + name); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	used, size := d.used(), d.size.Load()
+	for peak := d.peak.Load(); used > peak && !d.peak.CompareAndSwap(peak, used); {
+		peak = d.peak.Load()
+	}
+	return vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(max(size-used, 0))}, nil
+}
+
+// putLarge writes every so many of the keys, or deletes them if the size is 0.
+func putLarge(t *testing.T, e *Engine, every, size int, ts int64) {
+	b, rnd := e.NewBatch(), rand.NewChaCha8([32]byte{byte(ts)})
+	for _, i := range rand.New(rnd).Perm(largeKeys) {
+		if i%every != 0 {
+			continue
+		}
+		v := Version{Timestamp: ts}
+		if size > 0 {
+			v.Created, v.Count, v.Value = ts, 1, make([]byte, size)
+			_, _ = rnd.Read(v.Value)
+		}
+		b.Put(numbered("k", i), v)
+		check(t, b.Commit())
+	}
+}
+
+// openLeaving returns an engine with 32 MiB in several levels, on a disk with that much free.
+// It is tidied as by a store, though more often.
+func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
+	disk := &meteredDisk{FS: vfs.NewMem()}
+	disk.size.Store(1 << 40)
+	e := must(Open(disk, "db", Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}))
+	var tidier sync.WaitGroup
+	tidier.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			e.Tidy()
+		}
+	})
+	t.Cleanup(func() {
+		tidier.Wait()
+		check(t, e.Close())
+	})
+	putLarge(t, e, 1, largeValue, 1)
+	check(t, flush(e))
+	for e.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	e.janitor.release()
+	e.db.TestOnlyWaitForCleaning()
+	disk.size.Store(disk.used() + free)
+	disk.peak.Store(0)
+	return e, disk
+}
+
+func deleteLarge(t *testing.T, e *Engine, every int) {
+	putLarge(t, e, every, 0, 2)
+	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 9, GCThreshold: 9})
+}
+
+func reclaimUntil(t *testing.T, e *Engine, what string, done func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for ; !done(); time.Sleep(10 * time.Millisecond) {
+		if err := e.Reclaim(ctx); ctx.Err() != nil {
+			t.Fatalf("waited in vain for %s, with %d bytes of tables: %v", what, e.Metrics().TableBytes, err)
+		}
+	}
+}
+
+func countLarge(t *testing.T, e *Engine) (n int) {
+	for i := range largeKeys {
+		if must(e.Get(numbered("k", i), never, Tombstones{})) != nil {
+			n++
+		}
+	}
+	v := must(e.PinForScan(everything, Tombstones{}))
+	defer v.Close()
+	equal(t, len(scan(t, v, never)), n)
+	return n
+}
+
+func TestReclaimingLeavesTheReserveAlone(t *testing.T) {
+	t.Parallel()
+	for _, reading := range []bool{false, true} {
+		e, disk := openLeaving(t, 3*smallReserve)
+		before := disk.used()
+		var reader sync.WaitGroup
+		if reading { // a reader keeps every table that is replaced meanwhile
+			v := must(e.Pin(everything, Tombstones{}))
+			reader.Go(func() {
+				time.Sleep(2 * time.Second)
+				v.Close()
+			})
+		}
+		deleteLarge(t, e, 10)
+		reclaimUntil(t, e, "a tenth to be freed", func() bool { return disk.used() < before*92/100 })
+		reader.Wait()
+		if least := disk.size.Load() - disk.peak.Load(); least < smallReserve {
+			t.Errorf("with a reader: %v; only %d bytes were free", reading, least)
+		}
+	}
+}
+
+func TestFullDiskGetsItsSpaceBack(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		free  int64
+		every int
+	}{
+		"full":                     {smallReserve, 3},
+		"exhausted":                {smallReserve / 2, 3},
+		"below what is kept free":  {smallKeepFree * 3 / 4, 3},
+		"after only a few deletes": {smallReserve, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, disk := openLeaving(t, c.free)
+			before, deleted := e.Metrics().TableBytes, (largeKeys+c.every-1)/c.every
+			deleteLarge(t, e, c.every)
+			reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before-int64(deleted)*largeValue*3/4 })
+			equal(t, disk.peak.Load() < disk.size.Load(), true)
+			equal(t, countLarge(t, e), largeKeys-deleted)
+		})
+	}
+}
+
+// Every small table of level 0 spans all that lies beneath. If they stayed, deletes would be refused for ever.
+func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
+	t.Parallel()
+	e, _ := openLeaving(t, smallKeepFree*3/4)
+	for ts := range int64(stallSublevels / 2) {
+		putLarge(t, e, 400, 10, 3+ts)
+		check(t, flush(e))
+	}
+	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
+	equal(t, countLarge(t, e), largeKeys)
+}
+
+func TestSpaceReturnsAfterARestart(t *testing.T) {
+	t.Parallel()
+	for name, remove := range map[string]func(*Engine){
+		"collected": func(e *Engine) {
+			collect(t, e, everything, Tombstones{}.Add(span("k000100", "l"), 20), GCOptions{Closed: 30, GCThreshold: 30, MaxKeys: 2048})
+		},
+		"cleared": func(e *Engine) {
+			b := e.NewBatch()
+			check(t, errors.Join(b.Clear(span("k000100", "l")), b.Commit()))
+		},
+	} {
+		disk, options := vfs.NewMem(), Options{MemTableBytes: 16 << 20}
+		e := must(Open(disk, "db", options))
+		fill(t, e, "k", 50_000, 10)
+		check(t, errors.Join(flush(e), e.db.Compact(t.Context(), nil, []byte{0xff}, false)))
+		before := e.Metrics().TableBytes
+		remove(e)
+		check(t, errors.Join(e.Sync(), e.Close()))
+
+		e = must(Open(disk, "db", options))
+		reclaimUntil(t, e, "what was "+name, func() bool { return e.Metrics().TableBytes < before/4 })
+		check(t, e.Close())
+	}
+}
