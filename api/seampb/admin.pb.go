@@ -308,7 +308,7 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type InitRequest struct {
@@ -1049,7 +1049,9 @@ type InspectRequest struct {
 	// Leave the replicas out.
 	Brief bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
 	// Also list the transactions that are under way, for an admin. The store pauses to do so.
-	Transactions  bool `protobuf:"varint,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions bool `protobuf:"varint,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	// Also list the remnants.
+	Remnants      bool `protobuf:"varint,51,opt,name=remnants,proto3" json:"remnants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1114,13 @@ func (x *InspectRequest) GetTransactions() bool {
 	return false
 }
 
+func (x *InspectRequest) GetRemnants() bool {
+	if x != nil {
+		return x.Remnants
+	}
+	return false
+}
+
 type InspectResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1135,6 +1144,7 @@ type InspectResponse struct {
 	HotKeys       []*HotKey     `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	Lineage       []uint64      `protobuf:"fixed64,45,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	Transactions  *Transactions `protobuf:"bytes,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Remnants      []*Remnant    `protobuf:"bytes,51,rep,name=remnants,proto3" json:"remnants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1291,67 @@ func (x *InspectResponse) GetTransactions() *Transactions {
 	return nil
 }
 
+func (x *InspectResponse) GetRemnants() []*Remnant {
+	if x != nil {
+		return x.Remnants
+	}
+	return nil
+}
+
+// Remnant is a file with the keys of a replica that was cleared while they may have had no other copy.
+type Remnant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  string                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// Its descriptor has the span that was saved, and no members.
+	Of            *ReplicaInfo `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remnant) Reset() {
+	*x = Remnant{}
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remnant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remnant) ProtoMessage() {}
+
+func (x *Remnant) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
+func (*Remnant) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Remnant) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *Remnant) GetOf() *ReplicaInfo {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
 // Transactions is what a store's replicas know, at one instant, of the attempts that are under way.
 type Transactions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1365,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1377,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1390,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transactions) GetHolds() []*Hold {
@@ -1347,7 +1418,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1430,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1443,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1397,7 +1468,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1480,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1493,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 // Both lists are oldest first. Times are the machine's, in Unix nanoseconds.
@@ -1436,7 +1507,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1519,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1532,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryResponse) GetSamples() []*Sample {
@@ -1497,7 +1568,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1580,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1593,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sample) GetTime() int64 {
@@ -1587,7 +1658,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetTime() int64 {
@@ -1663,7 +1734,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1746,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1759,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -1773,7 +1844,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1856,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1869,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1825,7 +1896,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1908,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1921,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1870,7 +1941,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1953,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1966,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -1926,7 +1997,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2009,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2022,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -1997,7 +2068,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2080,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2093,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
@@ -2048,7 +2119,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2131,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2144,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverRequest) GetStore() uint64 {
@@ -2143,15 +2214,17 @@ type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new range, with the store as its only member.
 	Range *Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The store's replica whose data it takes over. If unset, it starts empty.
-	From          *Descriptor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The store's replica whose data it takes over.
+	From *Descriptor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Or else the file of a remnant. With neither, it starts empty.
+	Remnant       string `protobuf:"bytes,3,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2236,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2249,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rebuild) GetRange() *Descriptor {
@@ -2193,6 +2266,13 @@ func (x *Rebuild) GetFrom() *Descriptor {
 	return nil
 }
 
+func (x *Rebuild) GetRemnant() string {
+	if x != nil {
+		return x.Remnant
+	}
+	return ""
+}
+
 type RecoverResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2201,7 +2281,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2293,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2306,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
@@ -2326,12 +2406,13 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05Cause\x12\v\n" +
 	"\aNETWORK\x10\x00\x12\b\n" +
 	"\x04DISK\x10\x01\x12\a\n" +
-	"\x03CPU\x10\x02\"}\n" +
+	"\x03CPU\x10\x02\"\x99\x01\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
 	"\x05brief\x18\x1f \x01(\bR\x05brief\x12\"\n" +
-	"\ftransactions\x182 \x01(\bR\ftransactions\"\xc6\x04\n" +
+	"\ftransactions\x182 \x01(\bR\ftransactions\x12\x1a\n" +
+	"\bremnants\x183 \x01(\bR\bremnants\"\xf4\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2351,7 +2432,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
 	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x12\x18\n" +
 	"\alineage\x18- \x03(\x06R\alineage\x129\n" +
-	"\ftransactions\x182 \x01(\v2\x15.seam.v1.TransactionsR\ftransactions\"d\n" +
+	"\ftransactions\x182 \x01(\v2\x15.seam.v1.TransactionsR\ftransactions\x12,\n" +
+	"\bremnants\x183 \x03(\v2\x10.seam.v1.RemnantR\bremnants\"C\n" +
+	"\aRemnant\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12$\n" +
+	"\x02of\x18\x02 \x01(\v2\x14.seam.v1.ReplicaInfoR\x02of\"d\n" +
 	"\fTransactions\x12#\n" +
 	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tdecisions\".\n" +
@@ -2416,10 +2501,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06INVITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06FOLLOW\x10\x02\"]\n" +
+	"\x06FOLLOW\x10\x02\"w\n" +
 	"\aRebuild\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
-	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\"\x11\n" +
+	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\x12\x18\n" +
+	"\aremnant\x18\x03 \x01(\tR\aremnant\"\x11\n" +
 	"\x0fRecoverResponse2\xa4\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
@@ -2443,7 +2529,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
@@ -2460,25 +2546,26 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*Slowness)(nil),         // 12: seam.v1.Slowness
 	(*InspectRequest)(nil),   // 13: seam.v1.InspectRequest
 	(*InspectResponse)(nil),  // 14: seam.v1.InspectResponse
-	(*Transactions)(nil),     // 15: seam.v1.Transactions
-	(*HotKey)(nil),           // 16: seam.v1.HotKey
-	(*HistoryRequest)(nil),   // 17: seam.v1.HistoryRequest
-	(*HistoryResponse)(nil),  // 18: seam.v1.HistoryResponse
-	(*Sample)(nil),           // 19: seam.v1.Sample
-	(*Event)(nil),            // 20: seam.v1.Event
-	(*Activity)(nil),         // 21: seam.v1.Activity
-	(*Histogram)(nil),        // 22: seam.v1.Histogram
-	(*DrainRequest)(nil),     // 23: seam.v1.DrainRequest
-	(*DrainResponse)(nil),    // 24: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),    // 25: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),   // 26: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),   // 27: seam.v1.RecoverRequest
-	(*Rebuild)(nil),          // 28: seam.v1.Rebuild
-	(*RecoverResponse)(nil),  // 29: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),      // 30: seam.v1.ReplicaInfo
-	(*Hold)(nil),             // 31: seam.v1.Hold
-	(*Decision)(nil),         // 32: seam.v1.Decision
-	(*Descriptor)(nil),       // 33: seam.v1.Descriptor
+	(*Remnant)(nil),          // 15: seam.v1.Remnant
+	(*Transactions)(nil),     // 16: seam.v1.Transactions
+	(*HotKey)(nil),           // 17: seam.v1.HotKey
+	(*HistoryRequest)(nil),   // 18: seam.v1.HistoryRequest
+	(*HistoryResponse)(nil),  // 19: seam.v1.HistoryResponse
+	(*Sample)(nil),           // 20: seam.v1.Sample
+	(*Event)(nil),            // 21: seam.v1.Event
+	(*Activity)(nil),         // 22: seam.v1.Activity
+	(*Histogram)(nil),        // 23: seam.v1.Histogram
+	(*DrainRequest)(nil),     // 24: seam.v1.DrainRequest
+	(*DrainResponse)(nil),    // 25: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),    // 26: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),   // 27: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),   // 28: seam.v1.RecoverRequest
+	(*Rebuild)(nil),          // 29: seam.v1.Rebuild
+	(*RecoverResponse)(nil),  // 30: seam.v1.RecoverResponse
+	(*ReplicaInfo)(nil),      // 31: seam.v1.ReplicaInfo
+	(*Hold)(nil),             // 32: seam.v1.Hold
+	(*Decision)(nil),         // 33: seam.v1.Decision
+	(*Descriptor)(nil),       // 34: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -2489,39 +2576,41 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	30, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	21, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	16, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	15, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
-	31, // 12: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
-	32, // 13: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
-	19, // 14: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	20, // 15: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	22, // 16: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	22, // 17: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	28, // 18: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	4,  // 19: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
-	33, // 20: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	33, // 21: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	5,  // 22: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	7,  // 23: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	13, // 24: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	17, // 25: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	23, // 26: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	25, // 27: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	27, // 28: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	6,  // 29: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	8,  // 30: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	14, // 31: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	18, // 32: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	24, // 33: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	26, // 34: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	29, // 35: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	22, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	17, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	16, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
+	15, // 12: seam.v1.InspectResponse.remnants:type_name -> seam.v1.Remnant
+	31, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
+	32, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
+	33, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
+	20, // 16: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	21, // 17: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	23, // 18: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	23, // 19: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	29, // 20: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	4,  // 21: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
+	34, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	34, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	5,  // 24: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	7,  // 25: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	13, // 26: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	18, // 27: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	24, // 28: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	26, // 29: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	28, // 30: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
+	6,  // 31: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	8,  // 32: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	14, // 33: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	19, // 34: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	25, // 35: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	27, // 36: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	30, // 37: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2537,7 +2626,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

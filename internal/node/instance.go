@@ -223,6 +223,9 @@ func (s served) Inspect(req *seampb.InspectRequest) (resp *seampb.InspectRespons
 	if req.Audit {
 		resp.Problems, err = s.Audit()
 	}
+	if req.Remnants && err == nil {
+		resp.Remnants, err = s.Remnants()
+	}
 	if req.Transactions && err == nil {
 		resp.Transactions, err = s.Transactions()
 	}

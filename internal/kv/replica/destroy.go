@@ -65,11 +65,14 @@ func (r *Replica) collectIfObsolete() {
 	}
 }
 
-// Remove destroys the replica and clears its data, unless it is busy or pinned.
+// Remove destroys the replica and clears its data, unless it is busy, pinned or the last copy of some key.
 // Call it exclusively, and commit the batch.
 func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err error) {
 	r.assert(proof.of == r, "removed on another replica's dismissal (R7)")
 	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
+		return false, nil
+	}
+	if by := proof.by; by == nil && !r.MayClear(nil) || len(by.GetEnd()) > 0 && !r.MayClear(by.End) {
 		return false, nil
 	}
 	r.destroy(b, proof.by)

@@ -14,6 +14,7 @@ type Env struct {
 	Engine    *mvcc.Engine
 	Pacing    *controller.Pacing
 	Keep      Keeper
+	Remnants  Remnants
 	Recoverer Recoverer
 }
 

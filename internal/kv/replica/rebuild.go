@@ -28,6 +28,15 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		env.Logger.Warn("rebuilt nothing, as the plan is out of date", "why", err)
 		return all, nil
 	}
+	restorations := make([]restoration, len(req.Rebuilds))
+	for i, rebuild := range req.Rebuilds {
+		if from := &restorations[i]; rebuild.Remnant != "" && survivors[i] == nil {
+			if from.items, from.at, err = env.Remnants.Load(rebuild.Remnant, rebuild.Range.Span()); err != nil {
+				env.Logger.Error("rebuilt nothing, as a remnant cannot be used: move it away to do without it", "why", err)
+				return all, nil
+			}
+		}
+	}
 	b := env.Engine.NewBatch()
 	successors := map[*Replica][]*seampb.Rebuild{}
 	for i, rebuild := range req.Rebuilds {
@@ -41,7 +50,11 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		}
 	}
 	for i, rebuild := range req.Rebuilds {
-		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], req)
+		data, err := restorations[i].write(b)
+		if err != nil {
+			return nil, err
+		}
+		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], data, req)
 	}
 	if err := b.Commit(); err != nil {
 		return nil, err
@@ -155,9 +168,10 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 }
 
 // createSuccessor writes the records of a new range. Its history begins now: reads at an earlier
-// time may have seen writes that are lost, and must not be answered differently.
-func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, req *seampb.RecoverRequest) {
-	state, data := rangestate.Founded(desc, env.Incarnation), eval.State{}
+// time may have seen writes that are lost, and must not be answered differently. data is
+// its state if it has no survivor.
+func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, data eval.State, req *seampb.RecoverRequest) {
+	state := rangestate.Founded(desc, env.Incarnation)
 	if old != nil {
 		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
@@ -170,5 +184,5 @@ func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor
 	}
 	r := newReplica(env, host, desc.Id)
 	r.beginInstall(b, installation{state: state, data: data, at: rangestate.Origin})
-	r.logger().Warn("rebuilt a span whose range had lost its majority", "span", desc.Span().String(), "empty", old == nil)
+	r.logger().Warn("rebuilt a span whose range had lost its majority", "span", desc.Span().String(), "empty", old == nil && data.StoredBytes == 0)
 }

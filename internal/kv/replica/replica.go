@@ -38,6 +38,7 @@ type Replica struct {
 	// spanDeletes is how much of data.Tombstones the engine has.
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
+	remnant     remnant
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
 	checkpointing uint64
 	snapshots     uint32

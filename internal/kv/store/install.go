@@ -76,9 +76,10 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 	if err := plan.target.Raft().WantsSnapshot(h); err != nil {
 		return plan, err
 	}
+	var widest *replica.Replica
 	for _, held := range s.index.overlapping(desc.Span()) {
 		if keys.CompareEnds(held.End, plan.clear.End) > 0 {
-			plan.clear.End = held.End
+			plan.clear.End, widest = held.End, held.Value
 		}
 		if held.Value == plan.target {
 			continue
@@ -91,6 +92,9 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 			return plan, fmt.Errorf("range %d is in the way: %w", held.Value.RangeID(), err)
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)
+	}
+	if widest != nil && !widest.MayClear(desc.End) {
+		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
 	plan.attachment, err = replica.DecodeAttachment(h.Attachment)
 	return plan, err

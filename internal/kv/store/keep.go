@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,14 +14,14 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// The copies of diverged replicas are files in this folder of the store, with this suffix.
+// The copies of diverged replicas, and remnants, are files in this folder of the store, with this suffix.
 const (
 	DivergedFolder = "diverged"
 	DivergedSuffix = ".jsonl"
 )
 
 // DivergedHeader is the first line of such a file. Each further line is a key with its
-// value. Bytes are in base 64, and timestamps are decimal strings.
+// value. Bytes are in base 64, and timestamps are decimal strings. A remnant ends with a line that has no key.
 type DivergedHeader struct {
 	Range uint64 `json:"range"`
 	Start []byte `json:"start"`
@@ -28,12 +29,25 @@ type DivergedHeader struct {
 	At    int64  `json:"at,string"`
 	// Generation is the range's.
 	Generation uint64 `json:"generation,string"`
+	// Complete is set only in a remnant that a recovery may use. It has every write up to then.
+	Complete int64 `json:"complete,string,omitempty"`
 }
 
 type divergedItem struct {
 	Key      []byte `json:"key"`
 	Value    []byte `json:"value"`
 	Modified int64  `json:"modified,string"`
+	Created  int64  `json:"created,string"`
+	Version  int64  `json:"version,string"`
+	// Sum is a checksum of the header and of every item so far.
+	Sum uint32 `json:"sum"`
+}
+
+func (h DivergedHeader) sum() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, h)) }
+
+func (i divergedItem) sum(before uint32) uint32 {
+	sum := crc32.Update(before, crc32.IEEETable, fmt.Appendf(nil, "%q %d %d %d ", i.Key, i.Modified, i.Created, i.Version))
+	return crc32.Update(sum, crc32.IEEETable, i.Value)
 }
 
 // keeper writes the copies. A file gets its name only once it is whole and durable.
@@ -43,14 +57,18 @@ type keeper struct {
 }
 
 func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (string, error) {
+	return k.write(DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}, replica, data)
+}
+
+func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View) (string, error) {
 	if err := k.fs.MkdirAll(k.dir, 0o700); err != nil {
 		return "", err
 	}
-	name := k.fs.PathJoin(k.dir, fmt.Sprintf("range-%d-replica-%d", desc.Id, replica))
+	name := k.fs.PathJoin(k.dir, fmt.Sprintf("range-%d-replica-%d", h.Range, replica))
 	path := name + DivergedSuffix
 	if _, err := k.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		// A snapshot may have replaced the replica's data since the first copy.
-		path = fmt.Sprintf("%s-at-%d%s", name, at, DivergedSuffix)
+		path = fmt.Sprintf("%s-at-%d%s", name, h.At, DivergedSuffix)
 	}
 	f, err := k.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -58,10 +76,17 @@ func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, a
 	}
 	buffered := bufio.NewWriter(f) // which remembers its first error
 	lines := json.NewEncoder(buffered)
-	_ = lines.Encode(DivergedHeader{desc.Id, desc.Start, desc.End, at, desc.Generation})
-	err = data.Scan(at, func(item *seampb.Item) bool {
-		return lines.Encode(divergedItem{item.Key, item.Value, item.Modified}) == nil
+	_ = lines.Encode(h)
+	sum := h.sum()
+	err = data.Scan(h.At, func(item *seampb.Item) bool {
+		line := divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version}
+		sum = line.sum(sum)
+		line.Sum = sum
+		return lines.Encode(line) == nil
 	})
+	if h.Complete != 0 {
+		_ = lines.Encode(divergedItem{Sum: divergedItem{}.sum(sum)})
+	}
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return "", errors.Join(err, k.fs.Remove(path+".new"))
 	}

@@ -37,6 +37,7 @@ type Store struct {
 	rewound     bool
 	syncsAtOpen uint64
 	staging     *staging.Area
+	keeper      keeper
 
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.
@@ -88,7 +89,8 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.FS = (watchedFS{cfg.FS, s.fail}); cfg.watchReads {
 		cfg.FS = s.reads.Wrap(cfg.FS)
 	}
-	s.env.Keep = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}.keep
+	s.keeper = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}
+	s.env.Keep, s.env.Remnants = s.keeper.keep, remnants{s.keeper}
 	s.env.Recoverer = cfg.Recoverer
 	err := s.openFiles(cfg, random)
 	if err == nil {

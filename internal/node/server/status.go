@@ -92,7 +92,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 
 // Inspect describes this node's replicas.
 func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
-	if (req.WriteOff != 0 || req.Transactions) && certs.GrantIn(ctx).Role != certs.Admin {
+	if (req.WriteOff != 0 || req.Transactions || req.Remnants) && certs.GrantIn(ctx).Role != certs.Admin {
 		return nil, errNotAdmin
 	}
 	if !s.withStore(func(st Store) { resp, err = st.Inspect(req) }) {

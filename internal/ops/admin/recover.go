@@ -31,15 +31,15 @@ var ErrNoSurvivor = errors.New("no replica is left")
 // PlanRecovery says what would have to be rebuilt if some stores were lost, and which writes could
 // go with them. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Recovery, *seampb.StatusResponse, error) {
-	return c.plan(ctx, lost, &seampb.InspectRequest{Transactions: true})
+	return c.plan(ctx, lost, true)
 }
 
-func (c *Client) plan(ctx context.Context, lost []uint64, ask *seampb.InspectRequest) (*inquiry.Recovery, *seampb.StatusResponse, error) {
+func (c *Client) plan(ctx context.Context, lost []uint64, transactions bool) (*inquiry.Recovery, *seampb.StatusResponse, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	canvass, err := c.canvass(ctx, status, ask)
+	canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{Remnants: true, Transactions: transactions})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +51,7 @@ func (c *Client) plan(ctx context.Context, lost []uint64, ask *seampb.InspectReq
 // rather than lose more than a plan that was shown. Without one it makes its own, in which no span may
 // start empty. It returns once every range has confirmed its descriptor, and is safe to repeat.
 func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Recovery) error {
-	plan, status, err := c.plan(ctx, lost, &seampb.InspectRequest{})
+	plan, status, err := c.plan(ctx, lost, false)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (r *recovery) readClocks(ctx context.Context, status *seampb.StatusResponse
 func (r *recovery) finish(ctx context.Context) error {
 	var before *inquiry.Recovery
 	for left, movedAt := -1, time.Now(); ; sleep.For(ctx, pollEvery) {
-		plan, status, err := r.plan(ctx, r.lost, &seampb.InspectRequest{})
+		plan, status, err := r.plan(ctx, r.lost, false)
 		switch {
 		case err != nil: // stores that rebuild stop answering for a moment
 		case len(plan.Losses) == 0:

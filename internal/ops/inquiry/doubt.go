@@ -83,7 +83,7 @@ func (r *Recovery) attempts() []*Doubt {
 		for _, decision := range list.GetDecisions() {
 			d := note(decision.Nonce, decision.Born, decision.Home, decision.Held...)
 			if home := r.lost.At(d.Home); decision.Outcome != nil {
-				d.Committed, d.remembered = decision.Outcome.Timestamp, d.remembered || home == nil || home.Store == n.Store
+				d.Committed, d.remembered = decision.Outcome.Timestamp, d.remembered || home == nil || home.Store == n.Store && home.replica() != nil
 			}
 		}
 	}

@@ -44,8 +44,18 @@ type Loss struct {
 	// is none, and the span starts empty there.
 	Store    uint64
 	Survivor *seampb.ReplicaInfo
+	// Remnant is the name of a file, if that is all that is left of the survivor.
+	Remnant string
 	// Stale is set if the survivor is known to have missed a change to its range.
 	Stale bool
+}
+
+// replica is the survivor, unless that is a remnant.
+func (l *Loss) replica() *seampb.ReplicaInfo {
+	if l.Remnant != "" {
+		return nil
+	}
+	return l.Survivor
 }
 
 // Until is the time up to which the survivor has every write.
@@ -73,6 +83,7 @@ type survivor struct {
 	*seampb.ReplicaInfo
 	// standing is the generation that it is ranked by.
 	standing uint64
+	remnant  string
 }
 
 // PlanRecovery needs an answer from every store that is neither lost nor gone, since any
@@ -101,7 +112,7 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 		for p := range best.Overlapping(span) {
 			loss := Loss{Span: p.Intersect(span), Store: spare}
 			if s := p.Value; s != nil {
-				loss.Store, loss.Survivor = s.store, s.ReplicaInfo
+				loss.Store, loss.Survivor, loss.Remnant = s.store, s.ReplicaInfo, s.remnant
 				for known := range r.newest.Overlapping(loss.Span) {
 					loss.Stale = loss.Stale || known.Value.Generation > s.Route.Range.Generation
 				}
@@ -140,7 +151,7 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 	for _, n := range r.canvass.Nodes {
 		for _, info := range r.canvass.Answers[n.Store].GetReplicas() {
 			if d := info.Route.GetRange(); len(d.GetMembers()) > 0 {
-				all, known = append(all, &survivor{n.Store, info, d.Generation}), append(known, d)
+				all, known = append(all, &survivor{store: n.Store, ReplicaInfo: info, standing: d.Generation}), append(known, d)
 			}
 		}
 	}
@@ -161,10 +172,21 @@ func (r *Recovery) rank() *keys.Map[*survivor] {
 	}
 	slices.SortFunc(all, func(a, b *survivor) int { return slices.Compare(a.merit(), b.merit()) })
 	best := keys.NewMap[*survivor]()
-	for _, s := range all {
+	for _, s := range append(r.remnants(), all...) {
 		best = best.Assign(s.Route.Range.Span(), s)
 	}
 	return best
+}
+
+// remnants returns those of all the stores, the latest last. Any replica is preferred to them.
+func (r *Recovery) remnants() (all []*survivor) {
+	for _, n := range r.canvass.Nodes {
+		for _, remnant := range r.canvass.Answers[n.Store].GetRemnants() {
+			all = append(all, &survivor{store: n.Store, ReplicaInfo: remnant.Of, remnant: remnant.File})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *survivor) int { return cmp.Compare(a.Complete, b.Complete) })
+	return all
 }
 
 // merit orders replicas that overlap. Those of one generation are of one range, and are
@@ -214,7 +236,7 @@ func (r *Recovery) Allows(later *Recovery) error {
 			case shown == nil:
 				return fmt.Errorf("%w: %v has lost its majority too", ErrPlanChanged, span)
 			case shown.Survivor == nil:
-			case loss.Store != shown.Store, loss.Until() < shown.Until(), loss.Survivor.GetDiverged() && !shown.Survivor.Diverged:
+			case loss.Store != shown.Store, loss.Remnant != shown.Remnant, loss.Until() < shown.Until(), loss.Survivor.GetDiverged() && !shown.Survivor.Diverged:
 				return fmt.Errorf("%w: the replica of %v on %s is not as it was", ErrPlanChanged, span, r.canvass.name(shown.Store))
 			}
 		}
@@ -284,11 +306,12 @@ func (r *Recovery) Next(random *rand.Rand) (requests []*seampb.RecoverRequest, _
 		if err := r.usable(loss); err != nil {
 			return nil, err
 		}
-		ownsStart[loss.Survivor] = ownsStart[loss.Survivor] || bytes.Equal(loss.Start, loss.Survivor.Route.Range.Start)
+		s := loss.replica()
+		ownsStart[s] = ownsStart[s] || bytes.Equal(loss.Start, s.Route.Range.Start)
 	}
 	var first *seampb.ReplicaInfo
 	for _, loss := range r.Losses {
-		if s := loss.Survivor; !ownsStart[s] && (first == nil || bytes.Compare(s.Route.Range.Start, first.Route.Range.Start) > 0) {
+		if s := loss.replica(); !ownsStart[s] && (first == nil || bytes.Compare(s.Route.Range.Start, first.Route.Range.Start) > 0) {
 			first = s
 		}
 	}
@@ -300,7 +323,9 @@ func (r *Recovery) Next(random *rand.Rand) (requests []*seampb.RecoverRequest, _
 		if i < 0 {
 			i, requests = len(requests), append(requests, &seampb.RecoverRequest{Store: loss.Store, RangeIdLeap: leap, HighestRangeId: r.rangeID})
 		}
-		requests[i].Rebuilds = append(requests[i].Rebuilds, &seampb.Rebuild{Range: r.successor(loss, random), From: loss.Survivor.GetRoute().GetRange()})
+		requests[i].Rebuilds = append(requests[i].Rebuilds, &seampb.Rebuild{
+			Range: r.successor(loss, random), From: loss.replica().GetRoute().GetRange(), Remnant: loss.Remnant,
+		})
 	}
 	return requests, nil
 }
@@ -308,7 +333,7 @@ func (r *Recovery) Next(random *rand.Rand) (requests []*seampb.RecoverRequest, _
 // usable refuses a survivor that a living range counts on. It has yet to apply the split
 // that would give the lost range a replica of its own.
 func (r *Recovery) usable(loss Loss) error {
-	d := loss.Survivor.GetRoute().GetRange()
+	d := loss.replica().GetRoute().GetRange()
 	if d == nil {
 		return nil
 	}

@@ -16,7 +16,11 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 	canvass := c.canvass(via)
 	for store, answer := range canvass.Answers {
 		var err error
-		if answer.Transactions, err = c.byID[store].node.Store().Transactions(); err != nil {
+		s := c.byID[store].node.Store()
+		if answer.Transactions, err = s.Transactions(); err == nil {
+			answer.Remnants, err = s.Remnants()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

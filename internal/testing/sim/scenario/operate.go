@@ -56,6 +56,8 @@ func (s *Script) printPlan(plan *inquiry.Recovery) {
 		switch d := loss.Survivor.GetRoute().GetRange(); {
 		case d == nil:
 			s.printf("%v starts empty", loss.Span)
+		case loss.Remnant != "":
+			s.printf("%v from a remnant on %d", loss.Span, loss.Store)
 		case loss.Until() < loss.Survivor.Closed:
 			s.printf("%v from %v on %d, up to a vote", loss.Span, d.Span(), loss.Store)
 		default:
