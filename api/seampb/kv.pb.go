@@ -461,7 +461,7 @@ func (x *RequestBatch) GetQuestions() []*Question {
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	// The cluster's clock when the batch was sent, in Unix nanoseconds.
+	// The cluster's clock when the batch was sent, in Unix nanoseconds, or 0 if the node is unsure of it.
 	Now int64 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
 	// The node may be about to stop, or is catching up: reads that others can
 	// answer should go to them.
@@ -2277,7 +2277,9 @@ type RoutesResponse struct {
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every store that the routes name.
 	Addresses []*Address `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Now       int64      `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	// The cluster's clock, or 0 if the node is unsure of it. Its guess is for a recovery, and may be wrong.
+	Now        int64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	GuessedNow int64 `protobuf:"varint,9,opt,name=guessed_now,json=guessedNow,proto3" json:"guessed_now,omitempty"`
 	// The ID of the cluster that these routes are of.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The answer to vouch. A node that is cut off from its cluster gives none.
@@ -2333,6 +2335,13 @@ func (x *RoutesResponse) GetAddresses() []*Address {
 func (x *RoutesResponse) GetNow() int64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *RoutesResponse) GetGuessedNow() int64 {
+	if x != nil {
+		return x.GuessedNow
 	}
 	return 0
 }
@@ -2643,11 +2652,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\alineage\x18\x03 \x03(\x06R\alineage\"\xc2\x01\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\"\xe3\x01\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x18\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x1f\n" +
+	"\vguessed_now\x18\t \x01(\x03R\n" +
+	"guessedNow\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
 	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01B\v\n" +
 	"\t_admitted\"}\n" +

@@ -588,6 +588,7 @@ func (m *RoutesResponse) CloneVT() *RoutesResponse {
 	}
 	r := new(RoutesResponse)
 	r.Now = m.Now
+	r.GuessedNow = m.GuessedNow
 	r.Cluster = m.Cluster
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
@@ -1531,6 +1532,9 @@ func (this *RoutesResponse) EqualVT(that *RoutesResponse) bool {
 		return false
 	}
 	if p, q := this.Admitted, that.Admitted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.GuessedNow != that.GuessedNow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3324,6 +3328,11 @@ func (m *RoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GuessedNow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuessedNow))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Admitted != nil {
 		i--
 		if *m.Admitted {
@@ -4133,6 +4142,9 @@ func (m *RoutesResponse) SizeVT() (n int) {
 	}
 	if m.Admitted != nil {
 		n += 2
+	}
+	if m.GuessedNow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuessedNow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8668,6 +8680,25 @@ func (m *RoutesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuessedNow", wireType)
+			}
+			m.GuessedNow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuessedNow |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13346,6 +13377,25 @@ func (m *RoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuessedNow", wireType)
+			}
+			m.GuessedNow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuessedNow |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

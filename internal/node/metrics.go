@@ -3,7 +3,6 @@ package node
 import (
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -74,7 +73,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	if usage.TotalBytes > 0 {
 		s.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 	}
-	s.gauge("clock_offset_seconds", "How far the machine's clock is ahead of the cluster's.", time.Since(time.Unix(0, c.n.server.Now())).Seconds())
+	s.gauge("clock_offset_seconds", "How far the machine's clock is ahead of the cluster's.", c.n.server.ClockOffset().Seconds())
 	s.store(stats)
 	s.engine(c.engine.get())
 	s.server(c.n.server)

@@ -99,7 +99,15 @@ func TestEarlierOfTwoNewClocksIsTaken(t *testing.T) {
 			}
 		}
 		w.lost = func(*wire.Batch) bool { return true }
+		stood := int64(noon + w.now + min(skew, 0))
 		w.run(2 * doubtLasts)
+		for _, s := range w.stores {
+			if now, sure := s.Time(); sure || now < stood || now > stood+int64(Overrun) {
+				t.Errorf("alone, store %d has moved by %v, and is sure: %v", s.self, time.Duration(now-stood), sure)
+			}
+		}
+		w.lost = func(*wire.Batch) bool { return false }
+		w.run(time.Second)
 		w.expectClocks(t, min(skew, 0))
 	}
 }
@@ -196,13 +204,12 @@ func TestNoMonotonicClockMovesTheClustersTime(t *testing.T) {
 					w.lost = func(b *wire.Batch) bool { return w.now < fault.cutOff && (b.From == 1 || b.To == 1) }
 					for ; w.now < 2*doubtLasts; w.run(Interval) {
 						for _, s := range w.stores {
-							if s == bad && s.Health(2) == Silent {
-								continue // it can commit nothing
-							}
-							if ahead := time.Duration(s.Now()) - noon - w.now; ahead.Abs() > longestGap+Interval {
+							now, sure := s.Time()
+							ahead, alone := time.Duration(now)-noon-w.now, w.now <= fault.cutOff+time.Second && (s == bad || stores == 2)
+							if ahead > wordLasts+Interval || ahead < -wordLasts-Interval && (sure || !alone && s.Health(2) != Silent) {
 								t.Fatalf("after %v, store %d is %v ahead", w.now, s.self, ahead)
 							}
-							if expired := s.Expired(time.Minute); expired > int64(noon+w.now-time.Minute+2*longestGap) {
+							if expired := s.Expired(time.Minute); expired > int64(noon+w.now-time.Minute+2*wordLasts) {
 								t.Fatalf("after %v, store %d expires history that is %v old", w.now, s.self, noon+w.now-time.Duration(expired))
 							}
 							s.Committed(s.Limit())
@@ -242,9 +249,7 @@ func TestPauseCountsOnceItIsVotedOn(t *testing.T) {
 }
 
 func TestEarliestOfThreeNewClocksThatDisagreeWins(t *testing.T) {
-	if offset, settled := firstMedian([]vote{{wall: int64(time.Minute)}, {wall: int64(month)}, {wall: 1}}); offset != 1 || settled {
-		t.Errorf("got %v, settled: %v", time.Duration(offset), settled)
-	}
+	newWorld(0, time.Minute, month).expectClocks(t, 0)
 }
 
 // A machine's new store may speak before its old one is missed.
@@ -262,5 +267,113 @@ func TestWipedMachineHasOneVote(t *testing.T) {
 			w.run(Interval)
 			expectClock(t, w.stores[0], 0)
 		}
+	}
+}
+
+// Its clock is wrong anew at each start, so the two stores do not even agree.
+func TestMachineThatReplacesItsStoreHasOneVote(t *testing.T) {
+	w := newWorld(0, 0, 2*month)
+	w.stores[1].paused = true
+	w.run(2 * time.Second)
+	w.stores[2].paused, w.stores = true, append(w.stores, nil)
+	w.boot(4, 100, month)
+	for range 100 {
+		w.run(Interval)
+		expectClock(t, w.stores[0], 0)
+	}
+}
+
+func TestStoresOfOneMachineHaveOneVote(t *testing.T) {
+	w := newWorld(0, 0, 0, 0, 0)
+	w.machines = map[uint64]string{3: "wrong", 4: "wrong", 5: "wrong"}
+	w.lost = func(b *wire.Batch) bool { return w.machines[b.From] != w.machines[b.To] }
+	for id := range w.machines {
+		w.boot(id, 101, month)
+	}
+	w.run(3 * time.Second)
+	if now, sure := w.stores[2].Time(); sure || now > int64(noon+w.now) {
+		t.Errorf("among themselves they take the time to be %d, and are sure: %v", now, sure)
+	}
+	w.lost = func(*wire.Batch) bool { return false }
+	w.run(time.Second)
+	w.expectClocks(t, 0)
+}
+
+// The batches that waited for it are as old as the pause.
+func TestStoreThatWakesCallsNoTrueTimeTheFuture(t *testing.T) {
+	for _, pause := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, time.Minute} {
+		w := newWorld(0, 0, 0)
+		sleeper := w.stores[0]
+		waiting := []*wire.Batch{nil, w.stores[1].Address(&wire.Batch{To: 1}), w.stores[2].Address(&wire.Batch{To: 1})}
+		sleeper.paused = true
+		w.run(pause)
+		sleeper.NoteDelay(pause) // so that it bears with old echoes
+		if _, sure := sleeper.Time(); sure {
+			t.Errorf("after %v it is sure of the time", pause)
+		}
+		for _, b := range waiting {
+			if b != nil {
+				sleeper.Admit(b)
+				sleeper.Vote()
+			}
+			if sleeper.Future(int64(noon + w.now)) {
+				t.Errorf("after %v the present is in its future", pause)
+			}
+		}
+		sleeper.paused = false
+		w.run(time.Second)
+		if !sleeper.Future(int64(noon + w.now + time.Second)) {
+			t.Errorf("after %v nothing is in its future", pause)
+		}
+	}
+}
+
+// Not even if ranges were left in the future, where the wall clocks have no say.
+func TestNoMonotonicClockAddsToTheTimeWitnessed(t *testing.T) {
+	for stores := 1; stores <= 3; stores++ {
+		for _, ahead := range []time.Duration{0, month}[:min(stores, 2)] {
+			w := newWorld(make([]time.Duration, stores)...)
+			fast := w.stores[0]
+			fast.Committed(fast.Now() + int64(ahead))
+			w.run(time.Second)
+			began, before, time0 := w.now, fast.Witnessed(), fast.Now()
+			for ; w.now < began+time.Minute; w.run(Interval) {
+				fast.gained += Interval
+				fast.Committed(fast.Limit())
+			}
+			witnessed, moved := fast.Witnessed()-before, time.Duration(fast.Now()-time0)
+			if max(witnessed, moved) > time.Minute+Overrun || min(witnessed, moved) < 45*time.Second {
+				t.Errorf("%d stores, %v ahead: in a minute it witnessed %v, and its clock moved %v", stores, ahead, witnessed, moved)
+			}
+		}
+	}
+}
+
+// It is the earlier of two, so it sets the time, and then makes that run three times too fast.
+func TestClockThatCatchesUpAgesNothing(t *testing.T) {
+	w := newWorld(-month, 0)
+	bad := w.stores[0]
+	began, witnessed, now := w.now, bad.Witnessed(), bad.Now()
+	for ; w.now < began+time.Minute; w.run(Interval) {
+		bad.gained, bad.skew = bad.gained+2*Interval, bad.skew+2*Interval
+	}
+	if d := bad.Witnessed() - witnessed; d > time.Minute+Overrun {
+		t.Errorf("in a minute it witnessed %v", d)
+	}
+	for _, s := range w.stores {
+		if late := time.Duration(s.Ago(time.Minute) - now); late > Overrun {
+			t.Errorf("store %d has a minute ago %v too late", s.self, late)
+		}
+	}
+}
+
+// So a founder whose clock was set right after it started begins at the right time.
+func TestStoreThatHasNeverVotedGuessesByItsWallClock(t *testing.T) {
+	w := newWorld(0, 0)
+	w.lost = func(*wire.Batch) bool { return true }
+	s := w.boot(1, 101, month)
+	w.run(time.Second)
+	if w.skew(0); s.Guess() != s.Wall() {
+		t.Errorf("it is off by %v", time.Duration(s.Guess()-s.Wall()))
 	}
 }

@@ -87,9 +87,7 @@ type peer struct {
 	refusedAt time.Duration
 	// doubtedEcho is what echo was when another store last gave up on it.
 	doubtedEcho time.Duration
-	// vote is its word on the time.
-	vote   vote
-	steady steadiness
+	word        word
 
 	sentAt, watchUntil, watchedUntil time.Duration
 }
@@ -185,14 +183,11 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 
 func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
-	b.Sent, b.Echo, b.Wall = int64(now), p.heard, t.clock.source.Wall()
+	b.Sent, b.Echo = int64(now), p.heard
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
-	elapsed := t.clock.watch.at(now)
-	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floorAt(elapsed)
-	if b.ClockSettled = t.clock.settled; b.ClockSettled {
-		b.ClockCorrection = (int64(elapsed) + t.clock.offset.Load() - b.Wall) / int64(time.Millisecond)
-	}
+	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floor.Load()
+	t.clock.ownWord(t.self).putIn(b)
 	p.describePath(b)
 	if !b.Bulk {
 		p.sentAt = now
@@ -223,7 +218,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	}
 	restarted := newBoot && p.boot != 0
 	if newBoot {
-		p.incarnation, p.boot, p.adoptedAt, p.heard, p.steady = b.FromIncarnation, b.FromBoot, now, 0, steadiness{}
+		p.incarnation, p.boot, p.adoptedAt, p.heard = b.FromIncarnation, b.FromBoot, now, 0
 		p.heardDirectly, p.owed, p.report = 0, 0, nil
 	}
 	p.notePath(b)
@@ -231,7 +226,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
 	}
-	before, wallBefore, elapsed := p.health, p.vote.wall, t.clock.watch.at(now)
+	before, said := p.health, p.word
 	if echo > p.echo && before != Silent && now >= t.graceUntil {
 		p.delay.raise((now - p.echo - usualEcho) / 2) // it has two legs
 	}
@@ -240,10 +235,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	if b.Sent >= p.heard {
 		p.heard = b.Sent
 		if !t.overdue(p, now) {
-			p.health, p.lagging = Healthy, b.Lagging
-			wall := b.Wall - int64(elapsed)
-			p.vote = vote{wall: wall, agreed: wall + b.ClockCorrection*int64(time.Millisecond), settled: b.ClockSettled}
-			p.steady.note(b.Wall-b.Sent, now)
+			p.health, p.lagging, p.word = Healthy, b.Lagging, wordOf(b, now)
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)
@@ -252,9 +244,9 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 			}
 		}
 	}
-	t.clock.raiseFloor(b.ClockFloor, elapsed)
-	if p.health != Silent && (before == Silent || apart(p.vote.wall, wallBefore) > jump) {
-		t.voteOnClock(t.sorted(), now) // before the peer can help to commit anything
+	t.clock.raiseFloor(b.ClockFloor)
+	if p.health != Silent && (before == Silent || apart(p.word.wall, said.wall) > jump) {
+		t.clock.vote(t.self, t.sorted()) // a store that was unsure of the time need not wait for its next tick
 	}
 	if p.health != before || restarted {
 		// The reply lets the peer see us before anything that the change prompts.
@@ -297,7 +289,7 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 		heartbeats = append(heartbeats, t.probes(p, all, now)...)
 	}
 	t.anySick.Store(anySick)
-	t.voteOnClock(all, now)
+	t.clock.vote(t.self, all)
 	return heartbeats, changes
 }
 

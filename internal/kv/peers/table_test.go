@@ -12,6 +12,8 @@ import (
 type world struct {
 	now    time.Duration
 	stores []*store
+	// machines has the stores that share a machine.
+	machines map[uint64]string
 	// lost says which batches do not arrive.
 	lost func(*wire.Batch) bool
 }
@@ -28,8 +30,10 @@ type store struct {
 
 const noon = 1000 * time.Hour
 
-func (s *store) Wall() int64         { return int64(noon + s.w.now + s.skew) }
-func (s *store) Mono() time.Duration { return s.w.now - s.born + s.gained + 1 }
+func (s *store) Wall() int64           { return int64(noon + s.w.now + s.skew) }
+func (s *store) Mono() time.Duration   { return s.w.now - s.born + s.gained + 1 }
+func (s *store) Machine() string       { return s.w.machines[s.self] }
+func (s *store) Suffice([]uint64) bool { return len(s.w.stores) == 1 }
 
 // newWorld numbers its stores from 1, and lets them meet.
 func newWorld(skews ...time.Duration) *world {
@@ -44,6 +48,7 @@ func newWorld(skews ...time.Duration) *world {
 func (w *world) boot(id, boot uint64, skew time.Duration) *store {
 	s := &store{w: w, born: w.now, skew: skew}
 	s.Table, w.stores[id-1] = NewTable(id, id, boot, s), s
+	s.Place(s)
 	return s
 }
 

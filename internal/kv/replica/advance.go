@@ -28,7 +28,8 @@ func (q *requests) handleCurrentRead(c Call) {
 
 func (q *requests) handleFollowerRead(c Call) {
 	r := q.replica
-	read, now := c.Request.Read, r.env.Peers.Now()
+	read := c.Request.Read
+	now, sure := r.env.Peers.Time()
 	if _, hopeless := r.check(r.View(), read, now); hopeless != "" {
 		r.host.Resubmit(c)
 		return
@@ -39,10 +40,20 @@ func (q *requests) handleFollowerRead(c Call) {
 	}
 	need := read.Timestamp
 	if read.Mode == seampb.Read_RECENT {
+		if !sure {
+			q.awaitTime(c)
+			return
+		}
 		need = max(now-recentAge/2, r.data.Closed+1)
 	}
 	q.seekAdvance(need)
 	q.park(c, "this replica has not reached the timestamp")
+}
+
+// awaitTime parks a call for which the store is not sure enough of the time.
+func (q *requests) awaitTime(c Call) {
+	q.replica.clock.WakeIn(followerTimeout)
+	q.park(c, "this node is unsure of the time")
 }
 
 // seekAdvance sets about raising the closed timestamp.

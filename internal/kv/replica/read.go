@@ -88,7 +88,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 	switch at := read.Timestamp; {
 	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
-	case at > max(v.Closed, now) && at > r.env.Peers.Limit()+wait:
+	case at > max(v.Closed, now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
 	}
 	return 0, ""
@@ -113,7 +113,8 @@ func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now in
 	case seampb.Read_AT:
 		return read.Timestamp, read.Timestamp <= v.Closed
 	case seampb.Read_RECENT:
-		return v.Closed, max(now-v.fresh, v.fresh-now) <= recentAge
+		now, sure := r.env.Peers.Time()
+		return v.Closed, sure && max(now-v.fresh, v.fresh-now) <= recentAge
 	}
 	return v.Closed, v.State == Live && v.serving && v.Applied >= committed && v.Closed >= r.oldestCurrent(now)
 }

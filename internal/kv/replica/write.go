@@ -37,7 +37,11 @@ type answers struct {
 func (q *requests) handleWrite(c Call) {
 	r := q.replica
 	w := c.Request.Write
-	switch {
+	switch now, sure := r.env.Peers.Time(); {
+	case !sure && !r.env.Peers.Vote():
+		q.awaitTime(c)
+	case w.Replay && w.Born > max(now+peers.Margin, r.data.Closed) && !r.env.Peers.Future(w.Born):
+		q.awaitTime(c) // a refusal of its birth would be final
 	case w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")

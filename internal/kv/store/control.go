@@ -116,7 +116,7 @@ func (c *control) tick() {
 	}
 	if c.ticks%maintainTicks == 0 {
 		if s.env.Peers.ShortOfVotes() { // as with no replica; its callers still take the time from it
-			c.watchLive(peers.ClockPeers, s.env.Peers.Missed())
+			c.watchClocks()
 		}
 		c.unlessRunning(&c.maintaining, func() {
 			if err := s.env.Log.Maintain(); err != nil {
@@ -155,23 +155,24 @@ func (c *control) watchUnusable() {
 	// One store that could relay to them. The third store of their ranges may be gone,
 	// and its successor shares none with this one yet.
 	if len(missed) > 0 {
-		c.watchLive(1, missed)
+		c.watchLive(1, func(s placement.Store) bool { return !slices.Contains(missed, s.ID) })
 	}
 }
 
-// watchLive keeps in touch with the next few live stores that are not missed.
-func (c *control) watchLive(wanted int, missed []uint64) {
+// watchLive keeps in touch with the next few live stores that suit, and returns how many more were wanted.
+func (c *control) watchLive(wanted int, suits func(placement.Store) bool) int {
 	env := &c.store.env
 	cluster := env.Cluster()
 	ids := cluster.IDs()
 	own, _ := slices.BinarySearch(ids, env.Store)
 	for i := 0; i < len(ids) && wanted > 0; i++ {
 		id := ids[(own+i)%len(ids)]
-		if store, _ := cluster.Store(id); id != env.Store && store.Status == placement.Live && !slices.Contains(missed, id) {
+		if store, _ := cluster.Store(id); id != env.Store && store.Status == placement.Live && suits(store) {
 			env.Peers.Health(id)
 			wanted--
 		}
 	}
+	return wanted
 }
 
 func (c *control) unlessRunning(running *atomic.Bool, work func()) {

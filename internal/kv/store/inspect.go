@@ -25,6 +25,12 @@ func (s *Store) Incarnation() uint64 { return s.env.Incarnation }
 // Now is the cluster's clock, in Unix nanoseconds.
 func (s *Store) Now() int64 { return s.env.Peers.Now() }
 
+// Time is Now, and whether the store is sure of it. If not, it may be behind by any amount.
+func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
+
+// GuessTime is for a recovery. It may rest on this machine's clocks alone.
+func (s *Store) GuessTime() int64 { return s.env.Peers.Guess() }
+
 // ClockFloor is for placement.Store.ClockFloor.
 func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
 

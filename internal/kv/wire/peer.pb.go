@@ -195,10 +195,13 @@ type Batch struct {
 	Sent int64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	Echo int64 `protobuf:"varint,7,opt,name=echo,proto3" json:"echo,omitempty"`
 	Wall int64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
-	// The sender's vote on the time has the word of two machines, and is so many
-	// milliseconds later than wall.
-	ClockSettled    bool  `protobuf:"varint,50,opt,name=clock_settled,json=clockSettled,proto3" json:"clock_settled,omitempty"`
-	ClockCorrection int64 `protobuf:"zigzag64,51,opt,name=clock_correction,json=clockCorrection,proto3" json:"clock_correction,omitempty"`
+	// The rest of the sender's word on the time (package peers). The two clocks are
+	// given as so many nanoseconds later than wall. A machine is the hash of its name, or 0.
+	Machine      uint64 `protobuf:"fixed64,53,opt,name=machine,proto3" json:"machine,omitempty"`
+	WallDoubted  bool   `protobuf:"varint,54,opt,name=wall_doubted,json=wallDoubted,proto3" json:"wall_doubted,omitempty"`
+	ClockKept    int64  `protobuf:"zigzag64,51,opt,name=clock_kept,json=clockKept,proto3" json:"clock_kept,omitempty"`
+	ClockNow     int64  `protobuf:"zigzag64,55,opt,name=clock_now,json=clockNow,proto3" json:"clock_now,omitempty"`
+	ClockSettled bool   `protobuf:"varint,50,opt,name=clock_settled,json=clockSettled,proto3" json:"clock_settled,omitempty"`
 	// No store's clock may be earlier than this, given what ranges have committed.
 	ClockFloor int64 `protobuf:"fixed64,52,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
 	// The sender's disk is not keeping up.
@@ -328,18 +331,39 @@ func (x *Batch) GetWall() int64 {
 	return 0
 }
 
+func (x *Batch) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *Batch) GetWallDoubted() bool {
+	if x != nil {
+		return x.WallDoubted
+	}
+	return false
+}
+
+func (x *Batch) GetClockKept() int64 {
+	if x != nil {
+		return x.ClockKept
+	}
+	return 0
+}
+
+func (x *Batch) GetClockNow() int64 {
+	if x != nil {
+		return x.ClockNow
+	}
+	return 0
+}
+
 func (x *Batch) GetClockSettled() bool {
 	if x != nil {
 		return x.ClockSettled
 	}
 	return false
-}
-
-func (x *Batch) GetClockCorrection() int64 {
-	if x != nil {
-		return x.ClockCorrection
-	}
-	return 0
 }
 
 func (x *Batch) GetClockFloor() int64 {
@@ -1650,7 +1674,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe4\a\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xb2\b\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1660,9 +1684,13 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x10from_incarnation\x18\x13 \x01(\x06R\x0ffromIncarnation\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x03R\x04echo\x12\x12\n" +
-	"\x04wall\x18\b \x01(\x10R\x04wall\x12#\n" +
-	"\rclock_settled\x182 \x01(\bR\fclockSettled\x12)\n" +
-	"\x10clock_correction\x183 \x01(\x12R\x0fclockCorrection\x12\x1f\n" +
+	"\x04wall\x18\b \x01(\x10R\x04wall\x12\x18\n" +
+	"\amachine\x185 \x01(\x06R\amachine\x12!\n" +
+	"\fwall_doubted\x186 \x01(\bR\vwallDoubted\x12\x1d\n" +
+	"\n" +
+	"clock_kept\x183 \x01(\x12R\tclockKept\x12\x1b\n" +
+	"\tclock_now\x187 \x01(\x12R\bclockNow\x12#\n" +
+	"\rclock_settled\x182 \x01(\bR\fclockSettled\x12\x1f\n" +
 	"\vclock_floor\x184 \x01(\x10R\n" +
 	"clockFloor\x12\x12\n" +
 	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +

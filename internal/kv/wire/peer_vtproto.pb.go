@@ -37,8 +37,11 @@ func (m *Batch) CloneVT() *Batch {
 	r.Sent = m.Sent
 	r.Echo = m.Echo
 	r.Wall = m.Wall
+	r.Machine = m.Machine
+	r.WallDoubted = m.WallDoubted
+	r.ClockKept = m.ClockKept
+	r.ClockNow = m.ClockNow
 	r.ClockSettled = m.ClockSettled
-	r.ClockCorrection = m.ClockCorrection
 	r.ClockFloor = m.ClockFloor
 	r.Sick = m.Sick
 	r.Lagging = m.Lagging
@@ -491,10 +494,19 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if this.ClockSettled != that.ClockSettled {
 		return false
 	}
-	if this.ClockCorrection != that.ClockCorrection {
+	if this.ClockKept != that.ClockKept {
 		return false
 	}
 	if this.ClockFloor != that.ClockFloor {
+		return false
+	}
+	if this.Machine != that.Machine {
+		return false
+	}
+	if this.WallDoubted != that.WallDoubted {
+		return false
+	}
+	if this.ClockNow != that.ClockNow {
 		return false
 	}
 	if this.Via != that.Via {
@@ -1129,6 +1141,33 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.ClockNow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockNow)<<1)^uint64((m.ClockNow>>63))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.WallDoubted {
+		i--
+		if m.WallDoubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Machine != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.ClockFloor != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockFloor))
@@ -1137,8 +1176,8 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
-	if m.ClockCorrection != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockCorrection)<<1)^uint64((m.ClockCorrection>>63))))
+	if m.ClockKept != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockKept)<<1)^uint64((m.ClockKept>>63))))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -2519,11 +2558,20 @@ func (m *Batch) SizeVT() (n int) {
 	if m.ClockSettled {
 		n += 3
 	}
-	if m.ClockCorrection != 0 {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockCorrection))
+	if m.ClockKept != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockKept))
 	}
 	if m.ClockFloor != 0 {
 		n += 10
+	}
+	if m.Machine != 0 {
+		n += 10
+	}
+	if m.WallDoubted {
+		n += 3
+	}
+	if m.ClockNow != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockNow))
 	}
 	if m.Via != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Via))
@@ -3459,7 +3507,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			m.ClockSettled = bool(v != 0)
 		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockKept", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3477,7 +3525,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockCorrection = int64(v)
+			m.ClockKept = int64(v)
 		case 52:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
@@ -3488,6 +3536,57 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WallDoubted = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockNow", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockNow = int64(v)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
@@ -7012,7 +7111,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ClockSettled = bool(v != 0)
 		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockKept", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -7030,7 +7129,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockCorrection = int64(v)
+			m.ClockKept = int64(v)
 		case 52:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockFloor", wireType)
@@ -7041,6 +7140,57 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClockFloor = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WallDoubted = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockNow", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockNow = int64(v)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)

@@ -60,7 +60,7 @@ func (st *stream) flush(conn batches) (ending, err error) {
 			batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
 		}
 		lagging, slow := st.s.behind()
-		batch.Now, batch.Avoid, batch.Slow = st.s.Now(), st.s.Draining() || lagging, slow
+		batch.Now, batch.Avoid, batch.Slow = st.s.sureTime(), st.s.Draining() || lagging, slow
 		if batch.Cluster, batch.Process = "", nil; pinged {
 			batch.Cluster, batch.Process = st.s.introduce()
 		}

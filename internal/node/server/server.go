@@ -30,7 +30,8 @@ import (
 // Store is what the services need of a store.
 type Store interface {
 	ID() uint64
-	Now() int64
+	Time() (now int64, sure bool)
+	GuessTime() int64
 	Submit(reqs []*seampb.Request, to Responder)
 	// Witness fills in a word, if the store has one to give.
 	Witness(*seampb.Question, *seampb.Word)
@@ -184,12 +185,28 @@ func (s *Server) Stop(ctx context.Context) {
 	s.conns.Wait()
 }
 
-// Now returns the cluster's clock, or failing that the machine's.
+// Now returns the cluster's clock. While the node is unsure of the time, it may be behind by any amount.
 func (s *Server) Now() (now int64) {
-	if !s.withStore(func(st Store) { now = st.Now() }) {
-		now = time.Now().UnixNano()
-	}
+	s.withStore(func(st Store) { now, _ = st.Time() })
 	return now
+}
+
+// sureTime is the cluster's clock as clients are told it: 0 if the node is unsure.
+func (s *Server) sureTime() (told int64) {
+	s.withStore(func(st Store) {
+		if now, sure := st.Time(); sure {
+			told = now
+		}
+	})
+	return told
+}
+
+// ClockOffset is how far the machine's clock is ahead of the cluster's, or 0 if the node is unsure.
+func (s *Server) ClockOffset() time.Duration {
+	if now := s.sureTime(); now != 0 {
+		return time.Since(time.Unix(0, now))
+	}
+	return 0
 }
 
 func (s *Server) behind() (lagging, slow bool) {

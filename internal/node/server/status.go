@@ -107,7 +107,7 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	own := s.Activity()
 	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
 	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
-	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), time.Since(time.Unix(0, s.Now())).Seconds()
+	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), s.ClockOffset().Seconds()
 	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
 	members := s.members.Load()
 	resp.Lineage = members.Lineage()

@@ -33,15 +33,17 @@ type fakeStore struct {
 	value  []byte
 	reads  atomic.Int64
 	hung   atomic.Bool
+	unsure atomic.Bool
 	writes chan func()
 }
 
-func (f *fakeStore) Now() int64      { return 42 }
-func (f *fakeStore) Slow() bool      { return false }
-func (f *fakeStore) Lagging() bool   { return false }
-func (f *fakeStore) Hung() bool      { return f.hung.Load() }
-func (f *fakeStore) Stalled() bool   { return false }
-func (f *fakeStore) Unrecorded() int { return 0 }
+func (f *fakeStore) Time() (int64, bool) { return 42, !f.unsure.Load() }
+func (f *fakeStore) GuessTime() int64    { return 42 }
+func (f *fakeStore) Slow() bool          { return false }
+func (f *fakeStore) Lagging() bool       { return false }
+func (f *fakeStore) Hung() bool          { return f.hung.Load() }
+func (f *fakeStore) Stalled() bool       { return false }
+func (f *fakeStore) Unrecorded() int     { return 0 }
 
 func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
 	for _, req := range reqs {
@@ -368,6 +370,21 @@ func TestARequestInFlightIsChargedForItsParts(t *testing.T) {
 	} {
 		if cost := new(budget).share([]*seampb.Request{{Write: w}}); cost < 100_000 {
 			t.Errorf("1,000 %s cost %d bytes", name, cost)
+		}
+	}
+}
+
+// Clients date their requests by what they are told.
+func TestNodeThatIsUnsureOfTheTimeTellsClientsNone(t *testing.T) {
+	f := newFixture(t, 1)
+	stream := f.open(t.Context())
+	for unsure, want := range map[bool]int64{false: 42, true: 0} {
+		f.fake.unsure.Store(unsure)
+		if err := stream.Send(batchOf(1, false)); err != nil {
+			t.Fatal(err)
+		}
+		if batch, err := stream.Recv(); err != nil || batch.Now != want {
+			t.Errorf("unsure: %v. It answered %v, %v", unsure, batch, err)
 		}
 	}
 }

@@ -187,9 +187,10 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 	}
 	resp := &seampb.RoutesResponse{
 		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
-		Now:     s.Now(),
+		Now:     s.sureTime(),
 		Cluster: members.ClusterID(),
 	}
+	s.withStore(func(st Store) { resp.GuessedNow = st.GuessTime() })
 	view, named := members.View(), map[uint64]bool{}
 	if p := req.Vouch; p != nil && s.serving(members, members.Process().Store) == nil {
 		m, _ := view.Member(p.Store)

@@ -55,7 +55,7 @@ func (c *Client) viewsOf(ctx context.Context, status *seampb.StatusResponse, sto
 			resp, err := call(c, Addr(status, store), func(conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
 				return seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{Everyone: true})
 			})
-			views[i] = &seampb.RoutesResponse{Addresses: resp.GetAddresses(), Now: resp.GetNow()}
+			views[i] = &seampb.RoutesResponse{Addresses: resp.GetAddresses(), GuessedNow: resp.GetGuessedNow()}
 			return err
 		})
 	}

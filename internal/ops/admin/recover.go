@@ -102,7 +102,7 @@ func (r *recovery) readClocks(ctx context.Context, status *seampb.StatusResponse
 	}
 	var clocks []int64
 	for _, view := range views {
-		clocks = append(clocks, view.Now)
+		clocks = append(clocks, view.GuessedNow)
 	}
 	r.present, err = inquiry.Present(clocks, r.readAt.UnixNano())
 	return err

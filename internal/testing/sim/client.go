@@ -115,9 +115,11 @@ func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) 
 // Clock returns the cluster's clock, as some node would tell it.
 func (c *Cluster) Clock() int64 {
 	if s := pick(c, c.Nodes...).Store(); s != nil {
-		return s.Now()
+		if now, sure := s.Time(); sure {
+			return now
+		}
 	}
-	return epoch + int64(c.now)
+	return c.TrueTime()
 }
 
 // route picks the node for an attempt. Now and then it is a poor choice.

@@ -11,7 +11,8 @@ import (
 )
 
 // In a run with Config.WrongClock, one node's wall clock is wrong by up to years, either
-// way: it jumps, and it is set anew at each start. Its monotonic clock leaps. The others are right. Callers are
+// way: it jumps, and it is set anew at each start. Its monotonic clock leaps, and either may run at the wrong rate.
+// The others are right. Callers are
 // wrong too, about the time and about where they got it, and request IDs expire.
 const (
 	year = 8760 * time.Hour
@@ -54,10 +55,41 @@ func (c *Cluster) chooseWrongClock() {
 	c.clock.rnd = rand.New(rand.NewPCG(c.config.Seed, 3))
 }
 
+// TrueTime is what a right wall clock shows.
+func (c *Cluster) TrueTime() int64 { return epoch + int64(c.now) }
+
 // Leap moves a running node's monotonic clock forwards.
 func (n *Node) Leap(by time.Duration) {
 	n.process.leapt += by
 	n.c.Logf("%s: its monotonic clock leaps by %v", n.Name, by)
+}
+
+// rates are by how many hundredths a node's clocks have run too fast, since some time.
+type rates struct {
+	wall, mono int
+	since      time.Duration
+}
+
+func gained(rate int, in time.Duration) time.Duration { return in * time.Duration(rate) / 100 }
+
+// SetRates has a node's clocks run too fast by so many hundredths, or too slowly. They keep what they have gained.
+func (n *Node) SetRates(wall, mono int) {
+	now := n.c.now
+	n.Skew += gained(n.rates.wall, now-n.rates.since)
+	if p := n.process; p != nil {
+		p.leapt += gained(n.rates.mono, now-max(n.rates.since, p.born))
+	}
+	n.rates = rates{wall, mono, now}
+}
+
+// mistuneClock gives the wrong clock wrong rates for half of the storms, if there are clocks enough to outvote it.
+func (c *Cluster) mistuneClock() {
+	if rnd := c.clock.rnd; c.config.Nodes >= placement.Replication && rnd.IntN(2) == 0 {
+		rate := []int{-50, -8, 8, 25, 100, 200}[rnd.IntN(6)]
+		both := [][2]int{{rate, rate}, {rate, rate}, {rate, 0}, {0, rate}}[rnd.IntN(4)]
+		c.clock.node.SetRates(both[0], both[1])
+		c.Logf("%s: its wall clock gains %d%%, and its monotonic clock %d%%", c.clock.node.Name, both[0], both[1])
+	}
 }
 
 // resetClock is for a node that is about to start.

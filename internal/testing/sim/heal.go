@@ -58,6 +58,7 @@ func (n *Node) heal() {
 		l.cuts, l.bars, l.slow = 0, 0, Delay{}
 	}
 	n.firewalls, n.starved, n.stutter = 0, Delay{}, nil
+	n.SetRates(0, 0)
 	n.Skew, n.Draining, n.slowDisk, n.slowLinks, n.onCrash = 0, false, Delay{}, Delay{}, n.Start
 	n.Disarm()
 	n.Hush(0)

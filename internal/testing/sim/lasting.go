@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -100,7 +101,19 @@ func (c *Cluster) endure() {
 	if len(nodes) < placement.Replication {
 		return
 	}
-	w, kind, o := newWorkload(c), pick(c, lastingFaults...), &lastingFault{a: nodes[0], b: nodes[1], c: nodes[2]}
+	w, kind := newWorkload(c), pick(c, lastingFaults...)
+	if c.config.Damage {
+		// If the fault takes a node away, it must be the one with the bad disk, so that every range keeps two good replicas.
+		at := slices.Index(nodes, c.badDisk)
+		if at < 0 {
+			return
+		}
+		nodes[0], nodes[at], s.crashes, s.lost = nodes[at], nodes[0], s.crashes[:2], c.badDisk
+		if strings.Contains(kind.name, "link") || strings.Contains(kind.name, "ring") {
+			c.rnd.Shuffle(3, func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		}
+	}
+	o := &lastingFault{a: nodes[0], b: nodes[1], c: nodes[2]}
 	w.start()
 	changing := false
 	c.spy = func(p Packet) { changing = changing || eventful(p.Batch) && c.chance(0.05) }
@@ -114,6 +127,9 @@ func (c *Cluster) endure() {
 	}
 	for range pick(c, 1, 3) {
 		c.RunFor(c.between(10*time.Millisecond, 2*time.Second))
+		if c.config.Damage && c.badDisk.process != nil {
+			s.damageIn(dataDir)
+		}
 		if n := pick(c, nodes...); n != o.away {
 			s.strike(n)
 		}

@@ -17,8 +17,11 @@ import (
 // Node is a machine: a disk, a clock, and at times a process that runs a store.
 type Node struct {
 	Name string
-	// Skew is how far its wall clock is off.
-	Skew time.Duration
+	// Machine is the name that it gives its machine, if that is not Name.
+	Machine string
+	// Skew is how far its wall clock is off, besides what its rates have gained.
+	Skew  time.Duration
+	rates rates
 	// Draining and Leaving are what the operator has asked of it.
 	Draining, Leaving bool
 

@@ -197,9 +197,15 @@ func (p *process) stop() {
 	}
 }
 
-func (p *process) Wall() int64 { return epoch + int64(p.c.now+p.node.Skew) }
+func (p *process) Wall() int64 {
+	r := p.node.rates
+	return epoch + int64(p.c.now+p.node.Skew+gained(r.wall, p.c.now-r.since))
+}
 
-func (p *process) Mono() time.Duration { return p.c.now - p.born + p.leapt + time.Microsecond }
+func (p *process) Mono() time.Duration {
+	r := p.node.rates
+	return p.c.now - p.born + p.leapt + gained(r.mono, p.c.now-max(r.since, p.born)) + time.Microsecond
+}
 
 func (p *process) Fail(err error) { p.failure.CompareAndSwap(nil, &err) }
 
@@ -224,7 +230,7 @@ func (p *process) runLoopBy(loop int, at time.Duration) {
 		p.offer(Work{Loop: loop}, func() {
 			delete(p.due, loop)
 			next := min(p.store.Run(loop), p.Mono()+time.Hour)
-			p.runLoopBy(loop, p.c.now+max(0, next-p.Mono()))
+			p.runLoopBy(loop, p.c.now+max(0, next-p.Mono())*100/time.Duration(100+p.node.rates.mono))
 		})
 	})
 }

@@ -36,7 +36,7 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 	requests, err := plan.Next(rand.New(rand.NewPCG(c.rnd.Uint64(), 0)))
 	for _, req := range requests {
 		n := c.byID[req.Store].node
-		req.Now, n.rebuild = n.Store().Now(), req
+		req.Now, n.rebuild = n.Store().GuessTime(), req
 		n.Crash(Kill)
 		n.Start()
 		n.rebuild = nil

@@ -26,20 +26,8 @@ type Result struct {
 
 // Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
 func Run(seed uint64, log Log) Result {
-	config := randomConfig(seed)
-	if config.Mistakes = seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed); config.Mistakes {
-		// Only news from outside can stop an old copy of a sole voter, and here none is handed out.
-		config.Nodes = max(config.Nodes, placement.Replication)
-	}
-	if config.Damage = damages(seed); config.Damage {
-		config.Nodes = max(config.Nodes, placement.Replication) // or the one bad disk would be a majority
-	}
-	if seed%4 == 3 && !config.Mistakes && !config.Damage {
-		config = withWrongClock(config)
-	}
-	if config.Transactions = transacts(seed); runsCold(seed) || config.Transactions && seed%5 == 4 {
-		config = withColdReads(config)
-	}
+	mix := mixOf(seed)
+	config := mix.configure(randomConfig(seed))
 	config.Log = log
 	rough := config.Pace
 	config.Pace = Calm
@@ -55,8 +43,7 @@ func Run(seed uint64, log Log) Result {
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
-	// Damage that is found during a lasting fault could take the majority that it demands.
-	if c.err == nil && !config.Damage && c.chance(0.5) {
+	if c.err == nil && (mix.endures || !config.Damage && c.chance(0.5)) {
 		c.endure()
 	}
 	counts := c.Close()
@@ -132,7 +119,7 @@ func RunAll(seeds iter.Seq[uint64], parallel int, twice bool, each func(Result) 
 		wg.Go(func() {
 			defer func() { <-slots }()
 			result := Run(seed, Log{})
-			if twice && !damages(seed) && result.Err == nil && Run(seed, Log{}).Hash != result.Hash {
+			if twice && !mixOf(seed).damage && result.Err == nil && Run(seed, Log{}).Hash != result.Hash {
 				result.Err = errors.New("to replay exactly")
 			}
 			mu.Lock()

@@ -45,3 +45,7 @@ func TestStormsWithABadDisk(t *testing.T) {
 		t.Error("no store was set aside")
 	}
 }
+
+func TestMixedBands(t *testing.T) {
+	t.Log(runSeeds(t, slices.Collect(Seeds(FirstMixedSeed, len(mixes))), false))
+}

@@ -53,6 +53,7 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 		s.addMistakes()
 	}
 	if c.config.WrongClock {
+		c.mistuneClock()
 		s.faults = append(s.faults, slices.Repeat([]fault{{"wrong clock at start", 1, (*storm).restartWrong}}, 1+len(s.faults)/5)...)
 	}
 	return s

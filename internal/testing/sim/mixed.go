@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+)
+
+// FirstMixedSeed and the billion seeds after it combine the faults that the other bands keep apart.
+const FirstMixedSeed = 6_000_000_000
+
+// A mix is what a seed plays, besides an ordinary storm.
+type mix struct {
+	transactions, damage, mistakes, clock, cold bool
+	// endures has a bad disk go on being damaged during a lasting fault.
+	endures bool
+}
+
+var mixes = []mix{
+	{transactions: true, damage: true},
+	{transactions: true, mistakes: true},
+	{damage: true, clock: true},
+	{damage: true, endures: true},
+	{transactions: true, damage: true, clock: true, cold: true, endures: true},
+	{transactions: true, mistakes: true, clock: true, cold: true},
+}
+
+// mixOf says what a seed's band has it play.
+func mixOf(seed uint64) mix {
+	switch {
+	case seed/1e9 == FirstMixedSeed/1e9:
+		return mixes[seed%uint64(len(mixes))]
+	case damages(seed):
+		return mix{damage: true}
+	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
+		return mix{mistakes: true}
+	}
+	return mix{transactions: transacts(seed), clock: seed%4 == 3, cold: runsCold(seed) || transacts(seed) && seed%5 == 4}
+}
+
+// configure changes a random configuration.
+func (m mix) configure(config Config) Config {
+	config.Transactions, config.Damage, config.Mistakes = m.transactions, m.damage, m.mistakes
+	if m.damage || m.mistakes {
+		// One bad disk must not be a majority. Only news from outside can stop
+		// an old copy of a sole voter, and here none is handed out.
+		config.Nodes = max(config.Nodes, placement.Replication)
+	}
+	if config.Seed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
+		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second
+	}
+	if m.clock {
+		config = withWrongClock(config)
+	}
+	if m.cold {
+		config = withColdReads(config)
+	}
+	return config
+}

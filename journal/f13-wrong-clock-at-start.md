@@ -1,0 +1,22 @@
+# A node spoke for the time before it had met a peer
+
+## How it showed
+
+A machine restarted with its clock ahead and no network. It refused reads of a moment ago as too old, and set `Client.Now`, so that a request dated by it was refused for a year (F13; P18, P39).
+
+## The cause
+
+A store's clock began at its machine's wall clock.
+
+## The fix
+
+It begins at the last timestamp that its replicas have committed, and stands there until [two machines have voted](f10-one-clock-moved-the-time.md). So it calls nothing too old that it still has, and answers
+reads of the past with no majority (P19). A node that is unsure sends 0 for the time, which clients pass over. Founding and recovery need a time when there may be no second machine, and ask for the store's guess by name.
+
+## Tests
+
+`TestOneWrongClockDoesNotCallThePresentTooOld` and `TestNodeThatIsUnsureOfTheTimeTellsClientsNone`.
+
+## What it cost
+
+A client that has met only unsure nodes goes by its own machine's clock, as one that has met none does. `RoutesResponse` has a new field for the guess.
