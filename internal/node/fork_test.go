@@ -163,3 +163,22 @@ func TestStoreThatWasRemovedAndThenDamagedIsNotReleased(t *testing.T) {
 		t.Errorf("it has %v", names)
 	}
 }
+
+// A node that is killed as it joins has its cluster's identity on disk, and none of the records that show it to be a copy's.
+func TestNodeKilledAsItJoinsABackupStopsNoCluster(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	copied := b.recoverCopy()
+	b.backups[1] = t.TempDir()
+	joined, peers := b.startNew(b.backups[1], copied.Addr()), filepath.Join(b.backups[1], "PEERS")
+	eventually(t, "the node to join", func() bool {
+		_, err := os.Stat(peers)
+		return err == nil
+	})
+	joined.Close()
+	copied.Close()
+	must(t, os.Remove(peers))
+	b.startCopy(1, "127.0.0.1:0")
+	b.openDoors()
+	b.expectOriginals()
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/node/membership"
 )
 
@@ -44,6 +45,13 @@ func (n *Node) company() []string {
 func (in *instance) doubtful() bool {
 	l := in.links.Load()
 	return l == nil || l.members.Doubt() != ""
+}
+
+func (in *instance) descent(store, incarnation, recorded uint64) quorum.Descent {
+	if l := in.links.Load(); l != nil {
+		return l.members.Descent(store, incarnation, recorded)
+	}
+	return quorum.Unproven // no peer is heard yet
 }
 
 // explainDoubt turns a store's wait for itself into words, for the log and for gossip.

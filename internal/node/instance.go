@@ -26,7 +26,7 @@ import (
 
 const (
 	reclaimEvery = 2 * time.Second
-	disownEvery  = 250 * time.Millisecond
+	disownEvery  = time.Second
 	// maxWaitingFor bounds the stores that a node gossips about waiting for.
 	maxWaitingFor = 16
 )
@@ -82,7 +82,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Rebuild: n.rebuilding, Recoverer: n.client,
-		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful,
+		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Descent: in.descent,
 	})
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.every(reclaimEvery, in.reclaim)
 	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
-	in.every(disownEvery, in.disownLate)
+	in.every(disownEvery, in.disown)
 	n.server.Attach(served{in.store}, l.members)
 	return in, nil
 }

@@ -7,11 +7,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/inquiry"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
@@ -93,22 +96,13 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
-	damaged := !membership.Fences(cause) && saved.Store() != 0
-	current := damaged && n.holdsCurrent(saved)
-	if current {
-		if err := (membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir}).Disown(n.addr, cause); err != nil {
-			return err
-		}
-	}
 	aside, err := n.folder().SetAside(verdict)
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
 	}
-	if old := (&damagedStore{saved, aside}); current {
-		n.release(old)
-	} else if damaged {
-		n.undeclared.Store(old)
+	if !membership.Fences(cause) && saved.Store() != 0 {
+		n.undeclared.Store(&damagedStore{saved, aside})
 	}
 	if err != nil {
 		return err
@@ -117,13 +111,6 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		synccounter.Remove(n.cfg.SyncCounterDir, old.id) // if it stays, it is only litter
 	}
 	return nil
-}
-
-// holdsCurrent asks the peers whether the folder's store is the one that they know.
-func (n *Node) holdsCurrent(saved *membership.Saved) bool {
-	return membership.Current(membership.Config{
-		Saved: saved, Endpoint: n.port.Attach(saved.Store(), n.addr), Self: membership.Self{Seeds: n.cfg.Join}, Logger: n.cfg.Logger,
-	})
 }
 
 // damagedStore is one that was set aside, with what its folder held then.
@@ -139,13 +126,20 @@ func (n *Node) release(old *damagedStore) {
 	}
 }
 
-// disownLate follows up a store that was set aside while no peer answered.
-func (in *instance) disownLate() {
+// disown declares a damaged store gone, once its ranges have replaced it.
+func (in *instance) disown() {
 	old := in.n.undeclared.Load()
 	if old == nil {
 		return
 	}
-	settled, gone := in.members().DisownLate(old.saved)
+	var successors []uint64
+	named := func(r *seampb.Route) bool { return r.Range.OnStore(old.saved.Store()) != nil }
+	if !slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // or the ranges need not be troubled
+		if tiling := in.confirmRanges(); inquiry.MayRetire(old.saved.Store(), tiling) == nil {
+			successors = tiling.Stores()
+		}
+	}
+	settled, gone := in.members().Disown(old.saved, successors)
 	if gone {
 		in.n.release(old)
 	}

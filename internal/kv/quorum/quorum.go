@@ -134,6 +134,19 @@ type Word struct {
 	Index uint64
 }
 
+// Descent is what is known of how a word's incarnation follows one that its range has recorded.
+// A wide quorum allows for one store that has forgotten, and for no more.
+type Descent int
+
+const (
+	// Unproven is a reboot, for all that is known.
+	Unproven Descent = iota
+	// Forgetful is a disk that is known to lack some of what the recorded incarnation had.
+	Forgetful
+	// Rival is a process that has never heard of the recorded incarnation, which ran on a copy of its folder.
+	Rival
+)
+
 // Verdict is what some words amount to.
 type Verdict int
 

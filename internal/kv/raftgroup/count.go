@@ -10,10 +10,52 @@ import (
 func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	var gone quorum.Set
 	if slices.ContainsFunc(words, func(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }) {
-		gone = g.goneMembers() // it makes no difference to words that count in full
+		gone, words = g.goneMembers(), g.credible(words) // neither makes a difference to words that count in full
 	}
 	verdict := g.members.Count(words, index, gone)
 	return verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
+}
+
+// credible leaves out the words for which even a wide quorum cannot make up: a rival's, and
+// those of disks that are known to have forgotten, if there is more than one.
+func (g *Group) credible(words []quorum.Word) []quorum.Word {
+	c := g.members
+	if g.env.Descent == nil || c.Voters().Len() == 1 {
+		return words
+	}
+	var forgetful, excluded quorum.Set
+	for _, w := range words {
+		if !g.isVoter(w.Replica) || w.Incarnation == 0 || c.Full(w.Replica, w.Incarnation) {
+			continue
+		}
+		switch at := quorum.At(c.Position(w.Replica)); g.descent(w) {
+		case quorum.Forgetful:
+			forgetful |= at &^ g.goneMembers() // an operator has given up what that one had
+		case quorum.Rival:
+			excluded |= at
+		}
+	}
+	if forgetful.Len() > 1 {
+		excluded |= forgetful
+	}
+	if excluded == 0 {
+		return words
+	}
+	return slices.DeleteFunc(slices.Clone(words), func(w quorum.Word) bool { return !g.isVoter(w.Replica) || excluded.Has(c.Position(w.Replica)) })
+}
+
+// descent is the worst that is known of a word, by any record of its replica that is applied or logged.
+func (g *Group) descent(w quorum.Word) (worst quorum.Descent) {
+	judge := func(recorded uint64) {
+		if recorded != 0 {
+			worst = max(worst, g.env.Descent(g.memberStore(w.Replica), w.Incarnation, recorded))
+		}
+	}
+	judge(g.state.IncarnationOf(w.Replica))
+	for _, c := range g.changes {
+		judge(c.Record.Of(w.Replica))
+	}
+	return worst
 }
 
 func (g *Group) goneMembers() quorum.Set {
@@ -40,18 +82,21 @@ func (g *Group) reachable() (words []quorum.Word) {
 // quorumReachable reports whether the stores that answer could elect and commit. If
 // they are a majority and could not, it notes whom the range is waiting for.
 func (g *Group) quorumReachable() bool {
-	c, words := g.members, g.reachable()
-	heard := c.Where(func(m quorum.Member) bool {
-		return slices.ContainsFunc(words, func(w quorum.Word) bool { return w.Replica == m.Replica })
-	})
+	c, answering := g.members, g.reachable()
+	senders := func(words []quorum.Word) quorum.Set {
+		return c.Where(func(m quorum.Member) bool {
+			return slices.ContainsFunc(words, func(w quorum.Word) bool { return w.Replica == m.Replica })
+		})
+	}
+	words := g.credible(answering)
 	var awaited []uint64
 	verdict := c.Count(words, 0, g.goneMembers())
 	switch {
-	case verdict == quorum.Short && c.Majority(heard):
-		awaited = c.Stores(c.Voters() &^ heard)
+	case verdict == quorum.Short && c.Majority(senders(answering)):
+		awaited = slices.DeleteFunc(c.Stores(c.Voters()&^senders(words)), func(store uint64) bool { return store == g.env.Store })
 	case verdict == quorum.IfSurveyed && !g.surveyed(words):
 		verdict, awaited = quorum.Short, g.unsurveyed()
-		if g.doubtful() {
+		if g.doubtful() && g.votes() {
 			awaited = append(awaited, g.env.Store)
 		}
 	}

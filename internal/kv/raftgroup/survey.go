@@ -72,7 +72,7 @@ func (g *Group) tickSurvey() {
 	if s == nil || s.passed || !g.clock.Due(s.askAt) {
 		return
 	}
-	if s.generation != g.desc().Generation || g.members.Count(g.reachable(), 0, g.goneMembers()) != quorum.IfSurveyed {
+	if s.generation != g.desc().Generation || g.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) != quorum.IfSurveyed {
 		g.survey = nil
 		return
 	}

@@ -74,7 +74,8 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Doubtful, s.env.Pacing = cfg.Doubtful, controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
+	s.env.Doubtful, s.env.Descent = cfg.Doubtful, cfg.Descent
+	s.env.Pacing = controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -25,6 +26,8 @@ type Env struct {
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster
 	// does not list, because this disk is an old copy (R19).
 	Doubtful func() bool
+	// Descent, if set, says how an incarnation of a store follows a recorded one.
+	Descent func(store, incarnation, recorded uint64) quorum.Descent
 
 	Settings  *settings.Settings
 	Log       *raftlog.Log

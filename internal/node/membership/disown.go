@@ -1,17 +1,10 @@
 package membership
 
-// A folder with a damaged store may be a bad backup of a store that is well, even if it has run for
-// a while. So its node declares the store gone only once a peer knows it in the folder's own
-// incarnation and of no later start, and no other process answers for it.
-
-// Current reports whether a peer bears out that the folder is the last to have run its store.
-// Silence does not. The endpoint must be that store's, and is closed.
-func Current(cfg Config) bool {
-	m := newMembership(cfg)
-	defer m.Close()
-	later, answered := m.askOfStore(cfg.Saved.succeededIn)
-	return answered && later == nil && !m.runsElsewhere(m.self.store, m.self.addr)
-}
+// A store that its node has set aside as damaged counts as a wiped one: whoever needs its answer waits for it, or for an
+// operator. Only once every range has confirmed that it does without the store does the node declare it gone.
+//
+// The folder may be a bad backup of a store that is well, even if it has run for a while. So the peers must also know
+// the store in the folder's own incarnation and of no later start, and no other process may answer for it.
 
 // admittedIn reports whether a record shows the folder's store in the incarnation that the
 // folder last ran. That of a copy which nobody let in is in no peer's record.
@@ -29,22 +22,26 @@ func (s *Saved) succeededIn(r *Record) bool {
 	return last != nil && r.GetTenure() != nil && r.Tenure.supersedes(last)
 }
 
-// DisownLate does for a store that this node has set aside what Folder.Disown would have done,
-// had a peer answered in time. old is what the folder held then. It reports whether the
-// matter is settled, which takes a peer's news of that store's tenure, and whether the store is gone.
-func (m *Membership) DisownLate(old *Saved) (settled, gone bool) {
+// Disown declares gone a store that this node has set aside. old is what the folder held then. successors are
+// the stores that hold the ranges, if those confirm that the old one is not among them, and otherwise nil.
+// Disown reports whether the matter is settled, and whether the store is gone.
+func (m *Membership) Disown(old *Saved, successors []uint64) (settled, gone bool) {
 	m.mu.Lock()
 	now := m.protocol.record(old.Store())
 	m.mu.Unlock()
 	switch {
 	case old.succeededIn(now) || old.record(old.Store()).GetFacts().GetAddr() != m.self.addr:
 		return true, false
-	case !old.admittedIn(now):
+	case !old.admittedIn(now) || successors == nil:
 		return false, false
 	case m.runsElsewhere(old.Store(), m.self.addr):
 		return true, false
 	}
-	m.hear([]*Record{{Store: old.Store(), Mark: &Mark{Kind: Mark_GONE, Disowned: true}}})
+	news := []*Record{{Store: old.Store(), Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
+	for _, store := range successors {
+		news = append(news, &Record{Store: store})
+	}
+	m.hear(news)
 	gone = m.save() == nil
 	return gone, gone
 }

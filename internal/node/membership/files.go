@@ -113,36 +113,15 @@ func (s *Saved) record(store uint64) *Record {
 }
 
 // recordsFor returns what a process may take from the folder. A new store has no use for what the
-// last was told, which may have been a copy. It keeps the addresses, and its own node's word.
+// last was told, which may have been a copy. It keeps only the addresses.
 func (s *Saved) recordsFor(store uint64) (records []*Record) {
 	if s.Store() == 0 || s.record(store) != nil {
 		return s.records.Records
 	}
 	for _, r := range s.records.Records {
-		kept := &Record{Store: r.Store, Facts: r.Facts}
-		if r.Store == s.Store() {
-			kept.Mark = r.Mark
-		}
-		records = append(records, kept)
+		records = append(records, &Record{Store: r.Store, Facts: r.Facts})
 	}
 	return records
-}
-
-// Disown durably declares the store that the folder last ran to be gone, since the node
-// at addr is setting it aside. A folder that ran at another address declares nothing:
-// it may be a bad copy of a store that is well. Nor does one whose store was fenced, since
-// another process may be running that.
-func (f Folder) Disown(addr string, cause error) error {
-	saved, err := Load(f.FS, f.Dir)
-	if err != nil || Fences(cause) {
-		return err
-	}
-	own := saved.record(saved.records.Store)
-	if own == nil || own.gone() || own.Facts.GetAddr() != addr {
-		return nil
-	}
-	own.Mark = &Mark{Kind: Mark_GONE, Disowned: true}
-	return f.Save(saved.records)
 }
 
 // Save replaces the folder's list of stores.

@@ -39,7 +39,6 @@ func (g gate) Admit(h *transport.Hello) error {
 	m.mu.Lock()
 	before := m.roster.position
 	err := m.protocol.Admit(peer)
-	m.connected = m.connected || err == nil
 	news := m.followUp(before)
 	m.mu.Unlock()
 	if news {
@@ -86,7 +85,8 @@ func (m *Membership) examine(p Peer, implied ...*Record) error {
 	}
 	if err != nil {
 		m.forked.Do(func() {
-			m.cfg.Logger.Warn("keeping out a node that may be part of a copy of this cluster; if this lasts, stop one side", "node", p.Addr, "why", err)
+			m.cfg.Logger.Warn("keeping out a node that may be part of a copy of this cluster; if this lasts, stop one side, "+
+				"or start this node with an empty folder if it has been away while the others were restored", "node", p.Addr, "why", err)
 		})
 	}
 	return err

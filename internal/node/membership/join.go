@@ -127,7 +127,9 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 	if g.Locate || g.Vet || g.Roster {
 		if !g.Vet || m.takeSide(peer) == nil {
-			c.Send(m.tell(peer, g))
+			w := m.tell(peer, g)
+			m.saveVital()
+			c.Send(w)
 		}
 		return
 	}
@@ -162,10 +164,13 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 }
 
-// tell answers a greeting that only asks, and so changes nothing.
+// tell answers a greeting that only asks.
 func (m *Membership) tell(p Peer, g *Greeting) *Welcome {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if !g.Locate {
+		m.protocol.Introduce()
+	}
 	switch {
 	case g.Vet:
 		return &Welcome{Records: m.protocol.Endings()}

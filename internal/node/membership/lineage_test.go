@@ -29,13 +29,13 @@ func TestLineagesDoNotMix(t *testing.T) {
 }
 
 // The folder's last store may have been a copy, and have heard from other copies.
-func TestNewStoreKeepsOnlyAddressesAndItsOwnNodesWord(t *testing.T) {
+func TestNewStoreKeepsOnlyAddresses(t *testing.T) {
 	gone := &Mark{Kind: Mark_GONE}
 	saved := &Saved{records: &Records{Store: 1, Records: []*Record{
 		{Store: 1, Mark: gone, Tenure: &Tenure{Epoch: 9}},
 		{Store: 2, Mark: gone, Tenure: &Tenure{Epoch: 9}, Facts: &Facts{Addr: "b"}},
 	}}}
-	want := []*Record{{Store: 1, Mark: gone}, {Store: 2, Facts: &Facts{Addr: "b"}}}
+	want := []*Record{{Store: 1}, {Store: 2, Facts: &Facts{Addr: "b"}}}
 	if got := saved.recordsFor(3); !slices.EqualFunc(got, want, (*Record).EqualVT) {
 		t.Errorf("got %v", got)
 	}

@@ -90,8 +90,6 @@ type Membership struct {
 	spread   chan struct{}     // closed when records should go out
 	seeds    map[string]uint64 // the store found at each, or 0
 	cursors  map[uint64]*Cursor
-	// connected is set once a peer has been admitted.
-	connected bool
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time

@@ -872,11 +872,13 @@ func (x *Terms) GetClaimant() uint64 {
 
 // Record is all that is said about a store. Any part may be unset.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Facts         *Facts                 `protobuf:"bytes,2,opt,name=facts,proto3" json:"facts,omitempty"`
-	Mark          *Mark                  `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	Tenure        *Tenure                `protobuf:"bytes,4,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Store  uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Facts  *Facts                 `protobuf:"bytes,2,opt,name=facts,proto3" json:"facts,omitempty"`
+	Mark   *Mark                  `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Tenure *Tenure                `protobuf:"bytes,4,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	// The incarnations that were heard to get further than the tenure's disk holds, and how far.
+	Lost          []*Ended `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +941,13 @@ func (x *Record) GetTenure() *Tenure {
 	return nil
 }
 
+func (x *Record) GetLost() []*Ended {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // Records is the file of known stores.
 type Records struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -951,7 +960,11 @@ type Records struct {
 	// What the file system called this very file when it was written. A copy is called otherwise.
 	File string `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	// The folder was found to be a copy, and its ranges have yet to record that start.
-	Copied        bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
+	// No peer can have heard of the store's last incarnation.
+	Unheard bool `protobuf:"varint,7,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// The last incarnation in which it admitted a peer.
+	Connected     uint64 `protobuf:"fixed64,8,opt,name=connected,proto3" json:"connected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1039,20 @@ func (x *Records) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *Records) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Records) GetConnected() uint64 {
+	if x != nil {
+		return x.Connected
+	}
+	return 0
 }
 
 // Greeting opens the greeting lane, and is answered by one Welcome.
@@ -1167,7 +1194,7 @@ type Welcome struct {
 	SoughtBy string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	// The listener's wall clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
-	// The answer to roster, or without their facts, to vet.
+	// The answer to roster, or with only their counts of syncs for facts, to vet.
 	Records       []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1466,19 +1493,22 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\fR\x05seeds\x12\x1a\n" +
-	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\xb1\x01\n" +
+	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\xe0\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
 	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
-	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\"\xb5\x01\n" +
+	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12-\n" +
+	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\"\xed\x01\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x12\x12\n" +
 	"\x04file\x18\x05 \x01(\tR\x04file\x12\x16\n" +
-	"\x06copied\x18\x06 \x01(\bR\x06copied\"\xa6\x02\n" +
+	"\x06copied\x18\x06 \x01(\bR\x06copied\x12\x18\n" +
+	"\aunheard\x18\a \x01(\bR\aunheard\x12\x1c\n" +
+	"\tconnected\x18\b \x01(\x06R\tconnected\"\xa6\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
@@ -1554,20 +1584,21 @@ var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	2,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
 	4,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
 	5,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	9,  // 10: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 11: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	9,  // 12: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 13: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	9,  // 14: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	9,  // 15: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	13, // 16: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	17, // 17: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	9,  // 18: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
+	9,  // 11: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	1,  // 12: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	9,  // 13: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	1,  // 14: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	9,  // 15: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	9,  // 16: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
+	13, // 17: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	17, // 18: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	9,  // 19: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }

@@ -30,8 +30,7 @@ func (m *Membership) checkOriginal() error {
 	own := m.cfg.Saved.record(m.self.store)
 	addrs := []string{own.GetFacts().GetAddr()}
 	if own.GetTenure().GetIncarnation() != m.cfg.Self.Incarnation {
-		found, _ := m.askOfStore(func(r *Record) bool { return r.GetFacts() != nil })
-		addrs = append(addrs, found.GetFacts().GetAddr())
+		addrs = append(addrs, m.locateOriginal())
 	} else if addrs[0] == m.self.addr {
 		return nil
 	}
@@ -47,7 +46,7 @@ func (m *Membership) checkOriginal() error {
 // has seen. A copy that went on waiting would take over the next time that its original restarted.
 func (m *Membership) checkOriginalAgain(own *Record) error {
 	m.mu.Lock()
-	settled := m.connected || m.protocol.Fenced() != nil
+	settled := m.protocol.connected == m.cfg.Self.Incarnation || m.protocol.Fenced() != nil
 	m.mu.Unlock()
 	if settled || own.GetTenure().GetBoot() == m.cfg.Self.Boot {
 		return nil
@@ -94,9 +93,8 @@ func (s *Protocol) contests(p Peer) bool {
 	return !s.Knows(p) && p.Addr != addr && s.roster.alive[place{p.Store, addr}]
 }
 
-// askOfStore returns the first peer's record of the store that is wanted, or nil, and
-// whether any peer knew the store in the folder's last incarnation.
-func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record, answered bool) {
+// locateOriginal returns where the first peer to answer believes the store to be, or "".
+func (m *Membership) locateOriginal() (found string) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
 	peers := m.cfg.Saved.Peers()
@@ -107,16 +105,15 @@ func (m *Membership) askOfStore(wanted func(*Record) bool) (found *Record, answe
 	)
 	for _, addr := range slices.Concat(m.cfg.Self.Seeds, peers[:min(len(peers), locators)]) {
 		wg.Go(func() {
-			peer, w, _ := m.greet(ctx, addr, &Greeting{Locate: true})
+			_, w, _ := m.greet(ctx, addr, &Greeting{Locate: true})
 			mu.Lock()
 			defer mu.Unlock()
-			answered = answered || m.cfg.Saved.admittedIn(w.GetYours()) && m.cfg.Saved.record(peer.Store) != nil
-			if found == nil && wanted(w.GetYours()) {
-				found = w.Yours
+			if facts := w.GetYours().GetFacts(); found == "" && facts != nil {
+				found = facts.Addr
 				cancel()
 			}
 		})
 	}
 	wg.Wait()
-	return found, answered
+	return found
 }

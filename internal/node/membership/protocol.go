@@ -63,6 +63,9 @@ type Protocol struct {
 	found map[string]uint64
 	// copied is Records.Copied, and vouched an operator's word (alone.go).
 	copied, vouched bool
+	// unheard and connected are those of Records.
+	unheard   bool
+	connected uint64
 	// agreed is the cluster's version. The roster has it once it is on disk.
 	agreed version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
@@ -87,8 +90,23 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 // has. So each of its incarnations is a history of its own, until a second node joins.
 func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
-		s.tenure.descend(s.saved.record(s.self.Store).GetTenure(), s.self.Syncs)
-		s.Hear(s.saved.recordsFor(s.self.Store)...)
+		own := s.saved.record(s.self.Store)
+		last := own.GetTenure()
+		if last != nil {
+			s.connected = s.saved.records.Connected
+			s.unheard = s.self.Incarnation != s.self.Store && (s.saved.records.Unheard || last.Incarnation != s.self.Incarnation)
+		}
+		if last != nil && s.saved.records.Unheard && last.Incarnation != s.self.Incarnation {
+			last = last.CloneVT()
+			last.Incarnation = 0 // nobody will ask what became of it
+		}
+		s.tenure.descend(last, s.self.Syncs)
+		for _, r := range s.saved.recordsFor(s.self.Store) {
+			if r == own {
+				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost}
+			}
+			s.hear(r)
+		}
 		s.roster.saved, s.roster.version, s.agreed = s.roster.position, s.saved.records.Version, s.saved.records.Version
 	}
 	if s.tenure.Epoch == 0 && s.fenced == nil {
@@ -155,7 +173,7 @@ func (s *Protocol) HearOfSelf(p Peer, own *Record) {
 		return
 	}
 	if own.Mark.GetKind() == Mark_RETIRED {
-		own = &Record{Store: own.Store, Facts: own.Facts, Tenure: own.Tenure}
+		own = &Record{Store: own.Store, Facts: own.Facts, Tenure: own.Tenure, Lost: own.Lost}
 	}
 	s.hear(own)
 }
@@ -219,7 +237,27 @@ func (s *Protocol) Admit(p Peer) error {
 	if tenure := p.Credentials.GetTenure(); s.kin(p) && p.Store != s.self.Store && tenure.accountsFor(s.record(p.Store).Tenure) {
 		s.hear(&Record{Store: p.Store, Tenure: tenure})
 	}
-	return s.Check(p)
+	err := s.Check(p)
+	if err == nil && s.connected != s.self.Incarnation {
+		s.connected, s.unheard = s.self.Incarnation, false
+		s.mustSave()
+	}
+	return err
+}
+
+// Introduce comes before the process tells a peer its records, by which that may admit it.
+// Its successors must then name its incarnation.
+func (s *Protocol) Introduce() {
+	if s.unheard {
+		s.unheard = false
+		s.mustSave()
+	}
+}
+
+// mustSave follows a vital change to what the folder holds beside the roster.
+func (s *Protocol) mustSave() {
+	s.roster.position++
+	s.vital = s.roster.position
 }
 
 // Check is Admit, but learns nothing from the peer.
@@ -277,7 +315,7 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 		return nil, nil
 	}
 	position, agreed := s.roster.position, s.agreed
-	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed, Copied: s.copied}
+	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed, Copied: s.copied, Unheard: s.unheard, Connected: s.connected}
 	return records, func() { s.roster.saved, s.roster.version = position, agreed }
 }
 

@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 func identityOf(cluster string) *Identity {
@@ -106,21 +104,6 @@ func TestGoneCountsOnlyOnceItIsSaved(t *testing.T) {
 	expectStatus(t, s.View(time.Now()), 2, placement.Gone)
 	if call(other, s); !errors.Is(other.Fenced(), ErrGone) {
 		t.Errorf("it was told %v", other.Fenced())
-	}
-}
-
-func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
-	for _, c := range []struct {
-		addr  string
-		cause error
-		gone  bool
-	}{{"here", store.ErrCorrupt, true}, {"elsewhere", store.ErrCorrupt, false}, {"here", ErrOusted, false}} {
-		f := Folder{FS: vfs.NewMem()}
-		err := errors.Join(f.Bind(identityOf("c")), f.Save(&Records{Cluster: "c", Store: 1, Records: []*Record{facts(1, "here", 1)}}), f.Disown(c.addr, c.cause))
-		saved, loadErr := Load(f.FS, "")
-		if err != nil || loadErr != nil || saved.record(1).gone() != c.gone {
-			t.Errorf("%+v: got %v (%v, %v)", c, saved.record(1), err, loadErr)
-		}
 	}
 }
 
@@ -238,5 +221,46 @@ func TestNewIncarnationWaitsWhileTheLastIsHeardElsewhere(t *testing.T) {
 		if successor.Addr = c.addr; peer.contests(successor) != c.waits || peer.contests(original.Peer()) {
 			t.Errorf("%+v does not hold", c)
 		}
+	}
+}
+
+// rebooted returns the next process on a folder, in a new incarnation.
+func rebooted(last *Protocol, syncs uint64) *Protocol {
+	records, _ := last.Unsaved()
+	self := last.self
+	self.Incarnation, self.Boot, self.Syncs = rand.Uint64()|1<<63, rand.Uint64()|1, syncs
+	s := NewProtocol(self, &Saved{last.identity, records}, time.Minute, time.Time{})
+	s.Enter(s.Prepare(last.identity, 0))
+	return s
+}
+
+func TestRestartsThatNobodyHearsOfWearOutNoEvidence(t *testing.T) {
+	for syncs, want := range map[uint64]quorum.Descent{100: quorum.Unproven, 99: quorum.Forgetful} {
+		peer, s := started(2, 2), started(1, 1)
+		call(s, peer)
+		peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
+		for i := range uint64(3 * maxEndedIncarnations) {
+			s = rebooted(s, syncs+i)
+		}
+		if heir := peer.record(1).leadsTo(s.tenure); heir != (want == quorum.Unproven) {
+			t.Errorf("from %d syncs, heir is %v: %v", syncs, heir, s.tenure)
+		}
+		if !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != want {
+			t.Errorf("from %d syncs, the peer knows %v", syncs, peer.record(1))
+		}
+	}
+}
+
+func TestTenureThatHasLapsedIsNotTakenForACopy(t *testing.T) {
+	peer, s := started(2, 2), started(1, 1)
+	call(s, peer)
+	peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
+	for range 2 * maxEndedIncarnations {
+		s = rebooted(s, 100)
+		s.Introduce()
+	}
+	s.HearOfSelf(peer.Peer(), peer.record(1))
+	if !peer.record(1).leadsTo(s.tenure) || !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != quorum.Unproven {
+		t.Errorf("the peer knows %v", peer.record(1))
 	}
 }

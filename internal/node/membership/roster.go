@@ -111,6 +111,9 @@ func (r *roster) merge(heard *Record) urgency {
 	if heard.Tenure.supersedes(e.Tenure) {
 		merged.Tenure, change = heard.Tenure, urgent
 	}
+	if merged.Lost = merged.Tenure.shortOf(e.Record, heard); !slices.EqualFunc(merged.Lost, e.Lost, (*Ended).EqualVT) {
+		change = urgent
+	}
 	if change != unchanged {
 		r.position++
 		if merged.gone() && !e.gone() {

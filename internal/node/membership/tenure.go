@@ -3,6 +3,8 @@ package membership
 import (
 	"cmp"
 	"slices"
+
+	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 // A copied folder gives two processes one store's identity, and each looks from inside
@@ -14,11 +16,11 @@ import (
 // a past that its disk has forgotten, and it takes the next. Only a second process can
 // name it, so no restart, restore or clock shuts out a store that runs once.
 
-// How many predecessors a tenure names. One that has dropped off the list comes back
-// as an old copy of the disk would.
+// How many predecessors a tenure names. It must fit in a hello. An incarnation that no peer has heard of
+// is not named, so restarts with no network do not count. A tenure whose list is full proves nothing by what it leaves out.
 const (
 	maxEndedBoots        = 4
-	maxEndedIncarnations = 16
+	maxEndedIncarnations = 64
 )
 
 // ends reports whether t names the holder of other as a predecessor.
@@ -27,12 +29,17 @@ func (t *Tenure) ends(other *Tenure) bool {
 }
 
 // ended returns t's note of an incarnation that it follows, or nil.
-func (t *Tenure) ended(incarnation uint64) *Ended {
-	if i := slices.IndexFunc(t.GetEnded(), func(e *Ended) bool { return e.Incarnation == incarnation }); i >= 0 {
-		return t.Ended[i]
+func (t *Tenure) ended(incarnation uint64) *Ended { return noteOf(incarnation, t.GetEnded()) }
+
+func noteOf(incarnation uint64, notes []*Ended) *Ended {
+	if i := slices.IndexFunc(notes, func(e *Ended) bool { return e.Incarnation == incarnation }); i >= 0 {
+		return notes[i]
 	}
 	return nil
 }
+
+// lapsed reports whether t may follow incarnations that it no longer names.
+func (t *Tenure) lapsed() bool { return len(t.GetEnded()) >= maxEndedIncarnations }
 
 // accountsFor reports whether t's holder has heard of other's incarnation, if there is one.
 func (t *Tenure) accountsFor(other *Tenure) bool {
@@ -50,8 +57,8 @@ func (t *Tenure) supersedes(old *Tenure) bool {
 // descend notes what the disk of a process that is starting has been through: the
 // incarnation of the last tenure on it, up to so many syncs, and those before that.
 func (t *Tenure) descend(last *Tenure, syncs uint64) {
-	if last != nil && last.Incarnation != t.Incarnation {
-		t.Ended = []*Ended{{Incarnation: last.Incarnation, Syncs: syncs}}
+	if last.GetIncarnation() != 0 && last.Incarnation != t.Incarnation {
+		t.Ended = []*Ended{{Incarnation: last.Incarnation, Syncs: max(syncs, 1)}}
 	}
 	for _, e := range last.GetEnded() {
 		if e.Incarnation != t.Incarnation {
@@ -74,4 +81,46 @@ func (t *Tenure) succeed(last *Tenure) *Tenure {
 		}
 	}
 	return next
+}
+
+// reached returns the most syncs that the store was heard to make in an incarnation.
+func (r *Record) reached(incarnation uint64) uint64 {
+	syncs := max(r.GetTenure().ended(incarnation).GetSyncs(), noteOf(incarnation, r.GetLost()).GetSyncs())
+	if r.GetFacts().GetIncarnation() == incarnation {
+		syncs = max(syncs, r.Facts.GetUsage().GetSyncs())
+	}
+	return syncs
+}
+
+// shortOf returns the incarnations that either record shows to have got further than t's disk holds.
+func (t *Tenure) shortOf(a, b *Record) (lost []*Ended) {
+	for _, e := range t.GetEnded() {
+		if syncs := max(a.reached(e.Incarnation), b.reached(e.Incarnation)); syncs > e.Syncs {
+			lost = append(lost, &Ended{Incarnation: e.Incarnation, Syncs: syncs})
+		}
+	}
+	return lost
+}
+
+// Descent says what is known of how one incarnation of a store follows another, which a range has recorded.
+// Only a tenure whose own disk goes back to the store's first incarnation shows anything: any other has lost its list.
+func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	r := s.record(store)
+	t := r.Tenure
+	switch left := t.ended(recorded); {
+	case t.GetIncarnation() != incarnation, incarnation == recorded, t.lapsed(), incarnation != store && t.ended(store).GetSyncs() == 0:
+		return quorum.Unproven
+	case left == nil:
+		return quorum.Rival
+	case left.Syncs == 0 || noteOf(recorded, r.Lost) != nil:
+		return quorum.Forgetful
+	}
+	return quorum.Unproven
+}
+
+// Descent is the Protocol's.
+func (m *Membership) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Descent(store, incarnation, recorded)
 }

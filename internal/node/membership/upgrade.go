@@ -45,8 +45,7 @@ func (s *Protocol) Upgrade(v *View) bool {
 		return false
 	}
 	s.agreed = agreed
-	s.roster.position++ // so that it is saved
-	s.vital = s.roster.position
+	s.mustSave()
 	return true
 }
 

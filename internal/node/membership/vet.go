@@ -41,7 +41,8 @@ func (s *Protocol) blank() bool {
 // Endings returns what the process would tell a peer of who is gone, and who runs each store.
 func (s *Protocol) Endings() (endings []*Record) {
 	for _, r := range s.Records() {
-		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure})
+		reached := &Facts{Incarnation: r.Facts.GetIncarnation(), Usage: &Usage{Syncs: r.Facts.GetUsage().GetSyncs()}}
+		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure, Facts: reached, Lost: r.Lost})
 	}
 	return endings
 }
@@ -68,8 +69,11 @@ func (c Claim) RefutedBy(p Peer) error {
 // An heir is a known store that has restarted with all that it was heard to have. What an operator
 // told it counts, as does its word that this process was ousted.
 func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
-	if s.blank() {
+	if s.blank() || s.kin(p) && s.shownOld(endings) {
 		return nil, nil
+	}
+	if !s.kin(p) && !slices.ContainsFunc(endings, func(r *Record) bool { return r.Tenure != nil && s.record(r.Store).Tenure != nil }) {
+		return nil, errors.New("it knows no store that this node knows, so nothing shows whether it comes from copies")
 	}
 	peer := s.record(p.Store)
 	stray := peer.Tenure != nil && !peer.leadsTo(p.Credentials.GetTenure())
@@ -106,6 +110,19 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
 	}
 	return claims, nil
+}
+
+// shownOld reports whether a peer has heard this store go on from where its disk ends, before the process
+// has admitted anybody. All that it would vet by is then out of date, and it has nothing of its own to protect.
+func (s *Protocol) shownOld(endings []*Record) bool {
+	left := s.tenure.ended(s.connected)
+	i := slices.IndexFunc(endings, func(r *Record) bool { return r.Store == s.self.Store })
+	if left == nil || i < 0 {
+		return false
+	}
+	theirs := endings[i]
+	rebooted := theirs.Tenure.ended(left.Incarnation).GetSyncs() == left.Syncs && !s.tenure.accountsFor(theirs.Tenure)
+	return rebooted || theirs.reached(left.Incarnation) > left.Syncs
 }
 
 // couldKnowAnHeir is false for a process that stopped before it had saved any peer's tenure.
@@ -151,6 +168,9 @@ func (r *Record) outlived(t *Tenure) bool {
 	// A copy of a machine that was off has all the syncs of the incarnation that it shares with its original.
 	siblings := !t.ends(r.Tenure) && !r.Tenure.ends(t)
 	return slices.ContainsFunc(t.GetEnded(), func(left *Ended) bool {
+		if left.Syncs == 0 && t.lapsed() {
+			return false // its disk may hold all of an incarnation that it had to be reminded of
+		}
 		if siblings && r.Tenure.ended(left.Incarnation) != nil {
 			return true
 		}

@@ -134,7 +134,7 @@ func TestRestoredDiskBelievesNewPeers(t *testing.T) {
 	s.tenure.Ended = backup
 	s.succeed(s.tenure)
 	s.Hear(&Record{Store: 2, Tenure: &Tenure{Epoch: 1, Boot: 2, Incarnation: 2}})
-	_, err := s.Vet(Peer{Store: 77}, []*Record{
+	_, err := s.Vet(Peer{Store: 77, Cluster: "c", Credentials: &Credentials{History: 1}}, []*Record{
 		{Store: 1, Tenure: &Tenure{Epoch: 9, Boot: 51, Incarnation: 51, Ended: backup}},
 		{Store: 2, Mark: &Mark{Kind: Mark_GONE}},
 	})

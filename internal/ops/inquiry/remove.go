@@ -108,7 +108,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
 			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
-		case d.OnStore(store) != nil && promotionCouldCost(d, off):
+		case d.OnStore(store) != nil && promotionCouldCost(d, off) && !c.standsStill(d):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
 		}
 	}
@@ -123,4 +123,20 @@ func promotionCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
 		voter, learner = voter || off[m.Store] && !m.Learner, learner || off[m.Store] && m.Learner
 	}
 	return voter && learner
+}
+
+// standsStill reports whether a range waits for stores that do not answer, and no replica that answers has another
+// change of members in its log. Most voters have answered, so no promotion is committed, and none can be during the wait.
+func (c *Canvass) standsStill(d *seampb.Descriptor) (waits bool) {
+	for _, m := range d.Members {
+		for _, info := range c.Answers[m.Store].GetReplicas() {
+			if own := info.Route.GetRange(); own.GetId() == d.Id {
+				if own.Generation == d.Generation && info.LoggedMemberChanges > 0 || outrun(info) {
+					return false
+				}
+				waits = waits || len(info.WaitingFor) > 0
+			}
+		}
+	}
+	return waits
 }

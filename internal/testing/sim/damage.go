@@ -123,7 +123,7 @@ func (s *storm) damageIn(dir string) {
 	n.Damage(dir, harm)
 }
 
-// hearOfSetAside models that a node's new store is made known with the end of its last.
+// hearOfSetAside models an operator who declares a damaged store gone as soon as its successor is known.
 func (v *view) hearOfSetAside(stores []*identity) {
 	succeeded := false
 	for i, s := range slices.Backward(stores) {

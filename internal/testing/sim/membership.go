@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node/membership"
@@ -87,6 +88,8 @@ func (m *member) believes(other *member) bool {
 	if m.Knows(other.Peer()) {
 		return true
 	}
+	other.Introduce()
+	other.saveVital()
 	_, err := m.Vet(other.Peer(), other.Endings())
 	return err == nil
 }
@@ -276,6 +279,9 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	}
 	config.Affiliation = saved.Affiliation()
 	config.Doubtful = func() bool { return p.member.Doubt(p.member.View(c.time())) != "" }
+	config.Descent = func(store, incarnation, recorded uint64) quorum.Descent {
+		return p.member.Descent(store, incarnation, recorded)
+	}
 	if st, err = store.Open(config); err == nil {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}
 		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
@@ -320,8 +326,7 @@ func (n *Node) setAsideFenced(cause error) {
 	if errors.Is(cause, membership.ErrOusted) && !n.identity.copied {
 		c.Failf("%s was ousted, though its folder was never copied", n.Name)
 	}
-	_, err := quarantine.Folder{FS: n.disk, Store: dataDir}.SetAside(quarantine.Disowned(cause))
-	if err := errors.Join(n.memberFolder().Disown(n.addr, cause), err); err != nil {
+	if _, err := n.folder().SetAside(quarantine.Disowned(cause)); err != nil {
 		c.Failf("%s cannot set its store aside: %w", n.Name, err)
 	}
 }

@@ -1,0 +1,243 @@
+package node_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/transport"
+)
+
+// electionsWait is ample for replicas that are a quorum to elect a leader and answer.
+const electionsWait = 6 * time.Second
+
+// letSyncsBeHeard gives gossip the time to spread each store's count of syncs.
+func letSyncsBeHeard() { time.Sleep(3 * time.Second) }
+
+func TestClusterReformsAfterRestartsWithoutANetwork(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(4)
+	s.powerOff(all...)
+	for _, m := range all {
+		for range 17 {
+			s.start(m)
+			time.Sleep(50 * time.Millisecond) // for it to save its tenure
+			s.powerOff(m)
+		}
+	}
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.expect("old", all...)
+}
+
+func TestOldDiskRejoinsAfterItsPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	backup := all[0].backUp()
+	s.replace(all[1], all)
+	s.replace(all[2], all)
+	s.put("new", all...)
+
+	all[0].replaceDisk(backup)
+	s.start(all[0])
+	s.awaitWhole(all...)
+	s.expect("new", all[0])
+}
+
+func TestRestoresOneAtATimeAllRejoin(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	first := all[0].backUp()
+	s.put("later", all...)
+	letSyncsBeHeard()
+	s.powerOff(all[2]) // which has the others save what they have heard
+	s.start(all[2])
+	s.awaitWhole(all...)
+	second := all[1].backUp()
+	s.put("new", all...)
+
+	all[0].replaceDisk(first)
+	s.start(all[0])
+	s.awaitWhole(all...)
+	s.replace(all[2], all)
+	all[1].replaceDisk(second)
+	s.start(all[1])
+	s.awaitWhole(all...)
+	s.expect("new", all[1])
+}
+
+func (m *machine) lead() {
+	t, kv := m.site.t, m.site.client(m)
+	eventually(t, "a transfer of leadership", func() bool { return kv.TransferLeader(briefly(t), []byte("k"), m.node.StoreID()) == nil })
+}
+
+// leaveThirdBehind has the third node hear the others get past their backups, and then miss the write of "new".
+func (s *site) leaveThirdBehind(all []*machine) (backups []string) {
+	backups = []string{all[0].backUp(), all[1].backUp()}
+	s.put("later", all...)
+	all[0].lead() // or the third would log the write that it cannot commit
+	letSyncsBeHeard()
+	s.isolate(all[2])
+	s.put("new", all[:2]...)
+	return backups
+}
+
+func TestTwoDisksThatAreKnownToBeOldGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	for i, backup := range s.leaveThirdBehind(all) {
+		all[i].replaceDisk(backup)
+	}
+	s.isolate()
+	s.start(all[:2]...)
+	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) == 2 })
+	s.expectOnly("new", electionsWait, all...)
+
+	// An operator may give the write up.
+	given := all[1].node.StoreID()
+	all[1].kill()
+	must(t, s.operator(all[2]).DeclareGone(t.Context(), &seampb.NodeStatus{Store: given}))
+	s.expect("later", all[2])
+}
+
+func TestOldDiskAndDamagedDiskGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
+	s.powerOff(all[1])
+	scribble(t, filepath.Join(all[1].dir, "store"))
+	s.isolate()
+	s.start(all[:2]...)
+	s.expectOnly("new", electionsWait, all...)
+	if released, _ := filepath.Glob(filepath.Join(all[1].dir, "store.aside", "RELEASE")); len(released) > 0 {
+		t.Error("the damaged store, which has the last copy of a write, is released for deletion")
+	}
+}
+
+// C has logged that a copy took B's place, but the news of it was held up. A is then restored.
+func TestOustedOriginalMakesNoQuorumWithARestoredDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated, s.settings.NodeDeadAfter = true, time.Hour
+	all := s.found(3)
+	a, b, c, copied := all[0], all[1], all[2], s.add(1, all...)[0]
+	backup := a.backUp()
+	s.awaitWhole(all...)
+	copied.replaceDisk(b.backUp())
+	s.awaitWhole(all...)
+	a.lead()
+
+	s.setCuts(func(x, y *machine, lane transport.Lane) bool {
+		return x == b || x == c && (y == copied || lane == transport.Lane_NEWS)
+	})
+	s.start(copied)
+	a.awaitNode("the copy to be admitted", func(n *seampb.NodeStatus) bool {
+		return n.Addr == copied.addr && n.State == seampb.NodeStatus_LIVE && n.Replicas == 1 && n.Waiting == 0
+	})
+	time.Sleep(2 * time.Second) // for the range to record it
+	s.isolate(a, copied)
+	s.put("new", a)
+
+	copied.kill()
+	a.replaceDisk(backup)
+	s.isolate(copied)
+	s.start(a)
+	s.expectOnly("new", electionsWait, c)
+}
+
+// holds reports whether the machine's node is one of just three members of the first range.
+func (m *machine) holds() bool {
+	kv := m.site.client(m)
+	defer kv.Close()
+	ranges, err := kv.Ranges(briefly(m.site.t), nil, nil)
+	return err == nil && len(ranges[0].Replicas) == 3 && slices.ContainsFunc(ranges[0].Replicas, func(r client.Replica) bool { return r.Store == m.node.StoreID() })
+}
+
+// B cannot save its list of peers while its range moves from ABC to BDE, and is then damaged.
+// If it counted as gone, C and a restored A would ask neither D nor E, and revive ABC.
+func TestDamagedStoreIsNotGoneWithoutItsSuccessors(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated, s.settings.NodeDeadAfter = true, 2*time.Second
+	all := s.found(3)
+	later := s.add(2, all...)
+	a, b, c, d, e := all[0], all[1], all[2], later[0], later[1]
+	var refusing atomic.Bool
+	b.kill()
+	b.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if refusing.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, "PEERS.new") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s.start(b)
+	s.awaitWhole(all...)
+	backup := a.backUp()
+	s.awaitWhole(all...)
+
+	refusing.Store(true)
+	c.kill()
+	s.start(d)
+	eventually(t, "D to replace C", d.holds)
+	a.kill()
+	s.start(e)
+	eventually(t, "E to replace A", e.holds)
+	s.put("new", b)
+
+	b.kill()
+	refusing.Store(false)
+	s.isolate(d, e)
+	scribble(t, filepath.Join(b.dir, "store"))
+	a.replaceDisk(backup)
+	s.start(c, a, b)
+	s.expectOnly("new", electionsWait, c)
+}
+
+// One machine has lost its disk, and is being refilled when the power fails, which empties its disk again.
+func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.settings.SnapshotRate = 256 << 10
+	all := s.found(3)
+	bad, sound, kv := all[0], all[1:], s.client(all...)
+	for i := range 32 {
+		value := bytes.Repeat([]byte{0}, 256<<10)
+		rand.Read(value)
+		_, err := kv.Put(t.Context(), fmt.Appendf(nil, "filler/%d", i), value)
+		must(t, err)
+	}
+	lost := storesOf(bad)
+	bad.replaceDisk("")
+	s.start(bad)
+	lost = append(lost, bad.node.StoreID())
+	sound[0].awaitNode("the refill to begin", func(n *seampb.NodeStatus) bool { return n.Store == lost[1] && n.Replicas > 0 })
+	time.Sleep(500 * time.Millisecond)
+	s.powerOff(sound...)
+	bad.replaceDisk("")
+	s.start(all...)
+
+	operator := s.operator(sound...)
+	for _, store := range lost {
+		eventually(t, "a forced removal", func() bool { return operator.DeclareGone(t.Context(), &seampb.NodeStatus{Store: store}) == nil })
+	}
+	s.expect("old", sound...)
+}

@@ -1,0 +1,14 @@
+# Two doubtful disks were each excused
+
+**How it showed.** Two of a range's three disks were restored, or one was restored and one damaged. The third node had heard them get further, and yet the range answered with an overwritten value where it could have refused (P9, X1).
+
+**The cause.** Each disk was judged by itself. And the count of syncs that showed a disk to be old was overwritten by that store's next report.
+
+**The fix.** A store's record keeps the incarnations that were heard to get further than its disk holds, and gossip spreads them. A range counts neither of two such disks until it has recorded one (`raftgroup/count.go`).
+This is decided in each range, and not at admission, so a second restore need wait only in the ranges that have not caught up. A damaged store is [no longer excused](f21-damaged-store-without-its-successors.md), or released for deletion, before it is replaced.
+
+**The tests.** `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` and `TestOldDiskAndDamagedDiskGiveNoAnswer`.
+
+**What it cost.** The range waits until an operator stops one of the two and removes it by force. Records have a new field.
+
+**What is left.** Two disks that were restored to after the third last heard of them have the same contents, and send the same messages, as after a power cut. And the evidence is gossip: a restored disk whose log is as long as the third's could win an election before it has heard it.

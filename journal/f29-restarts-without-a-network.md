@@ -1,0 +1,14 @@
+# Restarts with no network split the cluster
+
+**How it showed.** Each node restarted 17 times, with no sync counter, while the network was down. They then took each other for copies, for good, though every disk was intact (P11).
+
+**The cause.** A tenure named its last 16 incarnations. The one that the peers knew dropped off the list. When they reminded the store of it, it claimed none of that incarnation's syncs, as an old copy would.
+
+**The fix.** A tenure no longer names an incarnation that no peer can have heard of, so such restarts wear out nothing, however many there are. A process saves that it may be heard of before it answers a vetting.
+The list holds 64, and one that is full is not taken for a copy by what it was reminded of.
+
+**The tests.** `TestClusterReformsAfterRestartsWithoutANetwork`, `TestRestartsThatNobodyHearsOfWearOutNoEvidence` and `TestTenureThatHasLapsedIsNotTakenForACopy`.
+
+**What it cost.** `PEERS` has two new fields, and is written once or twice more after a reboot. A hello can be 1 KiB longer.
+
+**What is left.** Copies that reboot 64 times in each other's company pass for rebooted nodes.

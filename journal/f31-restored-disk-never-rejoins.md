@@ -1,0 +1,14 @@
+# A restored disk that never rejoined
+
+**How it showed.** A disk was restored as the runbook says. Since its backup, its peers had been replaced, restored or often rebooted. It kept them all out, for good (P12).
+
+**The cause.** It vetted the real nodes by what it remembered, and by that they looked like copies that had gone on by themselves.
+
+**The fix.** If a peer has heard this store go on from where its disk ends, and the process has admitted nobody in this incarnation, it believes that peer (`Protocol.shownOld`). The peer still vets it.
+The evidence is [kept in the store's record](f25-two-doubtful-disks.md), so it outlasts the store's next report. A copy that already runs among other copies has admitted them, and so believes nobody in this way.
+
+**The tests.** `TestOldDiskRejoinsAfterItsPeersWereReplaced` and `TestRestoresOneAtATimeAllRejoin`.
+
+**What it cost.** The answer to a vetting carries each store's count of syncs.
+
+**What is left.** A node whose own disk is current, and that was off while one peer was restored and another removed, still takes them for copies. Its log says to start it with an empty folder.
