@@ -20,9 +20,12 @@ func (c *Client) NewBatch() *Batch { return &Batch{c: c} }
 // Go starts an operation. done may run inside the local node, so it must not start another.
 func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 	k := b.c.newAsyncCall(ctx, &op, done)
-	if k == nil || !k.admit() {
-		return
+	if k != nil && k.admit() {
+		b.attempt(k)
 	}
+}
+
+func (b *Batch) attempt(k *call) {
 	if local := k.attemptRemote(); local != nil {
 		local.Tag = uint64(len(b.calls))
 		b.reqs, b.calls = append(b.reqs, local), append(b.calls, k)

@@ -45,6 +45,8 @@ type callState struct {
 	floor    int64
 	branches int
 	target   target
+	// covering is set for a read that must be no earlier than the stores' high-water marks.
+	covering bool
 
 	finished bool
 	inFlight bool
@@ -83,6 +85,7 @@ func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {
 	r := &k.read
 	r.Key, r.Shape, r.Mode, r.Timestamp, r.Confirmed = key, shape, o.mode, o.timestamp, o.confirmed
 	k.req.Read, k.target = r, o.target
+	r.Fresh, k.covering = o.covering, o.covering
 }
 
 func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
@@ -99,10 +102,14 @@ func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 
 var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this client", ErrOverloaded)
 
-// admit counts the call as pending, or ends it.
+// admit counts the call as pending. It returns false if the call has ended, or has another owner.
 func (k *call) admit() bool {
 	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) {
 		k.finish(nil, errTooManyPending)
+		return false
+	}
+	if k.covering {
+		k.c.marks.join(k)
 		return false
 	}
 	return true

@@ -123,6 +123,7 @@ type Client struct {
 	// overloaded has the calls that try again after a node was too busy.
 	overloaded turns
 	relays     relays
+	marks      markRounds
 
 	coordinator *txn.Coordinator
 

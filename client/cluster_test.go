@@ -131,6 +131,28 @@ func TestSpanDeleteIsNotTakenForAPieceOfAnother(t *testing.T) {
 	}
 }
 
+// An export may take nearly all of history.keep, even if the writers stopped a while before it began.
+func TestExportHasAllOfTheHistory(t *testing.T) {
+	t.Parallel()
+	const keep = 10 * time.Second
+	brief := func(s *settings.Settings) { s.HistoryKeep, s.RangeMergeAfter = keep, time.Hour }
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: brief}), t.Context()
+	c := clientOf(t, cluster.Endpoints()...)
+	check(t, c.Split(ctx, []byte("m")))
+	for name, end := range map[string][]byte{"one range": []byte("b"), "two": nil} {
+		for _, option := range []client.ReadOption{client.Snapshot(), {}} {
+			must(c.Commit(ctx, client.NewTxn().Put([]byte("a"), nil).Put([]byte("z"), nil)))
+			time.Sleep(keep / 10)
+			began := time.Now()
+			for page, err := range c.Pages(ctx, nil, end, option) {
+				if check(t, err); began.Sub(time.Unix(0, page.Timestamp)) >= keep/10 {
+					t.Errorf("%s: the export begins at a timestamp that is %v old", name, began.Sub(time.Unix(0, page.Timestamp)))
+				}
+			}
+		}
+	}
+}
+
 func TestNodesRelayOnRequest(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()

@@ -65,7 +65,7 @@ func (b *addressBook) at(addr string) *node {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.byAddr[addr] == nil {
-		b.byAddr[addr] = &node{c: b.c, addr: addr}
+		b.byAddr[addr] = &node{c: b.c, addr: addr, askedForMark: make(chan struct{}, 1)}
 		b.all = append(b.all, b.byAddr[addr])
 	}
 	return b.byAddr[addr]

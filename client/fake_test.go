@@ -65,6 +65,8 @@ type fakeNode struct {
 	// questions counts those that it was asked. amend, if set, changes each word, under the fake's mu.
 	questions atomic.Int64
 	amend     func(*seampb.Word)
+	// highWater, if set, answers each question about that, under the fake's mu.
+	highWater func() *seampb.HighWater
 }
 
 // fakeEpoch is far from any real clock, to show which one the client uses.
@@ -381,6 +383,9 @@ func (n *fakeNode) routes(data []byte) *seampb.RoutesResponse {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	resp := &seampb.RoutesResponse{Now: f.clock, Cluster: f.id}
+	if req.HighWater != nil && n.highWater != nil {
+		resp.HighWater = n.highWater()
+	}
 	for _, r := range f.ranges {
 		if r.route.Range.Span().Overlaps(keys.Span{Start: req.Start, End: req.End}) && (req.Limit == 0 || len(resp.Routes) < int(req.Limit)) {
 			resp.Routes = append(resp.Routes, r.route)

@@ -38,6 +38,8 @@ type node struct {
 	slow    atomic.Bool
 	latency latency
 	retimed atomic.Int64 // mono
+	// askedForMark is full while the node owes its high-water mark.
+	askedForMark chan struct{}
 
 	mu         sync.Mutex
 	silencedAt time.Duration // when it was last given up as silent; 0 once it is back

@@ -19,6 +19,7 @@ type readOptions struct {
 	keysOnly  bool
 	forPaging bool
 	snapshot  bool
+	covering  bool
 }
 
 // target says which replica a request should go to.
@@ -35,6 +36,7 @@ func readOptionsOf(options []ReadOption) (o readOptions) {
 		}
 	}
 	o.target.leader = o.mode == seampb.Read_CURRENT
+	o.covering = o.covering && o.target.leader
 	return o
 }
 
@@ -74,6 +76,17 @@ func Recent() ReadOption {
 func Snapshot() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.snapshot = true
+		return o
+	}}
+}
+
+// Covering makes the timestamp of a current read good for other keys too: it is no earlier than any write
+// that was acknowledged before the call, in any range. That costs a question to the nodes, and often
+// an entry in the range's log. While the majority of some other range is out of reach, the read takes
+// a quarter of a second longer, and relies on the nodes' clocks to agree within that.
+func Covering() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.covering = true
 		return o
 	}}
 }

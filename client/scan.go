@@ -82,7 +82,7 @@ func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOp
 			yield(Page{}, err)
 			return
 		}
-		s.Want, s.Streaming = min(o.limit, math.MaxInt32), true
+		s.Want, s.Streaming, s.Fresh = min(o.limit, math.MaxInt32), true, true
 		yielded := 0
 		s.Begin = func() {}
 		s.Take = func(resp *seampb.Response) bool {
@@ -129,8 +129,8 @@ func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadO
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
-		Cluster: scanner{c, ctx, o.target}, Span: span, Shape: seampb.Read_SCAN,
-		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot,
+		Cluster: scanner{c, ctx, o.target, o.covering}, Span: span, Shape: seampb.Read_SCAN,
+		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
 	}
 	if o.keysOnly {
 		s.Shape = seampb.Read_KEYS
@@ -148,6 +148,15 @@ type Span struct{ Start, End []byte }
 // instant during the call. Reads of them [AtConfirmed] it are together one
 // linearizable read. It costs what a current scan does, less the data.
 func (c *Client) Instant(ctx context.Context, spans ...Span) (int64, error) {
+	return c.instant(ctx, spans, false)
+}
+
+// CoveringInstant is [Client.Instant], with a timestamp that is also [Covering].
+func (c *Client) CoveringInstant(ctx context.Context, spans ...Span) (int64, error) {
+	return c.instant(ctx, spans, true)
+}
+
+func (c *Client) instant(ctx context.Context, spans []Span, covering bool) (int64, error) {
 	var checked []keys.Span
 	for _, s := range spans {
 		span, err := spanOf(s.Start, s.End)
@@ -159,8 +168,7 @@ func (c *Client) Instant(ctx context.Context, spans ...Span) (int64, error) {
 		}
 	}
 	if len(checked) == 0 {
-		page, err := c.Scan(ctx, []byte{0}, []byte{0})
-		return page.Timestamp, err
+		checked = append(checked, keys.Only([]byte{0})) // the timestamp must still be a real one
 	}
-	return scan.Fix(scanner{c, ctx, target{leader: true}}, checked...)
+	return scan.Fix(scanner{c, ctx, target{leader: true}, covering}, covering, checked...)
 }

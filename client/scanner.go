@@ -17,6 +17,14 @@ type scanner struct {
 	c      *Client
 	ctx    context.Context
 	target target
+	// covering makes a read that must be fresh also cover all the cluster's writes.
+	covering bool
+}
+
+func (s scanner) newRead(ctx context.Context, read *seampb.Read) *call {
+	k := s.c.newRead(ctx, read, s.target)
+	k.covering = s.covering && read.Fresh
+	return k
 }
 
 func (c *Client) newRead(ctx context.Context, read *seampb.Read, to target) *call {
@@ -28,7 +36,7 @@ func (c *Client) newRead(ctx context.Context, read *seampb.Read, to target) *cal
 func (s scanner) Ask(reads ...*seampb.Read) (responses []*seampb.Response, first error) {
 	calls := make([]*call, len(reads))
 	for i, read := range reads {
-		calls[i] = s.c.newRead(s.ctx, read, s.target)
+		calls[i] = s.newRead(s.ctx, read)
 		calls[i].start()
 	}
 	for _, k := range calls {
@@ -46,7 +54,7 @@ func (s scanner) Walk(plan scan.Walk) error {
 			route := s.c.routes.Lookup(piece.Start)
 			read.Relay = route != nil && !route.Range.Span().Covers(piece)
 		}
-		return s.c.newRead(ctx, read, s.target).wait()
+		return s.newRead(ctx, read).wait()
 	}
 	return w.run(s.ctx, plan.Span)
 }

@@ -1075,7 +1075,12 @@ type Read struct {
 	Fix *Fix `protobuf:"bytes,20,opt,name=fix,proto3" json:"fix,omitempty"`
 	// Saves a current GET one round trip. The caller sends a Question to another of the
 	// range's voters at the same time, and the leader may answer at once, with a claim.
-	Witnessed     bool `protobuf:"varint,31,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed bool `protobuf:"varint,31,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The caller will go on reading at the timestamp of a current read, so that must be no older
+	// than a twentieth of history.keep. Otherwise it may be as old as half. This may cost an entry in the log.
+	Fresh bool `protobuf:"varint,80,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// The timestamp of a current read must be no earlier than this. It waits for the clock, if need be.
+	NotBefore     int64 `protobuf:"fixed64,81,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1204,20 @@ func (x *Read) GetWitnessed() bool {
 		return x.Witnessed
 	}
 	return false
+}
+
+func (x *Read) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+func (x *Read) GetNotBefore() int64 {
+	if x != nil {
+		return x.NotBefore
+	}
+	return 0
 }
 
 // Fix is one step in finding a timestamp that describes several ranges as they all
@@ -2139,7 +2158,9 @@ type RoutesRequest struct {
 	// Asks whether the node has admitted this one.
 	Vouch *Process `protobuf:"bytes,4,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Also give the addresses of the stores that are not gone and hold no replica.
-	Everyone      bool `protobuf:"varint,50,opt,name=everyone,proto3" json:"everyone,omitempty"`
+	Everyone bool `protobuf:"varint,50,opt,name=everyone,proto3" json:"everyone,omitempty"`
+	// Asks for the node's high-water mark. It is the digest of the voter sets that the caller has, or 0.
+	HighWater     *uint64 `protobuf:"fixed64,20,opt,name=high_water,json=highWater,proto3,oneof" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2228,13 @@ func (x *RoutesRequest) GetEveryone() bool {
 		return x.Everyone
 	}
 	return false
+}
+
+func (x *RoutesRequest) GetHighWater() uint64 {
+	if x != nil && x.HighWater != nil {
+		return *x.HighWater
+	}
+	return 0
 }
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
@@ -2283,7 +2311,8 @@ type RoutesResponse struct {
 	// The ID of the cluster that these routes are of.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The answer to vouch. A node that is cut off from its cluster gives none.
-	Admitted      *bool `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
+	Admitted      *bool      `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
+	HighWater     *HighWater `protobuf:"bytes,20,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2389,174 @@ func (x *RoutesResponse) GetAdmitted() bool {
 	return false
 }
 
+func (x *RoutesResponse) GetHighWater() *HighWater {
+	if x != nil {
+		return x.HighWater
+	}
+	return nil
+}
+
+// HighWater says how far writes have got. Every acknowledged write is at or below the
+// marks of a majority of its range's voters.
+type HighWater struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store that vouches for the mark. It is 0 if there is none, or if its disk may be an old copy.
+	Store uint64 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Mark  int64  `protobuf:"fixed64,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// From the node's directory, unless the caller has the same. Their addresses then come with the routes'.
+	Voters        *VoterSets `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HighWater) Reset() {
+	*x = HighWater{}
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HighWater) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HighWater) ProtoMessage() {}
+
+func (x *HighWater) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
+func (*HighWater) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *HighWater) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *HighWater) GetMark() int64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *HighWater) GetVoters() *VoterSets {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// VoterSets is the different sets of stores that vote in some range.
+type VoterSets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sets          []*VoterSet            `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterSets) Reset() {
+	*x = VoterSets{}
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterSets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterSets) ProtoMessage() {}
+
+func (x *VoterSets) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
+func (*VoterSets) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *VoterSets) GetSets() []*VoterSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *VoterSets) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type VoterSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []uint64               `protobuf:"varint,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterSet) Reset() {
+	*x = VoterSet{}
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterSet) ProtoMessage() {}
+
+func (x *VoterSet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
+func (*VoterSet) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *VoterSet) GetStores() []uint64 {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -2373,7 +2570,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2582,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2595,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2500,7 +2697,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xea\x03\n" +
+	"\x06_floor\"\x9f\x04\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2514,7 +2711,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1a\n" +
 	"\bsnapshot\x18F \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\x12\x1c\n" +
-	"\twitnessed\x18\x1f \x01(\bR\twitnessed\"'\n" +
+	"\twitnessed\x18\x1f \x01(\bR\twitnessed\x12\x14\n" +
+	"\x05fresh\x18P \x01(\bR\x05fresh\x12\x1d\n" +
+	"\n" +
+	"not_before\x18Q \x01(\x10R\tnotBefore\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +
@@ -2642,17 +2842,20 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
 	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12\x1a\n" +
-	"\bcomplete\x18@ \x01(\x10R\bcomplete\"\x91\x01\n" +
+	"\bcomplete\x18@ \x01(\x10R\bcomplete\"\xc4\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\x12\x1a\n" +
-	"\beveryone\x182 \x01(\bR\beveryone\"[\n" +
+	"\beveryone\x182 \x01(\bR\beveryone\x12\"\n" +
+	"\n" +
+	"high_water\x18\x14 \x01(\x06H\x00R\thighWater\x88\x01\x01B\r\n" +
+	"\v_high_water\"[\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\alineage\x18\x03 \x03(\x06R\alineage\"\xe3\x01\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\"\x96\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
@@ -2660,8 +2863,19 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vguessed_now\x18\t \x01(\x03R\n" +
 	"guessedNow\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
-	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01B\v\n" +
-	"\t_admitted\"}\n" +
+	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01\x121\n" +
+	"\n" +
+	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWaterB\v\n" +
+	"\t_admitted\"a\n" +
+	"\tHighWater\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\x10R\x04mark\x12*\n" +
+	"\x06voters\x18\x03 \x01(\v2\x12.seam.v1.VoterSetsR\x06voters\"J\n" +
+	"\tVoterSets\x12%\n" +
+	"\x04sets\x18\x01 \x03(\v2\x11.seam.v1.VoterSetR\x04sets\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\"\n" +
+	"\bVoterSet\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\x04R\x06stores\"}\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -2685,7 +2899,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),     // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),         // 1: seam.v1.Read.Mode
@@ -2713,12 +2927,15 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*RoutesRequest)(nil),  // 23: seam.v1.RoutesRequest
 	(*Process)(nil),        // 24: seam.v1.Process
 	(*RoutesResponse)(nil), // 25: seam.v1.RoutesResponse
-	(*Address)(nil),        // 26: seam.v1.Address
-	(*TxnCommand)(nil),     // 27: seam.v1.TxnCommand
-	(*Condition)(nil),      // 28: seam.v1.Condition
-	(*Item)(nil),           // 29: seam.v1.Item
-	(*TxnReply)(nil),       // 30: seam.v1.TxnReply
-	(*Hold)(nil),           // 31: seam.v1.Hold
+	(*HighWater)(nil),      // 26: seam.v1.HighWater
+	(*VoterSets)(nil),      // 27: seam.v1.VoterSets
+	(*VoterSet)(nil),       // 28: seam.v1.VoterSet
+	(*Address)(nil),        // 29: seam.v1.Address
+	(*TxnCommand)(nil),     // 30: seam.v1.TxnCommand
+	(*Condition)(nil),      // 31: seam.v1.Condition
+	(*Item)(nil),           // 32: seam.v1.Item
+	(*TxnReply)(nil),       // 33: seam.v1.TxnReply
+	(*Hold)(nil),           // 34: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	11, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -2730,9 +2947,9 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	14, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
 	16, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
 	13, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	27, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	30, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
 	0,  // 10: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	28, // 11: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	31, // 11: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
 	13, // 12: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
 	1,  // 13: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
 	2,  // 14: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
@@ -2740,12 +2957,12 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	3,  // 16: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
 	4,  // 17: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
 	18, // 18: seam.v1.Response.error:type_name -> seam.v1.Error
-	29, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
-	29, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
+	32, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
+	32, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
 	22, // 21: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
 	10, // 22: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	30, // 23: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	31, // 24: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	33, // 23: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	34, // 24: seam.v1.Response.holds:type_name -> seam.v1.Hold
 	5,  // 25: seam.v1.Error.code:type_name -> seam.v1.Error.Code
 	21, // 26: seam.v1.Error.route:type_name -> seam.v1.Route
 	20, // 27: seam.v1.Descriptor.members:type_name -> seam.v1.Member
@@ -2753,16 +2970,19 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	21, // 29: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
 	24, // 30: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
 	21, // 31: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	26, // 32: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	6,  // 33: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	23, // 34: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 35: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	25, // 36: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	35, // [35:37] is the sub-list for method output_type
-	33, // [33:35] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 32: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	26, // 33: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 34: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	28, // 35: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	6,  // 36: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	23, // 37: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 38: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	25, // 39: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	38, // [38:40] is the sub-list for method output_type
+	36, // [36:38] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -2773,6 +2993,7 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2780,7 +3001,7 @@ func file_api_seampb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

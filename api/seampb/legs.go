@@ -175,6 +175,15 @@ func (c *TxnCommand) Finishes() bool {
 	return c.GetKind() >= TxnCommand_RESOLVE && c.Kind <= TxnCommand_CLOSE
 }
 
+// LatestNamed returns the latest of the timestamps and dates that a command, if there is one, brings to its range.
+func (c *TxnCommand) LatestNamed() int64 {
+	latest := c.GetOutcome().GetTimestamp()
+	for _, l := range c.GetLegs() {
+		latest = max(latest, l.Name.GetDate())
+	}
+	return latest
+}
+
 func (c *TxnCommand) hasUnknownFields() bool {
 	unknown := len(c.unknownFields)
 	if c.Outcome != nil {

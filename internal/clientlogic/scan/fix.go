@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -34,15 +35,15 @@ type piece struct {
 }
 
 // Fix returns a timestamp that describes the spans as they all were at one instant
-// during the call (R23). None may be empty.
+// during the call (R23). None may be empty. fresh is as in a [Scan].
 //
 // It visits every range twice. The first visit notes the range's timestamp, and the
 // second raises it to the largest of them, and finds whether it has been written to
 // between the two. If none has, all stood still at the instant between the rounds.
 // That proof needs no fence. Fences only keep busy ranges still, so that it succeeds.
-func Fix(c Cluster, spans ...keys.Span) (int64, error) {
+func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
 	for attempt := range maxAttempts {
-		timestamp, ok, err := try(c, spans, attempt)
+		timestamp, ok, err := try(c, spans, fresh, attempt)
 		if ok || err != nil {
 			return timestamp, err
 		}
@@ -50,9 +51,9 @@ func Fix(c Cluster, spans ...keys.Span) (int64, error) {
 	return 0, ErrTooBusy
 }
 
-func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, err error) {
+func try(c Cluster, spans []keys.Span, fresh bool, attempt int) (timestamp int64, ok bool, err error) {
 	began := c.Now()
-	pieces, rest, err := look(c, spans)
+	pieces, rest, err := look(c, spans, fresh)
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
@@ -80,10 +81,14 @@ func try(c Cluster, spans []keys.Span, attempt int) (timestamp int64, ok bool, e
 
 // look finds the ranges, and waits for any that cannot serve, while nothing is
 // fenced. It also returns how long their writers should be left alone.
-func look(c Cluster, spans []keys.Span) (pieces []piece, rest time.Duration, err error) {
+func look(c Cluster, spans []keys.Span, fresh bool) (pieces []piece, rest time.Duration, err error) {
 	lately := c.Now() - int64(busyFor)
 	w := Walk{Width: MaxWidth}
-	w.Read = func(span keys.Span) *seampb.Read { return step(span, &seampb.Fix{Step: seampb.Fix_LOOK}) }
+	w.Read = func(span keys.Span) *seampb.Read {
+		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK})
+		read.Fresh = fresh && bytes.Equal(span.Start, spans[0].Start) // the largest timestamp counts, so one is enough
+		return read
+	}
 	w.Take = func(span keys.Span, resp *seampb.Response) bool {
 		span = span.Intersect(keys.Span{End: resp.Resume})
 		pieces = append(pieces, piece{Span: span, closed: resp.Timestamp, busy: resp.Written > lately})

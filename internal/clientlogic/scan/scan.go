@@ -34,6 +34,8 @@ type Scan struct {
 	// Snapshot makes a current scan settle for a timestamp that is no earlier than
 	// any write that was acknowledged before it began.
 	Snapshot bool
+	// Fresh says that the caller will go on reading at a current scan's timestamp: see [seampb.Read.Fresh].
+	Fresh bool
 	// Want is the number of items after which to stop; 0 for all.
 	Want int
 	// Partial says that the timestamp need only be current for the keys that are read.
@@ -116,12 +118,13 @@ func (s *Scan) pickAndRead(first bool) error {
 // of its ranges', which misses no write that any of them had acknowledged (R2).
 func (s *Scan) pick(part keys.Span) (latest int64, err error) {
 	if s.Mode == seampb.Read_CURRENT && !s.Snapshot {
-		return Fix(s.Cluster, part)
+		return Fix(s.Cluster, s.Fresh, part)
 	}
 	w := Walk{Span: part, Width: MaxWidth, Relay: true}
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := bounds(piece)
 		read.Mode, read.Snapshot = s.Mode, true
+		read.Fresh = s.Fresh && s.Mode == seampb.Read_CURRENT && bytes.Equal(piece.Start, part.Start)
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool {
@@ -149,7 +152,7 @@ func (s *Scan) read(end []byte) error {
 	at, confirmed := s.Timestamp, s.Confirmed || s.Mode != seampb.Read_AT
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := s.request(piece)
-		read.Mode, read.Timestamp, read.Confirmed = seampb.Read_AT, at, confirmed
+		read.Mode, read.Timestamp, read.Confirmed, read.Fresh = seampb.Read_AT, at, confirmed, false
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool { return s.absorb(resp) }
@@ -161,7 +164,7 @@ func (s *Scan) read(end []byte) error {
 // request makes a read of as much of a piece as the range of its start will give.
 func (s *Scan) request(piece keys.Span) *seampb.Read {
 	read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: s.Shape, Mode: s.Mode, MaxBytes: chunkBytes}
-	if s.Mode == seampb.Read_AT {
+	if read.Fresh = s.Fresh && s.Mode == seampb.Read_CURRENT; s.Mode == seampb.Read_AT {
 		read.Timestamp, read.Confirmed = s.Timestamp, s.Confirmed
 	}
 	if s.Want > 0 {

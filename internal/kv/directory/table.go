@@ -27,6 +27,7 @@ type Table struct {
 	entries map[*seampb.Route]*entry // the routes in the index
 	bySeq   *btree.BTreeG[*entry]
 	seq     uint64
+	voters  voterSets
 	changed chan struct{} // nil until someone waits
 	cluster *string       // nil if routes of any cluster are taken
 }
@@ -43,6 +44,7 @@ func New() *Table {
 	t := &Table{
 		entries: make(map[*seampb.Route]*entry),
 		bySeq:   btree.NewG(16, func(a, b *entry) bool { return a.seq < b.seq }),
+		voters:  voterSets{routes: make(map[string]int)},
 	}
 	t.index.Store(keys.NewMap[*seampb.Route]())
 	return t
@@ -66,6 +68,8 @@ func (t *Table) Forget() {
 
 func (t *Table) forget() {
 	clear(t.entries)
+	clear(t.voters.routes)
+	t.voters.listed = nil
 	t.bySeq.Clear(false)
 	t.index.Store(keys.NewMap[*seampb.Route]())
 }
@@ -101,6 +105,7 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	t.seq++
 	t.entries[route] = &entry{route: route, seq: t.seq}
 	t.bySeq.ReplaceOrInsert(t.entries[route])
+	t.voters.count(route, +1)
 
 	span, x := route.Range.Span(), t.index.Load()
 	old := slices.Collect(x.Overlapping(span))
@@ -160,6 +165,7 @@ func (t *Table) count(pieces []piece, delta int) {
 			if e.pieces += delta; e.pieces == 0 {
 				delete(t.entries, p.Value)
 				t.bySeq.Delete(e)
+				t.voters.count(e.route, -1)
 			}
 		}
 	}

@@ -194,3 +194,27 @@ func TestConfinedTableHoldsOneClustersRoutes(t *testing.T) {
 		t.Errorf("it holds %v", table.Lookup(nil))
 	}
 }
+
+func TestVoterSetsAreThoseOfTheNewestRoutes(t *testing.T) {
+	table := New()
+	learn := func(start, end string, generation uint64, members ...*seampb.Member) string {
+		r := route(start, end, generation, 1, 0)
+		r.Range.Members = members
+		table.Learn(r)
+		var sets [][]uint64
+		for _, set := range table.VoterSets().Sets {
+			sets = append(sets, set.Stores)
+		}
+		return fmt.Sprint(sets)
+	}
+	a, b, c := &seampb.Member{Store: 1}, &seampb.Member{Store: 2}, &seampb.Member{Store: 3}
+	got := []string{
+		learn("", "", 1, b, a, &seampb.Member{Store: 3, Learner: true}),
+		learn("m", "", 2, a, &seampb.Member{Store: 2, Leaving: true}, &seampb.Member{Store: 3, Joining: true}),
+		learn("m", "", 3, a, c),
+		learn("", "m", 3, c, a),
+	}
+	if want := []string{"[[1 2]]", "[[1 2] [1 3]]", "[[1 2] [1 3]]", "[[1 3]]"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -52,6 +52,7 @@ type Change struct {
 type Table struct {
 	self, incarnation, boot uint64
 	clock                   clock
+	highWater               highWater
 	// lagUntil is a reading of the monotonic clock.
 	lagUntil      atomic.Int64
 	anySick       atomic.Bool
@@ -188,6 +189,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floor.Load()
 	t.clock.ownWord(t.self).putIn(b)
+	b.HighWater = t.HighWater()
 	p.describePath(b)
 	if !b.Bulk {
 		p.sentAt = now
@@ -221,6 +223,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.incarnation, p.boot, p.adoptedAt, p.heard = b.FromIncarnation, b.FromBoot, now, 0
 		p.heardDirectly, p.owed, p.report = 0, 0, nil
 	}
+	t.highWater.mark.raise(b.HighWater)
 	p.notePath(b)
 	p.noteTiming(b, now)
 	if b.Watching {

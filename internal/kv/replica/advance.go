@@ -20,7 +20,7 @@ func (q *requests) handleCurrentRead(c Call) {
 		q.passHolds(c, now)
 		return
 	}
-	if oldest := r.oldestCurrent(now); r.data.Closed < oldest {
+	if oldest := r.earliestFor(c.Request.Read, now); r.data.Closed < oldest {
 		q.advanceTo(oldest)
 	}
 	q.park(c, "the leader is behind in applying its log")

@@ -79,10 +79,7 @@ type waiting struct {
 func (q *requests) admitStep(c Call) bool {
 	r, w := q.replica, c.Request.Write
 	step, limit := w.Txn, max(r.env.Peers.Limit(), r.data.Closed)
-	latest := step.Outcome.GetTimestamp()
-	for _, l := range step.Legs {
-		latest = max(latest, l.Name.GetDate())
-	}
+	latest := step.LatestNamed()
 	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
 		latest = max(latest, w.Born)
 	}

@@ -126,6 +126,7 @@ func (r *Replica) newView() *View {
 		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
 		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
 	}
+	r.env.Peers.MayClose(v.Closed)
 	if old := r.View(); old != nil && old.Closed == v.Closed {
 		v.fresh = old.fresh
 	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {

@@ -116,12 +116,22 @@ func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now in
 		now, sure := r.env.Peers.Time()
 		return v.Closed, sure && max(now-v.fresh, v.fresh-now) <= recentAge
 	}
-	return v.Closed, v.State == Live && v.serving && v.Applied >= committed && v.Closed >= r.oldestCurrent(now)
+	return v.Closed, v.State == Live && v.serving && v.Applied >= committed && v.Closed >= r.earliestFor(read, now)
 }
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,
 // even on an idle range, so that the caller can go on reading at it.
-func (r *Replica) oldestCurrent(now int64) int64 { return now - int64(r.env.Settings.HistoryKeep/2) }
+func (r *Replica) oldestCurrent(read *seampb.Read, now int64) int64 {
+	if read.GetFresh() {
+		return now - int64(r.env.Settings.HistoryKeep/20)
+	}
+	return now - int64(r.env.Settings.HistoryKeep/2)
+}
+
+// earliestFor returns the earliest timestamp at which a current read may be answered.
+func (r *Replica) earliestFor(read *seampb.Read, now int64) int64 {
+	return max(r.oldestCurrent(read, now), read.NotBefore)
+}
 
 func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
 	r.meter.Count(read.Key)

@@ -123,7 +123,7 @@ func (q *requests) park(c Call, why string) {
 		limit = followerTimeout
 	} else if r.raft.CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.arrived) && !r.raft.GivingWay() && r.state == Live {
+	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.state == Live {
 		limit = proposalTimeout // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {

@@ -37,7 +37,7 @@ func (q *requests) handleFix(c Call) {
 func (q *requests) handleLook(c Call) {
 	r := q.replica
 	f := &r.leading.fences
-	if oldest := r.oldestCurrent(c.arrival(r.env.Peers.Now())); r.data.Closed < oldest {
+	if oldest := r.earliestFor(c.Request.Read, c.arrival(r.env.Peers.Now())); r.data.Closed < oldest {
 		q.advanceTo(oldest)
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn

@@ -101,6 +101,7 @@ func (q *requests) proposeWaitingWrites() {
 }
 
 func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
+	q.replica.raiseHighWater(writes)
 	if index, ok = q.replica.raft.ProposeWrites(writes); ok {
 		l := q.replica.leading
 		l.newestProposed, l.newestIndex = writes.Proposed, index

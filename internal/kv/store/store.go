@@ -47,6 +47,8 @@ type Store struct {
 	index   index
 
 	unrecorded unrecordedKeys
+	// recorded is set once all its ranges have been seen to have recorded its incarnation.
+	recorded atomic.Bool
 
 	confirmer *readindex.Confirmer
 	scans     scanQueue
@@ -199,6 +201,9 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	}
 	s.unrecorded.remain = s.syncsAtOpen > 0 // a store that has logged nothing has no vote anywhere
 	for _, r := range replicas {
+		if err := r.RecallHighWater(); err != nil {
+			return err
+		}
 		s.index.add(r)
 		if v := r.View(); v.State.HasData() {
 			if len(s.index.overlapping(v.Span())) > 0 {

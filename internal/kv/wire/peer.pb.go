@@ -204,6 +204,8 @@ type Batch struct {
 	ClockSettled bool   `protobuf:"varint,50,opt,name=clock_settled,json=clockSettled,proto3" json:"clock_settled,omitempty"`
 	// No store's clock may be earlier than this, given what ranges have committed.
 	ClockFloor int64 `protobuf:"fixed64,52,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
+	// The sender's high-water mark, which is no earlier than any write in the batch.
+	HighWater int64 `protobuf:"fixed64,95,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	// The sender's disk is not keeping up.
 	Sick bool `protobuf:"varint,9,opt,name=sick,proto3" json:"sick,omitempty"`
 	// The sender is catching up after an absence.
@@ -369,6 +371,13 @@ func (x *Batch) GetClockSettled() bool {
 func (x *Batch) GetClockFloor() int64 {
 	if x != nil {
 		return x.ClockFloor
+	}
+	return 0
+}
+
+func (x *Batch) GetHighWater() int64 {
+	if x != nil {
+		return x.HighWater
 	}
 	return 0
 }
@@ -1674,7 +1683,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xb2\b\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xd1\b\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1692,7 +1701,9 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\tclock_now\x187 \x01(\x12R\bclockNow\x12#\n" +
 	"\rclock_settled\x182 \x01(\bR\fclockSettled\x12\x1f\n" +
 	"\vclock_floor\x184 \x01(\x10R\n" +
-	"clockFloor\x12\x12\n" +
+	"clockFloor\x12\x1d\n" +
+	"\n" +
+	"high_water\x18_ \x01(\x10R\thighWater\x12\x12\n" +
 	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +
 	"\alagging\x18\x11 \x01(\bR\alagging\x12\x14\n" +
 	"\x05delay\x18\x12 \x01(\x03R\x05delay\x12\x1a\n" +

@@ -43,6 +43,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.ClockNow = m.ClockNow
 	r.ClockSettled = m.ClockSettled
 	r.ClockFloor = m.ClockFloor
+	r.HighWater = m.HighWater
 	r.Sick = m.Sick
 	r.Lagging = m.Lagging
 	r.Delay = m.Delay
@@ -531,6 +532,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Pace.EqualVT(that.Pace) {
+		return false
+	}
+	if this.HighWater != that.HighWater {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1064,6 +1068,14 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighWater != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HighWater))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.Pace != nil {
 		size, err := m.Pace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2598,6 +2610,9 @@ func (m *Batch) SizeVT() (n int) {
 		l = m.Pace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HighWater != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3759,6 +3774,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
+			}
+			m.HighWater = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighWater = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7363,6 +7388,16 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
+			}
+			m.HighWater = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighWater = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

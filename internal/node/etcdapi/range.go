@@ -56,6 +56,8 @@ func (s *kvServer) consistency(options []client.ReadOption, r *pb.RangeRequest) 
 		options = append(options, client.At(r.Revision))
 	case r.Serializable:
 		options = append(options, client.Recent())
+	default: // callers go on to read other keys at the header's revision
+		options = append(options, client.Covering())
 	}
 	if r.Serializable {
 		options = append(options, client.PreferNode(s.node.Addr))

@@ -32,7 +32,7 @@ func (s *kvServer) readTxn(ctx context.Context, r *pb.TxnRequest) (_ *pb.TxnResp
 	}
 	t := readTxn{s: s, held: claimFor(ctx)}
 	defer t.held.release()
-	if t.revision, err = s.c.Instant(ctx, slices.Collect(maps.Values(named))...); err != nil {
+	if t.revision, err = s.c.CoveringInstant(ctx, slices.Collect(maps.Values(named))...); err != nil {
 		return nil, statusOf(ctx, err)
 	}
 	return t.run(ctx, r)

@@ -61,7 +61,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err := t.survey(r, maxTxnOps); err != nil {
 		return nil, err
 	}
-	if t.several && !t.writes {
+	if t.key == nil || t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
 	for request := range t.past {
@@ -78,11 +78,8 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return s.writeTxn(ctx, &t, r)
 	}
 	st, err := s.txnStep(&t, r)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case t.key == nil:
-		return st.respond(ctx, client.Result{Timestamp: s.c.Now()}, nil)
 	}
 	held := claimFor(ctx)
 	defer held.release()

@@ -35,6 +35,7 @@ type Store interface {
 	Submit(reqs []*seampb.Request, to Responder)
 	// Witness fills in a word, if the store has one to give.
 	Witness(*seampb.Question, *seampb.Word)
+	HighWater() (mark int64, sure bool)
 	Leaders() int
 	Lagging() bool
 	Slow() bool

@@ -196,15 +196,26 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 		m, _ := view.Member(p.Store)
 		resp.Admitted = new(m.Facts.GetIncarnation() == p.Incarnation && !m.Excluded)
 	}
+	name := func(store uint64) {
+		if named[store] {
+			return
+		}
+		named[store] = true
+		if m, _ := view.Member(store); m.Facts != nil {
+			resp.Addresses = append(resp.Addresses, m.Address())
+		}
+	}
 	for _, route := range resp.Routes {
 		for _, replica := range route.Range.Members {
-			if named[replica.Store] {
-				continue
-			}
-			named[replica.Store] = true
-			if m, _ := view.Member(replica.Store); m.Facts != nil {
-				resp.Addresses = append(resp.Addresses, m.Address())
-			}
+			name(replica.Store)
+		}
+	}
+	if req.HighWater != nil {
+		resp.HighWater = s.highWater(*req.HighWater)
+	}
+	for _, set := range resp.HighWater.GetVoters().GetSets() {
+		for _, store := range set.Stores {
+			name(store)
 		}
 	}
 	for _, m := range view.Members {
@@ -213,4 +224,19 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 		}
 	}
 	return resp, nil
+}
+
+// highWater leaves out the voter sets if they have the digest that the caller knows.
+func (s *Server) highWater(known uint64) *seampb.HighWater {
+	answer := new(seampb.HighWater)
+	s.withStore(func(st Store) {
+		var sure bool
+		if answer.Mark, sure = st.HighWater(); sure {
+			answer.Store = st.ID()
+		}
+	})
+	if sets := s.cfg.Directory.VoterSets(); sets.Digest != known {
+		answer.Voters = sets
+	}
+	return answer
 }
