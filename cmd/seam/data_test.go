@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -46,6 +47,7 @@ func testKeys(s shell) {
 	s.ok("put", "--escaped", `bin\x00\xff`, `a\x0ab`)
 	s.prints("a\nb\n", "get", "--escaped", `bin\x00\xff`)
 	s.prints(`bin\x00\xff`+"\t"+`a\x0ab`+"\n", "scan", "bin", "bio")
+	s.ok("put", "--escaped", `bin\x00\xff`, "swapped", "--if-value", `a\x0ab`)
 	s.ok("put", "--", "-dash", "--value")
 	s.prints("--value\n", "get", "--", "-dash")
 
@@ -148,4 +150,22 @@ func testBadInput(s shell) {
 	s.stdin = strings.Repeat("v", client.MaxValueSize+1)
 	s.fails(2, "value", "put", "bad/text", "--stdin")
 	s.prints("bad/text\thello\nbad/top\t9223372036854775807\n", "scan", "bad/", "bad0")
+}
+
+// A script repeats a write that has failed. Here the output goes to a log on a full disk.
+func TestAppliedWriteDoesNotExitAsAFailure(t *testing.T) {
+	t.Parallel()
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer full.Close()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	for _, line := range []string{"put a 1", "add a 70", "transfer a b 70", "del a", "del-range a c"} {
+		cmd := s.command(strings.Fields(line)...)
+		cmd.Stdout = full
+		if err := cmd.Run(); cmd.ProcessState.ExitCode() != 5 {
+			t.Errorf("seam %s: %v", line, err)
+		}
+	}
 }

@@ -22,10 +22,11 @@ import (
 
 // Exit codes, besides 0.
 const (
-	exitFailed  = 1
-	exitInvalid = 2
-	exitNo      = 3
-	exitUnknown = 4
+	exitFailed     = 1
+	exitInvalid    = 2
+	exitNo         = 3
+	exitUnknown    = 4
+	exitUnreported = 5
 )
 
 const rootHelp = `Seam is a replicated key-value store.
@@ -37,7 +38,8 @@ Exit codes:
   1  failure
   2  the command or its input is invalid
   3  the answer is no: the key is absent, or a condition does not hold
-  4  a write may or may not have happened`
+  4  a write may or may not have happened
+  5  a write has happened, but its result could not be printed`
 
 // Main runs a command line, and returns its exit code. The first interrupt asks
 // the command to end, and a second ends the process.

@@ -16,14 +16,12 @@ import (
 // dataCommand is a client command that uses the data client, and whose arguments
 // are keys and values.
 func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, *client.Client, [][]byte) error) *cobra.Command {
-	escaped := cmd.Flags().Bool("escaped", false, `read \xNN in arguments as a byte, as in the output`)
+	cmd.Flags().Bool("escaped", false, `read \xNN in arguments as a byte, as in the output`)
 	return clientCommand(cmd, timeout, func(ctx context.Context, s *session, args []string) (err error) {
 		raw := make([][]byte, len(args))
 		for i, arg := range args {
-			if !*escaped {
-				raw[i] = []byte(arg)
-			} else if raw[i], err = keys.Unescape(arg); err != nil {
-				return invalid(err)
+			if raw[i], err = bytesOf(cmd, arg); err != nil {
+				return err
 			}
 		}
 		c, err := client.New(client.Config{Endpoints: s.endpoints, TLS: s.tls})
@@ -36,4 +34,16 @@ func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Con
 		}
 		return run(ctx, s, c, raw)
 	})
+}
+
+// bytesOf reads a key or a value from the command line of a dataCommand.
+func bytesOf(cmd *cobra.Command, text string) ([]byte, error) {
+	if escaped, _ := cmd.Flags().GetBool("escaped"); !escaped {
+		return []byte(text), nil
+	}
+	raw, err := keys.Unescape(text)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return raw, nil
 }

@@ -55,8 +55,8 @@ that was never set cannot erase everything.`,
 		result := map[string]any{"start": keys.Escape(span.Start), "end": keys.Escape(span.End), "timestamp": stamp(ts), "deleted": deleted.Load()}
 		if uncounted.Load() {
 			result["deleted"] = nil
-			return s.print(result, "deleted the span, but could not count its keys")
+			return s.printApplied(result, "deleted the span, but could not count its keys")
 		}
-		return s.print(result, "deleted %s", plural(int(deleted.Load()), "key"))
+		return s.printApplied(result, "deleted %s", plural(int(deleted.Load()), "key"))
 	}))
 }

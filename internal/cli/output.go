@@ -23,6 +23,14 @@ func (s *session) print(v any, format string, args ...any) error {
 	return err
 }
 
+// printApplied is print after a write. Its failure must not pass for the write's, which a script would repeat.
+func (s *session) printApplied(v any, format string, args ...any) error {
+	if err := s.print(v, format, args...); err != nil {
+		return exitError{exitUnreported, fmt.Errorf("the write was applied, but: %w", err)}
+	}
+	return nil
+}
+
 func printJSON(w io.Writer, v any) error {
 	e := json.NewEncoder(w)
 	e.SetEscapeHTML(false)

@@ -59,7 +59,7 @@ even if that was no.`,
 		} else if err != nil {
 			return err
 		}
-		return s.print(map[string]any{
+		return s.printApplied(map[string]any{
 			"from": keys.Escape(from), "to": keys.Escape(to), "amount": amount, "timestamp": stamp(r.Timestamp), "replayed": r.Replayed,
 		}, "OK%s", replay)
 	})

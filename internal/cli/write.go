@@ -61,7 +61,11 @@ func newPut() *cobra.Command {
 		if *ifAbsent {
 			op = client.OpPutIfAbsent(key, value, id())
 		} else if cmd.Flags().Changed("if-value") {
-			op = client.OpCompareAndSwap(key, []byte(*ifValue), value, id())
+			old, err := bytesOf(cmd, *ifValue)
+			if err != nil {
+				return err
+			}
+			op = client.OpCompareAndSwap(key, old, value, id())
 		}
 		r, err := c.Do(ctx, op)
 		switch {
@@ -74,7 +78,7 @@ func newPut() *cobra.Command {
 		case err != nil:
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(key), "timestamp": stamp(r.Timestamp)}, "OK")
+		return s.printApplied(map[string]any{"key": keys.Escape(key), "timestamp": stamp(r.Timestamp)}, "OK")
 	})
 }
 
@@ -86,7 +90,7 @@ func newDel() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(args[0]), "deleted": r.Found, "timestamp": stamp(r.Timestamp)}, "OK")
+		return s.printApplied(map[string]any{"key": keys.Escape(args[0]), "deleted": r.Found, "timestamp": stamp(r.Timestamp)}, "OK")
 	})
 }
 
@@ -119,7 +123,7 @@ func newAdd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": stamp(r.Timestamp)}, "%d", r.Total)
+		return s.printApplied(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": stamp(r.Timestamp)}, "%d", r.Total)
 	})
 }
 

@@ -1,0 +1,13 @@
+# A command failed after its write had applied
+
+**How it showed.** With standard output on a full disk, `seam add` and `seam transfer` applied their writes and exited with 1, "failure". A script
+then pays again. Apart from that, `--escaped` did not apply to `--if-value`, so a value with a zero byte could never be swapped.
+
+**The cause.** The error of printing the result was returned like any other. And `--if-value` was read by itself, not as the arguments are.
+
+**The fix.** Every command that writes data exits with a code of its own, 5, if only the printing failed, and says that the write was applied. Code 4 would
+call unknown what is known, and 0 would leave a script with no total. `--if-value` is read as the arguments are.
+
+**The tests** are `TestAppliedWriteDoesNotExitAsAFailure` and `TestDataCommands/keys` in `cmd/seam`. The mutant is `applied-is-no-failure`.
+
+**The cost.** One more exit code.
