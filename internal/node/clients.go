@@ -58,7 +58,7 @@ func (n *Node) serveClients() error {
 // addresses lists the stores that a client might use.
 func (n *Node) addresses() (list []*seampb.Address) {
 	in := n.instance.Load()
-	if in == nil {
+	if in == nil || in.members().ClusterID() == "" {
 		return nil
 	}
 	for _, m := range in.members().View().Members {

@@ -42,14 +42,18 @@ type clusterServer struct {
 	node Node
 }
 
-// MemberList lists the nodes.
+// MemberList lists the nodes. etcd's client may replace its endpoints by them, so an empty list is no answer.
 func (s *clusterServer) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	members := s.node.Members()
+	if len(members) == 0 {
+		return nil, status.Error(codes.Unavailable, "seam: the node knows of no cluster yet")
+	}
 	scheme := "http://"
 	if s.node.TLS {
 		scheme = "https://"
 	}
 	resp := &pb.MemberListResponse{Header: s.node.header(0)}
-	for _, m := range s.node.Members() {
+	for _, m := range members {
 		urls := []string{scheme + m.Addr}
 		resp.Members = append(resp.Members, &pb.Member{ID: m.Store, Name: m.Addr, PeerURLs: urls, ClientURLs: urls})
 	}

@@ -64,12 +64,13 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if t.key == nil || t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
+	var latest int64
 	for request := range t.past {
 		resp, err := s.readPast(ctx, request)
 		if err != nil && status.Code(err) != codes.OutOfRange {
 			return nil, err
 		}
-		t.past[request] = pastRange{resp, err}
+		t.past[request], latest = pastRange{resp, err}, max(latest, resp.GetHeader().GetRevision())
 		if err := t.weigh(resp); err != nil {
 			return nil, err
 		}
@@ -80,6 +81,9 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	st, err := s.txnStep(&t, r)
 	if err != nil {
 		return nil, err
+	}
+	if t.serializable() && len(t.past) == t.ranges && latest > 0 { // nothing depends on the key's present state
+		return st.respond(ctx, client.Result{Timestamp: latest}, nil)
 	}
 	held := claimFor(ctx)
 	defer held.release()
@@ -112,9 +116,10 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 			return st, rpctypes.ErrGRPCRequestTooLarge
 		}
 		st.op = client.OpMutate(t.key, chain, withPrevious(t.needsValue))
+	} else if t.serializable() { // the client asks the node's own replica first, and then others, as in readPast
+		st.op = client.OpGet(t.key, client.Recent())
 	} else {
-		serializable := !t.compares && t.ranges > 0 && t.stale == t.ranges
-		st.op = client.OpGet(t.key, s.consistency(nil, &pb.RangeRequest{Serializable: serializable})...)
+		st.op = client.OpGet(t.key, client.Covering())
 	}
 	st.respond = func(ctx context.Context, result client.Result, err error) (*pb.TxnResponse, error) {
 		if err != nil {
@@ -129,6 +134,11 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		return resp, err
 	}
 	return st, nil
+}
+
+// serializable reports whether the transaction may be answered from the past.
+func (t *txn) serializable() bool {
+	return !t.writes && !t.compares && t.ranges > 0 && t.stale == t.ranges
 }
 
 // survey checks a transaction, and notes what it needs.
