@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,9 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 	default:
 		w := walk{c: c, width: maxWidth, ask: d.deletePiece, take: d.take}
 		err = w.run(ctx, span)
+		d.reporting.Lock()
+		d.ended = true
+		d.reporting.Unlock()
 	}
 	if err == nil {
 		return d.timestamp, nil
@@ -70,6 +74,9 @@ type spanDelete struct {
 	options   WriteOption
 	timestamp int64
 	effective atomic.Int64 // pieces started and not known to have changed nothing
+	// A piece may outlast a walk that has failed. reporting is held shared while one is given to the caller.
+	reporting sync.RWMutex
+	ended     bool
 }
 
 func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
@@ -114,6 +121,11 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 	}
 	if err != nil || d.options.eachPiece == nil {
 		return resp, err
+	}
+	d.reporting.RLock()
+	defer d.reporting.RUnlock()
+	if d.ended {
+		return nil, context.Canceled
 	}
 	span = span.Intersect(keys.Span{End: resp.Resume})
 	return resp, d.options.eachPiece(Piece{Start: span.Start, End: span.End, Timestamp: resp.Timestamp})

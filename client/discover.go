@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// A node that has not answered a question about routes by then is joined by another.
 	hedgeAfter = 100 * time.Millisecond
+	// A search asks at most so many nodes before an endpoint.
+	beforeEndpoint = 4
 	// The pause after a search that found nothing new.
 	searchPause = 50 * time.Millisecond
 	// After this long without a search, the next begins with the first node again.
@@ -93,7 +96,8 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	}
 }
 
-// inOrder lists the nodes from the skip-th on, those that are down last.
+// inOrder lists the nodes from the skip-th on, those that are down last. But one of the endpoints comes early:
+// a search has time for few nodes, and an endpoint may be a name that has followed the cluster to new addresses.
 func (b *addressBook) inOrder(skip int) []*node {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -105,7 +109,14 @@ func (b *addressBook) inOrder(skip int) []*node {
 			up = append(up, n)
 		}
 	}
-	return append(up, down...)
+	order := append(up, down...)
+	if endpoints := b.c.config.Endpoints; len(endpoints) > 0 {
+		n := b.byAddr[endpoints[skip%len(endpoints)]]
+		if i := slices.Index(order, n); i > beforeEndpoint {
+			order = slices.Insert(slices.Delete(order, i, i+1), beforeEndpoint, n)
+		}
+	}
+	return order
 }
 
 // search is the state of the one background search for routes and addresses.

@@ -201,6 +201,7 @@ func If(conditions ...*seampb.Condition) WriteOption { return WriteOption{condit
 
 // EachPiece makes [Client.DeleteSpan] call fn as soon as each piece of the span
 // is deleted, from several goroutines at once. An error stops the deletion.
+// DeleteSpan does not return while fn is running.
 func EachPiece(fn func(Piece) error) WriteOption { return WriteOption{eachPiece: fn} }
 
 // FromStart lets [Client.DeleteSpan] take an empty start for the start of the keyspace.

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -268,6 +270,27 @@ func TestDeleteSpanTilesWhileRangesChange(t *testing.T) {
 				t.Fatalf("seed %d: a named delete of %v depends on the cached routes: %v", seed, span, w)
 			}
 		}
+	}
+}
+
+// Its caller may by then have given back what the callback charges, as the etcd API does with its budget.
+func TestNoPieceIsReportedAfterDeleteSpanHasReturned(t *testing.T) {
+	f := filled(t, 3)
+	var running atomic.Int32
+	second := make(chan struct{}, fakeKeys)
+	_, err := f.warm(Config{}).DeleteSpan(testContext(t), nil, nil, FromStart(), ToEnd(), EachPiece(func(p Piece) error {
+		running.Add(1)
+		defer running.Add(-1)
+		if len(p.Start) == 0 {
+			<-second
+			return errors.New("enough")
+		}
+		second <- struct{}{}
+		time.Sleep(100 * time.Millisecond)
+		return nil
+	}))
+	if err == nil || running.Load() > 0 {
+		t.Errorf("it returned %v while %d pieces were being reported", err, running.Load())
 	}
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -221,4 +222,23 @@ func TestTheWindowQueuesTransactionsBeforeTheyHoldAnything(t *testing.T) {
 		s.timers[len(s.timers)-1]()
 	}
 	started(2*minWindow + 1)
+}
+
+// impatient is a caller that has given up.
+type impatient struct{ stalled }
+
+func (*impatient) Expired() error { return context.DeadlineExceeded }
+
+func TestQueuedTransactionEndsWithItsCallersPatience(t *testing.T) {
+	s, gone := new(stalled), new(impatient)
+	co := New(s)
+	for i := range 20 * minWindow {
+		if co.Run(parse(t, `then {kind: PUT key: "a"}`), s); i == 10*minWindow {
+			co.Run(parse(t, `then {kind: PUT key: "a"}`), gone)
+		}
+	}
+	s.now += queueTime
+	if s.timers[len(s.timers)-1](); gone.err == nil {
+		t.Error("it is still in the middle of the queue")
+	}
 }

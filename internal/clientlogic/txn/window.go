@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ const (
 	busyPeriod = 256
 	// Once the oldest has waited this long, the newest goes first, so that some are served in time.
 	maxQueueing = time.Second
+	// The queue is looked over for callers that have given up after a rest of this much for each that is in it.
+	restPerQueued = 2 * time.Microsecond
 )
 
 // window keeps transactions from starting while the cluster is behind. Otherwise each would
@@ -41,6 +44,7 @@ type window struct {
 
 	queue   []*transaction
 	ticking bool
+	sweptAt time.Duration
 }
 
 // length is that of a period, which is twice the time that transactions are held to. That must
@@ -126,15 +130,27 @@ func (w *window) release(now time.Duration, released []*transaction) []*transact
 	return released
 }
 
+// sweep takes out of the queue those whose callers have given up.
+func (w *window) sweep(now time.Duration) (expired []*transaction) {
+	if now-w.sweptAt < time.Duration(len(w.queue))*restPerQueued {
+		return nil
+	}
+	w.sweptAt, w.queue = now, slices.DeleteFunc(w.queue, func(t *transaction) bool {
+		over := t.caller.Expired() != nil
+		if over {
+			expired = append(expired, t)
+		}
+		return over
+	})
+	return expired
+}
+
 // tick moves the queue on while nothing ends, and lets out those whose callers have given up.
 func (co *Coordinator) tick() {
 	w, now := &co.window, co.cluster.Mono()
 	w.mu.Lock()
 	w.advance(now)
-	var expired []*transaction
-	for len(w.queue) > 0 && w.queue[0].caller.Expired() != nil {
-		expired, w.queue[0], w.queue = append(expired, w.queue[0]), nil, w.queue[1:]
-	}
+	expired := w.sweep(now)
 	released := w.release(now, nil)
 	again := len(w.queue) > 0
 	w.ticking = again
