@@ -16,3 +16,5 @@
 
 - `TestFoundingWithMissingSeeds` required a founding to succeed with closed ports, and with two of three seeds. Both must now be refused, and a new case has three of five.
 - The fault `new-cluster-at-old-address` gave its new node a second seed at a closed port. That is now another name for the node itself, which the old cluster does not know either. It must still be founded without `--force`.
+- `TestWipedNodeAndItsOldDisk` failed now and then. It ran `init` at once on a wiped node with no `--join`, and so required its peers to call within the second that `init` waits. That is the case which is left above, and it asserted a speed.
+  The test now runs `init` once they have called. `TestNoPromiseBeforeOldPeersCouldHaveCalled` holds the second, and `TestInitOnce` an immediate `init` on a wiped node that has seeds.

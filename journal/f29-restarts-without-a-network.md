@@ -12,3 +12,5 @@ The list holds 64, and one that is full is not taken for a copy by what it was r
 **What it cost.** `PEERS` has two new fields, and is written once or twice more after a reboot. A hello can be 1 KiB longer.
 
 **What is left.** Copies that reboot 64 times in each other's company pass for rebooted nodes.
+
+The simulator's band of mistakes has a new fault, in which a node reboots 70 times with no network.

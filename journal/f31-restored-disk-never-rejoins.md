@@ -12,3 +12,5 @@ The evidence is [kept in the store's record](f25-two-doubtful-disks.md), so it o
 **What it cost.** The answer to a vetting carries each store's count of syncs.
 
 **What is left.** A node whose own disk is current, and that was off while one peer was restored and another removed, still takes them for copies. Its log says to start it with an empty folder.
+
+Two seeds of the simulator failed beside this (F53). One was a copy that believed no peer. In the other, the simulator's operator named a node whose folder held no store, and panicked; it now passes over such a node.

@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	// seedCheckTime is how long seeds have to show that the folder is the wrong one.
+	// seedCheckTime is how long a start waits for seeds to show that the folder is the wrong one. They can do so later too.
 	seedCheckTime = 500 * time.Millisecond
 	// finishTime is how long requests in flight have, once the leaders have left.
 	finishTime = 2 * time.Second
@@ -154,11 +154,13 @@ func (n *Node) openFirst() error {
 	ctx, cancel := context.WithTimeout(n.ctx, seedCheckTime)
 	defer cancel()
 	members := n.instance.Load().members()
-	err := members.CheckSeeds(ctx)
-	if err == nil && members.ClusterID() == "" {
+	if err := members.CheckSeeds(ctx); err != nil {
+		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, err)
+	}
+	if members.ClusterID() == "" {
 		n.cfg.Logger.Info(`waiting for a cluster: run "seam init" once, unless a --join node is in one`)
 	}
-	return err
+	return nil
 }
 
 // clientTLS is how the node's own clients reach other nodes.

@@ -139,7 +139,11 @@ func TestStartRefusesWithAClearError(t *testing.T) {
 		cfg := node.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)}
 		change(&cfg)
 		n, err := node.Start(cfg)
-		if err == nil {
+		if err == nil { // its seeds may be slow to answer
+			select {
+			case err = <-n.Failed():
+			case <-time.After(30 * time.Second):
+			}
 			n.Close()
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {

@@ -210,7 +210,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
-	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
+	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -240,4 +241,38 @@ func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
 		eventually(t, "a forced removal", func() bool { return operator.DeclareGone(t.Context(), &seampb.NodeStatus{Store: store}) == nil })
 	}
 	s.expect("old", sound...)
+}
+
+// A node that has lost its list of peers meets a copy of its cluster first, and takes that side.
+func TestKnownNodeBringsNoWordFromCopies(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all, copies := s.found(3), s.add(3)
+	s.kill(all...)
+	for i, m := range copies {
+		must(t, os.CopyFS(m.dir, os.DirFS(all[i].dir)))
+	}
+	s.isolate(copies...)
+	s.start(slices.Concat(all, copies)...)
+	s.awaitWhole(copies...)
+	spare := s.add(1, all...)[0]
+	s.start(spare)
+	s.awaitWhole(append(all, spare)...)
+	s.put("new", all...)
+	letSyncsBeHeard()
+
+	spare.kill()
+	must(t, os.Remove(filepath.Join(spare.dir, "PEERS")))
+	s.isolate(all...)
+	spare.join = append(spare.join, copies[0].addr)
+	s.start(spare)
+	spare.awaitNode("it to meet the copies", func(n *seampb.NodeStatus) bool { return n.Addr == copies[0].addr && n.State == seampb.NodeStatus_LIVE })
+	originals := storesOf(all...)
+	s.isolate(copies...)
+	time.Sleep(electionsWait)
+	if !slices.Equal(storesOf(all...), originals) {
+		t.Fatal("an original was set aside")
+	}
+	s.expect("new", all...)
 }

@@ -317,9 +317,33 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	return cluster
 }
 
+// ErrWrongFolder is why a node will not run a folder that its seeds have no part in.
+var ErrWrongFolder = errors.New("it is from another cluster")
+
 // CheckSeeds fails if the node is in one cluster, and most of its seeds are in
 // others while none is in that one: it was probably given the wrong data folder.
+// If they answer only after ctx has ended, Fenced delivers the error.
 func (m *Membership) CheckSeeds(ctx context.Context) error {
+	verdict := make(chan error)
+	m.wg.Go(func() {
+		err := m.askSeeds()
+		select {
+		case verdict <- err:
+		case <-ctx.Done():
+			if err != nil {
+				m.fence.Do(func() { m.fenced <- err })
+			}
+		}
+	})
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (m *Membership) askSeeds() error {
 	ours := m.ClusterID()
 	if ours == "" {
 		return nil
@@ -329,7 +353,7 @@ func (m *Membership) CheckSeeds(ctx context.Context) error {
 	for _, addr := range m.cfg.Self.Seeds {
 		if addr != m.self.addr {
 			others++
-			m.wg.Go(func() { answers <- m.meet(ctx, addr) })
+			m.wg.Go(func() { answers <- m.meet(m.ctx, addr) })
 		}
 	}
 	foreign, theirs := 0, ""
@@ -343,7 +367,7 @@ func (m *Membership) CheckSeeds(ctx context.Context) error {
 		}
 	}
 	if 2*foreign > others {
-		return fmt.Errorf("the data folder %s is from another cluster: it belongs to %s, and the --join nodes to %s", m.cfg.Dir, ours, theirs)
+		return fmt.Errorf("%w: it belongs to %s, and the --join nodes to %s", ErrWrongFolder, ours, theirs)
 	}
 	return nil
 }

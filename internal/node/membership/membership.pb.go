@@ -595,8 +595,10 @@ type Tenure struct {
 	Boot        uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Those that it succeeds, latest first.
-	EndedBoots    []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
-	Ended         []*Ended `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	EndedBoots []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
+	Ended      []*Ended `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The boot at which the store began its list of peers. One that has lost the list has another.
+	Memory        uint64 `protobuf:"fixed64,7,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *Tenure) GetEnded() []*Ended {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *Tenure) GetMemory() uint64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
 }
 
 // Ended is an incarnation that a tenure follows.
@@ -1472,14 +1481,15 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
 	"\x04GONE\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"\xa6\x01\n" +
+	"\aRETIRED\x10\x03\"\xbe\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vended_boots\x18\x04 \x03(\x06R\n" +
 	"endedBoots\x12/\n" +
-	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\"?\n" +
+	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\x12\x16\n" +
+	"\x06memory\x18\a \x01(\x06R\x06memory\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xf6\x01\n" +

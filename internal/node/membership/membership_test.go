@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -231,10 +232,10 @@ func TestWipedNodeAndItsOldDisk(t *testing.T) {
 	oldStore, oldDisk := h.store, h.disk
 	h.wipe()
 	h.start() // with no seeds, its peers must find it
+	allLive(hosts)
 	if _, err := h.Found(t.Context(), false); !errors.Is(err, ErrInCluster) {
 		t.Fatalf("init on a wiped node: %v", err)
 	}
-	allLive(hosts)
 	agree(hosts, "the old store to be displaced", oldStore, has(placement.Dead))
 
 	// The stand-in's clock was an hour ahead.
@@ -303,6 +304,11 @@ func TestFolderFromAnotherCluster(t *testing.T) {
 	stray.start(ours[0], ours[1], stray)
 	if err := stray.CheckSeeds(t.Context()); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("got %v", err)
+	}
+	stray.start(ours[0], ours[1], stray)
+	impatient, cancel := context.WithCancel(t.Context())
+	if cancel(); stray.CheckSeeds(impatient) == nil {
+		eventually(t, "slow seeds to stop it", func() bool { return len(stray.Fenced()) > 0 })
 	}
 	ours[0].start(ours[0], ours[1], stray)
 	if err := ours[0].CheckSeeds(t.Context()); err != nil {

@@ -176,6 +176,7 @@ func (m *Tenure) CloneVT() *Tenure {
 	r.Epoch = m.Epoch
 	r.Boot = m.Boot
 	r.Incarnation = m.Incarnation
+	r.Memory = m.Memory
 	if rhs := m.EndedBoots; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -727,6 +728,9 @@ func (this *Tenure) EqualVT(that *Tenure) bool {
 				return false
 			}
 		}
+	}
+	if this.Memory != that.Memory {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1653,6 +1657,12 @@ func (m *Tenure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Memory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Memory))
+		i--
+		dAtA[i] = 0x39
 	}
 	if len(m.Ended) > 0 {
 		for iNdEx := len(m.Ended) - 1; iNdEx >= 0; iNdEx-- {
@@ -2631,6 +2641,9 @@ func (m *Tenure) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Memory != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4394,6 +4407,16 @@ func (m *Tenure) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)
+			}
+			m.Memory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Memory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7649,6 +7672,16 @@ func (m *Tenure) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)
+			}
+			m.Memory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Memory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,7 +77,7 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 	self.Seeds = slices.Compact(slices.Sorted(slices.Values(self.Seeds)))
 	return &Protocol{
 		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
-		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation},
+		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation, Memory: self.Boot},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
 		found:  map[string]uint64{}, copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
 	}
@@ -93,7 +93,7 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		own := s.saved.record(s.self.Store)
 		last := own.GetTenure()
 		if last != nil {
-			s.connected = s.saved.records.Connected
+			s.connected, s.tenure.Memory = s.saved.records.Connected, last.Memory
 			s.unheard = s.self.Incarnation != s.self.Store && (s.saved.records.Unheard || last.Incarnation != s.self.Incarnation)
 		}
 		if last != nil && s.saved.records.Unheard && last.Incarnation != s.self.Incarnation {

@@ -69,7 +69,7 @@ func (t *Tenure) descend(last *Tenure, syncs uint64) {
 
 // succeed returns the tenure in which t's holder follows that of last. It claims no syncs that t does not.
 func (t *Tenure) succeed(last *Tenure) *Tenure {
-	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation}
+	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation, Memory: t.Memory}
 	for _, boot := range slices.Concat([]uint64{last.GetBoot()}, last.GetEndedBoots(), t.EndedBoots) {
 		if boot != 0 && boot != t.Boot && len(next.EndedBoots) < maxEndedBoots && !slices.Contains(next.EndedBoots, boot) {
 			next.EndedBoots = append(next.EndedBoots, boot)

@@ -22,10 +22,16 @@ const forkCopies = 3
 // ErrFork is why a process that comes from copies of this cluster is kept out.
 var ErrFork = errors.New("it comes from copies of this cluster's folders")
 
-// Knows reports whether a peer is in the incarnation that the roster has for its store.
+// Knows reports whether a peer is in the incarnation that the roster has for its store, with its list of peers.
 func (s *Protocol) Knows(p Peer) bool {
+	return s.remembers(p) && s.record(p.Store).Tenure.Incarnation == p.Credentials.GetTenure().GetIncarnation()
+}
+
+// remembers reports whether a peer has kept its list of peers since it was last known. One that
+// has lost it has had nothing to vet by, and may have taken the side of a fork.
+func (s *Protocol) remembers(p Peer) bool {
 	known := s.record(p.Store).Tenure
-	return known != nil && known.Incarnation == p.Credentials.GetTenure().GetIncarnation()
+	return known != nil && known.Memory == p.Credentials.GetTenure().GetMemory()
 }
 
 // blank reports whether the process knows no other store's tenure, and so has nothing to vet by.
@@ -77,7 +83,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	}
 	peer := s.record(p.Store)
 	stray := peer.Tenure != nil && !peer.leadsTo(p.Credentials.GetTenure())
-	heir := peer.Tenure != nil && !stray && !peer.gone()
+	heir := s.remembers(p) && !stray && !peer.gone()
 	copies, rivals, gone := 0, 0, 0
 	for _, r := range endings {
 		known := s.record(r.Store)

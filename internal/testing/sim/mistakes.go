@@ -29,6 +29,7 @@ var mistakes = []fault{
 	{"another cluster at an old address", 1, (*storm).neighbors},
 	{"odd --join", 2, (*storm).oddSeeds},
 	{"init again", 1, (*storm).initAgain},
+	{"reboots with no network", 1, (*storm).rebootAlone},
 }
 
 // operator is what a run with Config.Mistakes keeps.
@@ -253,6 +254,20 @@ func (s *storm) initAgain(n *Node) func() {
 			c.Failf("init on %s would found a second cluster", n.Name)
 		}
 	}
+}
+
+// rebootAlone has a node reboot more often than a tenure can name, while it reaches nobody.
+func (s *storm) rebootAlone(n *Node) func() {
+	if n.process == nil || !slices.Contains(s.crashes, PowerLoss) {
+		return nil
+	}
+	c, rest := s.c, slices.DeleteFunc(s.members(), func(o *Node) bool { return o == n })
+	out, in := c.Partition([]*Node{n}, rest), c.Partition(rest, []*Node{n})
+	for range 70 {
+		n.Crash(PowerLoss)
+		n.Start()
+	}
+	return func() { out(); in() }
 }
 
 // tidyUp is the operator on a good day. Every --join leads to the cluster, a folder that

@@ -111,7 +111,7 @@ func (s *storm) impatience(first *Node) func() {
 	s.after(c.between(10*time.Millisecond, time.Second), func() {
 		for _, n := range late {
 			// Gone and forgetful disks together could be a majority, which nothing survives.
-			if s.lost != nil && !s.lost.retired || !first.responsive() || n.process != nil || n.retired || n.Force(first) != nil {
+			if s.lost != nil && !s.lost.retired || !first.responsive() || n.process != nil || n.retired || n.identity == nil || n.Force(first) != nil {
 				continue
 			}
 			s.lost = n
