@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 8
+const format = 9
 
 var identityKey = []byte("identity")
 

@@ -15,7 +15,7 @@ import (
 // Hello.
 const (
 	magic   = "SEAM"
-	version = 11
+	version = 12
 
 	maxHello = 4 << 10
 	maxFrame = 64 << 20
