@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-bench chaos threads sim model mutants lint generate
+.PHONY: build demo test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -22,11 +22,16 @@ test-race:
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
-SYSTEM_FILES = $(shell grep -rl --include='*_test.go' '^//go:build system' .)
-SYSTEM_TESTS = $(shell grep -ho '^func Test[[:alnum:]]*' $(SYSTEM_FILES) | cut -c6- | paste -sd'|' -)
+tagged_files = $(shell grep -rl --include='*_test.go' '^//go:build $(1)' .)
+tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1)) /dev/null | cut -c6- | paste -sd'|' -)
+tagged = -run '^($(call tagged_tests,$(1)))$$' $(sort $(dir $(call tagged_files,$(1))))
 test-system:
 	.ci/install-system-packages
-	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system -run '^($(SYSTEM_TESTS))$$' $(sort $(dir $(SYSTEM_FILES)))
+	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call tagged,system)
+
+# The tests that show the README's known issues. They are expected to fail, and only say whether they did.
+test-known-bugs:
+	$(GOTEST) -v -tags system,knownbugs $(call tagged,knownbugs)
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
 # make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS='scenario grow'.
@@ -65,8 +70,8 @@ mutants:
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }
-	go vet -tags system ./...
-	$(TOOLS)/staticcheck -tags system ./...
+	go vet -tags system,knownbugs ./...
+	$(TOOLS)/staticcheck -tags system,knownbugs ./...
 	@rm -rf bin/generated && $(TOOLS)/buf generate -o bin/generated
 	@cd bin/generated && find . -type f | while read -r f; do \
 		cmp -s "$$f" "$(CURDIR)/$$f" || { echo "$$f is out of date: run make generate"; exit 1; }; \
