@@ -56,10 +56,10 @@ func (c framedClient) Recv() (*seampb.ResponseBatch, error) {
 }
 
 // bothWays runs a test over gRPC and over frames.
-func bothWays(t *testing.T, valueSize int, test func(*testing.T, *fixture)) {
+func bothWays(t *testing.T, valueSize int, test func(*testing.T, *fixture), tune ...func(*memory.Plan)) {
 	for _, way := range []string{"gRPC", "frames"} {
 		t.Run(way, func(t *testing.T) {
-			f := newFixture(t, valueSize)
+			f := newFixture(t, valueSize, tune...)
 			f.frames = way == "frames"
 			test(t, f)
 		})

@@ -67,9 +67,13 @@ type fixture struct {
 	frames bool
 }
 
-func newFixture(t testing.TB, valueSize int) *fixture {
+func newFixture(t testing.TB, valueSize int, tune ...func(*memory.Plan)) *fixture {
+	plan := memory.Plan{Requests: testBudget, Clients: testBudget, Connections: testConnections}
+	for _, tune := range tune {
+		tune(&plan)
+	}
 	f := &fixture{TB: t, fake: &fakeStore{value: make([]byte, valueSize), writes: make(chan func(), 2*maxInFlight)}}
-	f.Server = New(Config{Directory: directory.New(), Memory: memory.Plan{Requests: testBudget, Clients: testBudget, Connections: testConnections}, Logger: slog.New(slog.DiscardHandler)})
+	f.Server = New(Config{Directory: directory.New(), Memory: plan, Logger: slog.New(slog.DiscardHandler)})
 	f.Attach(f.fake, nil)
 	port, err := transport.Listen("127.0.0.1:0", nil, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -173,6 +177,8 @@ func TestEveryRequestIsAnsweredOnceBeforeTheStreamEnds(t *testing.T) {
 }
 
 func TestExcessIsRefusedEarly(t *testing.T) {
+	// A batch and its refusals take 33 MiB. A pool that is smaller than any node's would drop the connection for that.
+	smallestPool := func(p *memory.Plan) { p.Clients = memory.PlanFor(memory.Smallest).Clients }
 	bothWays(t, 0, func(t *testing.T, f *fixture) {
 		const n = maxInFlight * 3 / 4
 		var admitted [3]int
@@ -205,7 +211,7 @@ func TestExcessIsRefusedEarly(t *testing.T) {
 		if used := f.budget.used.Load(); used != 0 {
 			t.Errorf("%d bytes of the budget were not returned", used)
 		}
-	})
+	}, smallestPool)
 }
 
 func TestSlowClientNeitherBlocksTheStoreNorFillsMemory(t *testing.T) {
