@@ -30,6 +30,11 @@ Both are closed, each as a rule of [the architecture](../docs/architecture.md#wh
 `TestVoteForAnUnsyncedLogLosesNoWrite` and `TestSlowDisksAndTwoKillsLoseNoWrite` lose the write without the fix.
 `TestAnswerIsNotSentToTheNextProcess` shows the second cause alone.
 
+No seed of the simulator had found this, since its kills seldom fell between a send and its sync. Its storms now have aimed kills and
+slow syncs, and a third of them have an audit of what is said against what is durable ([testing.md](../docs/testing.md#random-storms)).
+With the fix taken out, the audit fails in `TestRandomStorms`. Without the audit, over half the seeds of `TestAimedKillsLoseNothing` elect a leader
+that lacks a committed entry.
+
 ## What it cost
 
 An election takes two syncs one after the other, the candidate's and then the voters', where they used to overlap. That includes a

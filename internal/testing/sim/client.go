@@ -270,6 +270,11 @@ func (r *responder) Respond(response *seampb.Response) {
 	if response.Claim == nil || !call.Request.Read.GetWitnessed() {
 		call.mustBeRight(response, node)
 	}
+	if c.audit != nil {
+		if err := c.audit.answered(r.from.node, call.Request, response); err != nil {
+			c.Failf("%s answered%s, but %w", node, fields(call.Request), err)
+		}
+	}
 	r.reply(response)
 }
 

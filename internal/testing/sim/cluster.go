@@ -33,6 +33,8 @@ type Config struct {
 	Cold bool
 	// Transactions adds those to the storms, with callers that die and pause.
 	Transactions bool
+	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
+	Audit bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
 	// CheckEvery is how often every replica is looked over.
@@ -99,6 +101,8 @@ type Cluster struct {
 	young bool
 	// unproven is set once some store has had to restart without its sync counter.
 	unproven bool
+	// forgot is set once some disk has been wiped or restored.
+	forgot bool
 
 	// stores holds every store that there has been, oldest first.
 	stores []*identity
@@ -111,6 +115,9 @@ type Cluster struct {
 	txns    transactions
 	clock   wrongClock
 	watch   watch
+	// audit is nil without Config.Audit, and terms where copies of disks can break what it checks.
+	audit *audit
+	terms termWatch
 	operator
 	sizes sizes
 }
@@ -151,7 +158,9 @@ func New(config Config) *Cluster {
 			c.Failf("bootstrap: %w", err)
 		}
 	})
-	c.Settle()
+	if c.Settle(); config.Audit {
+		c.audit = newAudit(c)
+	}
 	return c
 }
 

@@ -7,8 +7,9 @@
 // to force one schedule, which is what package scenario does.
 //
 // Either way the promises are checked throughout. Answers go to package oracle,
-// invariants.go watches the stores, rehearse.go restarts a copy of the cluster
-// without one of them, and heal.go says what a healthy cluster looks like.
+// invariants.go and leaders.go watch the stores, audit.go compares what they say with
+// what is on their disks, rehearse.go restarts a copy of the cluster without one of
+// them, and heal.go says what a healthy cluster looks like.
 //
 // The unit of interleaving is one round of a worker, one background task, or one
 // call into a store. Races within those are for the race detector.

@@ -22,6 +22,7 @@ type fault struct {
 var faults = []fault{
 	{"crash", 6, (*storm).crash},
 	{"crash at a disk operation", 6, (*storm).trap},
+	{"aimed kill", 8, (*storm).aimKill},
 	{"blackout", 1, (*storm).blackout},
 	{"pause", 4, (*storm).pause},
 	{"partition", 4, (*storm).partition},
@@ -32,6 +33,7 @@ var faults = []fault{
 	{"lossy network", 2, (*storm).lossyNetwork},
 	{"deaf to some ranges", 6, (*storm).deaf},
 	{"slow disk", 3, (*storm).slowDisk},
+	{"slow syncs everywhere", 2, (*storm).slowSyncs},
 	{"starved processors", 2, (*storm).starve},
 	{"stutter", 2, (*storm).stutter},
 	{"stalled tasks", 4, (*storm).stallTasks},
@@ -143,6 +145,19 @@ func (s *storm) slowNetwork(n *Node) func() {
 func (s *storm) slowDisk(n *Node) func() {
 	n.slowDisk = s.slowness()
 	return func() { n.slowDisk = Delay{} }
+}
+
+// slowSyncs makes every disk so slow that the stores run far ahead of them, and some pass for sick.
+func (s *storm) slowSyncs(*Node) func() {
+	nodes, longest := s.members(), s.c.between(100*time.Millisecond, 2*time.Second)
+	for _, n := range nodes {
+		n.slowDisk = Delay{Usual: s.c.between(longest/4, longest)}
+	}
+	return func() {
+		for _, n := range nodes {
+			n.slowDisk = Delay{}
+		}
+	}
 }
 
 func (s *storm) lossyNetwork(*Node) func() {

@@ -27,16 +27,7 @@ const (
 // requires the cluster to settle, to take writes, and to hold the right data.
 func (c *Cluster) Heal() {
 	c.Logf("healing")
-	c.Pace = Calm
-	for len(c.rules) > 0 {
-		c.rules[0].Release()
-	}
-	for len(c.txns.rules) > 0 {
-		c.txns.rules[0].Release()
-	}
-	for _, n := range c.Nodes {
-		n.heal()
-	}
+	c.endFaults()
 	c.Settle()
 	for _, d := range c.Ranges() {
 		if i, _ := slices.BinarySearch(c.config.Keys, string(d.Start)); i < len(c.config.Keys) {
@@ -48,6 +39,19 @@ func (c *Cluster) Heal() {
 	}
 	c.Verify()
 	c.compareReplicas()
+}
+
+func (c *Cluster) endFaults() {
+	c.Pace = Calm
+	for len(c.rules) > 0 {
+		c.rules[0].Release()
+	}
+	for len(c.txns.rules) > 0 {
+		c.txns.rules[0].Release()
+	}
+	for _, n := range c.Nodes {
+		n.heal()
+	}
 }
 
 func (n *Node) heal() {

@@ -85,6 +85,18 @@ func (w *watch) checkDescriptor(d *seampb.Descriptor) error {
 	return nil
 }
 
+// checkSent judges a batch as it leaves.
+func (c *Cluster) checkSent(from *process, p Packet) {
+	if c.audit != nil && from.store != nil {
+		c.audit.sent(p)
+	}
+	for i := 0; c.terms != nil && i < len(p.Batch.Messages); i++ {
+		if err := c.terms.sent(from, p.Batch.Messages[i]); err != nil {
+			c.Failf("%w", err)
+		}
+	}
+}
+
 func (c *Cluster) checkStores() {
 	for _, n := range c.running() {
 		if err := c.checkStore(n); err != nil {

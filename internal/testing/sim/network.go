@@ -150,7 +150,7 @@ func (p *process) Send(b *wire.Batch) {
 			c.Failf("%s: %w", p.node.Name, err)
 		}
 	}
-	if c.spy != nil {
+	if c.checkSent(p, packet); c.spy != nil {
 		c.spy(packet)
 	}
 	if len(c.rules) > 0 {

@@ -185,14 +185,14 @@ func (n *Node) Backup() *disk.Disk { return n.disk.Crash(disk.Loss{}) }
 // Restore replaces the data folder of a node that is down with a backup.
 func (n *Node) Restore(backup *disk.Disk) {
 	n.c.Logf("%s: restored from a backup", n.Name)
-	n.disk, n.c.unproven = backup.Crash(disk.Loss{}), true
+	n.disk, n.c.unproven, n.c.forgot = backup.Crash(disk.Loss{}), true, true
 }
 
 // Wipe empties the disk of a node that is down. The operator declares the old
 // store gone as the new one starts, or with Config.Mistakes when the storm is over.
 func (n *Node) Wipe() {
 	n.c.Logf("%s: wiped", n.Name)
-	n.disk, n.c.unproven = disk.New(), true
+	n.disk, n.c.unproven, n.c.forgot = disk.New(), true, true
 }
 
 // Retire ends the node for good, and has the operator declare its store Gone.

@@ -24,11 +24,14 @@ type Result struct {
 	Counts Counts
 }
 
+// One seed in auditedSeeds has the audit, which makes it slower.
+const auditedSeeds = 3
+
 // Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
 func Run(seed uint64, log Log) Result {
 	mix := mixOf(seed)
 	config := mix.configure(randomConfig(seed))
-	config.Log = log
+	config.Log, config.Audit = log, seed%auditedSeeds == 0 && !config.Mistakes && !config.Damage
 	rough := config.Pace
 	config.Pace = Calm
 	c := New(config)
@@ -55,6 +58,9 @@ func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	w := newWorkload(c)
 	w.start()
 	c.spy, c.young = s.ambush, len(c.Nodes) < placement.Replication
+	if c.terms == nil && !c.young && !c.config.Mistakes {
+		c.terms = termWatch{}
+	}
 	if c.young && c.chance(0.7) {
 		s.rewind(pick(c, c.Nodes...))
 	}

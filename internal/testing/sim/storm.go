@@ -31,13 +31,16 @@ type storm struct {
 	lost    *Node
 	wiped   bool
 	backups map[*identity]*disk.Disk
+	// target is the kind of packet that its kills are aimed at. aiming is shown each batch while one is under way.
+	target string
+	aiming func(Packet)
 }
 
 // newStorm leaves out a random part of the faults: some bugs need a kind of
 // fault to be absent, and others need one kind many times over.
 func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 	s := &storm{
-		c: c, focus: pick(c, 0.3, 0.9, 1), backups: backups,
+		c: c, focus: pick(c, 0.3, 0.9, 1), backups: backups, target: pickTarget(c),
 		crashes:   []Crash{Kill, LoseWrites, PowerLoss}[:pick(c, 2, 3, 3)],
 		gap:       pick[time.Duration](c, 200, 500, 1200, 3000) * time.Millisecond,
 		ambushGap: pick[time.Duration](c, 200, 800, 10_000) * time.Millisecond,
@@ -94,6 +97,7 @@ func (s *storm) blow() {
 func (s *storm) ambush(p Packet) {
 	c := s.c
 	s.aimDamage(p)
+	s.aim(p)
 	if c.now < s.nextAmbush || !eventful(p.Batch) || !c.chance(0.1) {
 		return
 	}
