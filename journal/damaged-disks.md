@@ -131,8 +131,8 @@ One node with 8,034 ranges and 2.0 GiB on disk answered 0.77 and 0.74 s after it
 
 ## What is left
 
-- Damage on two nodes at once sets both aside, though they may have lost different blocks. Refilling reads all of the
-  senders' data, so that is when a second node's rot is most likely to be found.
+- Damage to the logs or manifests of two nodes at once sets both aside, though they may have lost different blocks. A store with a bad
+  table [waits until it can be spared](f39-two-flipped-bits.md).
 - No command reads a store that was set aside.
 - A table's block is checked when it is read. The consistency check reads all live data, but only now and then.
 - The storms on real processes cannot make a block unreadable. The simulator and `TestStoreThatCannotBeReadIsRebuilt` do.

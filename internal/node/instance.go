@@ -81,7 +81,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
-		Rebuild: n.rebuilding, Recoverer: n.client,
+		Rebuild: n.rebuilding, Halted: n.halted, Recoverer: n.client,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Descent: in.descent,
 	})
 	if err != nil {
@@ -199,7 +199,7 @@ func (in *instance) facts() *membership.Facts {
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])
 	return &membership.Facts{
 		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
-		Draining: in.n.server.Draining(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
+		Draining: in.n.server.Draining() || in.store.Damaged(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
 	}
 }
 

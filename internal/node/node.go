@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
@@ -63,6 +64,9 @@ type Node struct {
 	lastKept           atomic.Pointer[kept]
 	// undeclared is a store that was set aside, while it may yet be declared gone.
 	undeclared atomic.Pointer[damagedStore]
+
+	// halted belongs to supervise. It lasts as long as the process, so a restart tries those replicas again.
+	halted []*store.ReplicaError
 
 	// orders go to supervise, which sets rebuilding while it opens the store for one.
 	orders     chan rebuildOrder

@@ -23,8 +23,9 @@ import (
 //
 //   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
 //     aside and the node joins as a new, empty store, which its peers fill.
-//   - If what it holds is intact but makes no sense, its peers may hold the same
-//     and be failing alike. The node gives up, and touches nothing.
+//   - If one replica's data is to blame, the store is opened again with that replica halted.
+//   - If anything else that it holds is intact but makes no sense, its peers may hold the
+//     same and be failing alike. The node gives up, and touches nothing.
 //   - If the disk merely refused (it is full, or an fsync failed), the store is
 //     opened again from what is really on disk, as after a crash.
 const (
@@ -97,6 +98,7 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
 	aside, err := n.folder().SetAside(verdict)
+	n.halted = nil
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
@@ -206,6 +208,9 @@ func (n *Node) rest(pause time.Duration) bool {
 func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
+	}
+	if f, ok := errors.AsType[*store.ReplicaError](cause); ok && !slices.ContainsFunc(n.halted, func(h *store.ReplicaError) bool { return h.Range == f.Range }) {
+		n.halted, cause = append(n.halted, f), nil
 	}
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)

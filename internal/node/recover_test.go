@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -94,40 +94,71 @@ func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 }
 
 // A bug would leave the same on every replica, under good checksums.
-func TestCommandThatNoReplicaCanApplySetsNoStoreAside(t *testing.T) {
+func TestSenselessVersionLeavesOtherRangesServing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
-	for i := range 3 {
-		c.Kill(i)
-	}
-	for i := range 3 {
-		engine, err := mvcc.Open(vfs.Default, filepath.Join(c.Dir(i), "store", "state"), mvcc.Options{})
-		must(t, err)
-		b, soon := engine.NewBatch(), time.Now().UnixNano()
-		b.Put([]byte("k"), mvcc.Version{Timestamp: soon, Created: soon + 1, Count: 1})
-		must(t, errors.Join(b.Commit(), engine.Close()))
-	}
-	for i := range 3 {
-		c.Restart(i)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	kv := connect(t, c.Endpoints(), nil)
-	go kv.Put(ctx, []byte("k"), []byte("v"))
-	var err error
-	select {
-	case err = <-c.Node(0).Failed():
-	case err = <-c.Node(1).Failed():
-	case err = <-c.Node(2).Failed():
-	case <-ctx.Done():
-	}
-	if !errors.Is(err, store.ErrUndecodable) {
-		t.Errorf("got %v", err)
-	}
-	for i := range 3 {
-		if _, err := os.Stat(filepath.Join(c.Dir(i), "store.aside")); err == nil {
-			t.Errorf("node %d set its store aside", i)
-		}
+	for _, request := range []string{"put", "get"} {
+		t.Run(request, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Config{})
+			check, kv, key := write(t, c), connect(t, c.Endpoints(), nil), []byte("k")
+			must(t, kv.Split(t.Context(), key))
+			c.WaitHealthy()
+			var stores [3]uint64
+			for i := range stores {
+				eventually(t, "the split to reach the node", func() bool {
+					_, err := kv.Get(briefly(t), key, client.At(kv.Now()), client.OnNode(c.Node(i).Addr()))
+					return err == nil
+				})
+				stores[i] = c.Node(i).StoreID()
+			}
+			for i := range stores {
+				c.Stop(i)
+			}
+			for i := range stores {
+				engine, err := mvcc.Open(vfs.Default, filepath.Join(c.Dir(i), "store", "state"), mvcc.Options{})
+				must(t, err)
+				b := engine.NewBatch()
+				b.Damage(key, mvcc.Version{Timestamp: 1, Created: 2, Count: 1})
+				must(t, errors.Join(b.Commit(), engine.Close()))
+			}
+			for range 2 {
+				for i := range stores {
+					c.Restart(i)
+				}
+				eventually(t, "the range to lose its majority to halting", func() bool {
+					var err error
+					if request == "put" {
+						_, err = kv.Put(briefly(t), key, []byte("v"))
+					} else {
+						_, err = kv.Get(briefly(t), key)
+					}
+					if err == nil {
+						t.Fatal("the request was answered")
+					}
+					halted := 0
+					for i := range stores {
+						select {
+						case err := <-c.Node(i).Failed():
+							t.Fatalf("node %d has given up: %v", i, err)
+						default:
+						}
+						if _, metrics := fetch(t, c.Node(i), nil, "/metrics"); strings.Contains(metrics, "\nseam_replicas_halted 1\n") {
+							halted++
+						}
+					}
+					return halted >= 2
+				})
+				check()
+			}
+			c.WaitStatus("three stores that will stay", func(s *seampb.StatusResponse) bool {
+				return len(s.Nodes) == 3 && !slices.ContainsFunc(s.Nodes, (*seampb.NodeStatus).GetDraining)
+			})
+			for i, id := range stores {
+				if _, err := os.Stat(filepath.Join(c.Dir(i), "store.aside")); err == nil || c.Node(i).StoreID() != id {
+					t.Errorf("node %d set its store aside", i)
+				}
+			}
+		})
 	}
 }
 

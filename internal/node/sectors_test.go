@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -94,6 +95,55 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 		judge("a current read", got, err)
 		if _, err := kv.CompareAndSwap(ctx, key, blobOf(keys/2, 2, size), []byte("swapped")); err == nil {
 			t.Error("a compare-and-swap against the value of version 2 was acknowledged")
+		}
+	}
+}
+
+// Two nodes each have one flipped bit, in different ranges. So every range has at least two intact
+// replicas, and all but two have three. No write may be lost, and the ranges must serve.
+func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
+	const ranges, perRange, size = 12, 80, 16 << 10
+	c := testcluster.Start(t, testcluster.Config{Settings: func(s *settings.Settings) {
+		s.SnapshotRate = 1 << 20 // so that refilling a node takes a while, as it does at any real size
+	}})
+	kv := connect(t, c.Endpoints(), nil)
+	name := func(i int) []byte { return fmt.Appendf(nil, "statement/%04d", i) }
+	for r := 1; r < ranges; r++ {
+		must(t, kv.Split(t.Context(), name(r*perRange)))
+	}
+	for i := range ranges * perRange {
+		_, err := kv.Put(t.Context(), name(i), blobOf(i, 1, size))
+		must(t, err)
+	}
+	rotten := [2]int{perRange / 2, 5*perRange + perRange/2}
+	for i, key := range rotten {
+		stopFlushed(t, c, i)
+		path, content, offset := tableWith(t, c.Dir(i), blobOf(key, 1, size))
+		content[offset+100] ^= 1
+		must(t, os.WriteFile(path, content, 0o600))
+		c.Restart(i)
+		c.WaitHealthy()
+	}
+	for r := range ranges {
+		must(t, kv.TransferLeader(t.Context(), name(r*perRange), c.Node(1+r/(ranges/2)).StoreID()))
+	}
+
+	// A read meets the first. Nothing but the repair meets the second.
+	first, second := c.Node(0).StoreID(), c.Node(1).StoreID()
+	eventually(t, "the first bit to be found", func() bool {
+		_, _ = kv.Get(t.Context(), name(rotten[0]), client.Recent(), client.OnNode(c.Node(0).Addr()))
+		return c.Node(0).StoreID() != first
+	})
+	for end := time.Now().Add(2 * time.Minute); c.Node(1).StoreID() == second; time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatal("the second store was not replaced")
+		}
+	}
+	for i := range ranges * perRange {
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		got, err := kv.Get(ctx, name(i))
+		if cancel(); err != nil || !bytes.Equal(got.Value, blobOf(i, 1, size)) {
+			t.Fatalf("%s has %d bytes: %v", name(i), len(got.Value), err)
 		}
 	}
 }

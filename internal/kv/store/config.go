@@ -42,6 +42,8 @@ type Config struct {
 	Workers  int
 	// Rebuild, if set, is carried out before any replica starts, unless it is out of date.
 	Rebuild *seampb.RecoverRequest
+	// Halted are the failures of earlier runs, whose replicas must not run in this one.
+	Halted []*ReplicaError
 	// Seed must be fresh randomness at each start.
 	Seed      uint64
 	Runtime   Runtime

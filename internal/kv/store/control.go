@@ -33,6 +33,7 @@ type control struct {
 	posts []func()
 
 	now, tickAt time.Duration
+	damagedAt   time.Duration
 	ticks       int
 	calm        bool
 	shed        float64
@@ -52,7 +53,7 @@ func newControl(s *Store, firstTransfer uint64) *control {
 	c := &control{store: s}
 	c.sender = transfer.NewSender(c, transfer.SenderOptions{
 		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, s.env.Settings.SnapshotRate, 512<<10)),
-		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.fail, Logger: s.env.Logger,
+		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
 	})
 	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
 	return c
@@ -115,6 +116,7 @@ func (c *control) tick() {
 		s.syncEngine()
 	}
 	if c.ticks%maintainTicks == 0 {
+		c.stopIfSpared()
 		if s.env.Peers.ShortOfVotes() { // as with no replica; its callers still take the time from it
 			c.watchClocks()
 		}

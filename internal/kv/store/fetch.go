@@ -77,7 +77,7 @@ func (s *Store) runFetch(q *fetchQueue, f fetch, began time.Duration) {
 		} else {
 			if !s.stopped.Load() {
 				if err := f.read(); err != nil {
-					s.fail(err)
+					s.readFailed(err)
 				}
 			}
 			f.then()

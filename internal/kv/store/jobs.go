@@ -84,9 +84,9 @@ func (q *jobQueue) run(s *Store, job replica.Job) {
 	s.control.paced(TaskGC, q.pace, func() {
 		var err error
 		if done, err = job.Step(); err != nil {
-			s.fail(err)
+			s.readFailed(err)
 		}
-		if done = done || s.stopped.Load(); done {
+		if done = done || err != nil || s.stopped.Load(); done {
 			job.Close()
 			return
 		}

@@ -65,6 +65,8 @@ type Store struct {
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]
+	// damage is the first bad page that was met.
+	damage atomic.Pointer[error]
 	// visitors counts the calls of Submit that are under way.
 	visitors atomic.Int64
 
@@ -142,7 +144,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		return err
 	}
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stateFolder), mvcc.Options{
-		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail,
+		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail, Damaged: s.noteDamage,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
@@ -214,6 +216,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)
 	}
+	s.haltAgain(cfg.Halted)
 	return nil
 }
 
@@ -224,7 +227,7 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrOtherFormat, err)
 	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, storeenv.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, replica.ErrUndecodable):
+	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, mvcc.ErrOutOfOrder), errors.Is(err, replica.ErrUndecodable):
 		return fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 	return err

@@ -112,11 +112,6 @@ func (s *Store) refuseLargeRead(c replica.Call) {
 	c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 }
 
-func (s *Store) failCall(c replica.Call, err error) {
-	s.fail(err)
-	c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has failed")
-}
-
 func (s *Store) enqueue(calls []assignedCall) {
 	if len(calls) == 0 {
 		return

@@ -2,7 +2,6 @@ package enginefs
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -109,7 +108,7 @@ func (fs *failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 	}
 	f, err := fs.FS.Open(name, opts...)
 	if errors.Is(err, ErrDamaged) {
-		return nil, fs.failure.Set(err)
+		return nil, fs.failure.Met(err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -138,9 +137,9 @@ func (f storedFile) ReadAt(p []byte, offset int64) (int, error) {
 		if n == len(p) || !isTable(f.name) {
 			return n, err
 		}
-		err = fmt.Errorf("%w: %s ends before byte %d", ErrDamaged, f.name, offset+int64(len(p)))
+		err = damaged("%s ends before byte %d", f.name, offset+int64(len(p)))
 	}
-	return n, f.failure.Set(err)
+	return n, f.failure.Met(err)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {

@@ -1,12 +1,18 @@
 package enginefs
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // Failure is the first error that an engine could not survive. It lasts until the engine is opened again.
 type Failure struct {
 	err    atomic.Pointer[error]
 	done   chan struct{}
 	report func(error)
+	// damaged, if it is set, is told of bad tables in place of report.
+	damaged atomic.Pointer[func(error)]
 }
 
 // NewFailure calls report once, from whichever goroutine meets the error.
@@ -21,6 +27,18 @@ func (f *Failure) Set(err error) error {
 		f.report(err)
 	}
 	return err
+}
+
+// Survive has the engine go on from now on when a table is found damaged, and tells report each time.
+func (f *Failure) Survive(report func(error)) { f.damaged.Store(&report) }
+
+// Met is Set for the error of reading a table. Such a read changes nothing, and its caller is told.
+func (f *Failure) Met(err error) error {
+	if report := f.damaged.Load(); report != nil && pebble.IsCorruptionError(err) {
+		(*report)(err)
+		return err
+	}
+	return f.Set(err)
 }
 
 // Err returns nil until the engine has failed.

@@ -21,7 +21,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine 
 	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Room{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{
-		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Set(err) },
+		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
 		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
 	})
 	return e
@@ -68,6 +68,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	if err != nil {
 		return nil, openError(dir, errors.Join(err, e.closePebble()))
+	}
+	if opts.Damaged != nil {
+		e.failure.Survive(opts.Damaged)
 	}
 	e.tables.Refresh(e.db) // a store that returns is busiest in its first second
 	e.janitor.start(e.db)

@@ -77,7 +77,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 					e.opts.Logger.Error("storage engine", "err", err.Error(), "errors", n)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Set(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Met(info.Details) },
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.reshaped.Store(true)

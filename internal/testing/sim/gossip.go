@@ -70,7 +70,7 @@ func (n *Node) publish() {
 		stats = s.Stats()
 	}
 	n.identity.facts = &placement.Store{
-		ID: s.ID(), Incarnation: s.Incarnation(), Zone: n.zone, Machine: cmp.Or(n.Machine, n.Name), Draining: n.Draining || n.Leaving, Leaving: n.Leaving,
+		ID: s.ID(), Incarnation: s.Incarnation(), Zone: n.zone, Machine: cmp.Or(n.Machine, n.Name), Draining: n.Draining || n.Leaving || s.Damaged(), Leaving: n.Leaving,
 		Full: n.Store().Space() != storeenv.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
 		Shed: stats.Pace.Shed, Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
 	}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
+)
+
+// Trouble in one range's data stays there.
+//
+// Data that makes no sense may be found halfway through an entry, beside other ranges' changes.
+// So the store stops, which drops all that, and is opened again with that one replica halted.
+//
+// A bad page of a table fails only the reads that need it, or halts the replica whose entry does.
+// The store must be replaced, but it goes on voting while any range would lose its majority
+// without it (R21).
+
+// damageNotice is how long a damaged store waits before it stops, so that two that are damaged at
+// once hear of each other. It is only a help: stopping deletes nothing.
+const damageNotice = 3 * time.Second
+
+// ReplicaError is a failure that only one replica's data is to blame for. The store
+// may be opened again with it among Config.Halted.
+type ReplicaError struct {
+	Range uint64
+	Err   error
+}
+
+func (e *ReplicaError) Error() string { return fmt.Sprintf("range %d: %v", e.Range, e.Err) }
+func (e *ReplicaError) Unwrap() error { return e.Err }
+
+func senseless(err error) bool { return errors.Is(classify(err), ErrUndecodable) }
+
+// blame returns a ReplicaError if the store's other replicas should outlive an error of this one.
+func blame(r *replica.Replica, err error) error {
+	if err != nil && (senseless(err) || pebble.IsCorruptionError(err)) {
+		return &ReplicaError{r.RangeID(), err}
+	}
+	return err
+}
+
+// haltAgain stops the replicas that earlier runs failed on, before they start.
+func (s *Store) haltAgain(failures []*ReplicaError) {
+	for _, f := range failures {
+		if r := s.index.get(f.Range); r != nil {
+			r.Raft().Halt(r.Raft().Applied().Index+1, f.Err)
+		}
+		if pebble.IsCorruptionError(f.Err) {
+			s.noteDamage(f.Err)
+		}
+	}
+}
+
+// readFailed takes the error of work that has changed nothing, and is given up.
+func (s *Store) readFailed(err error) {
+	switch {
+	case pebble.IsCorruptionError(err):
+		s.noteDamage(err)
+	case senseless(err):
+		s.env.Logger.Error("background work has met data that makes no sense", "err", err)
+	default:
+		s.fail(err)
+	}
+}
+
+func (s *Store) failCall(c replica.Call, err error) {
+	if r := s.index.holder(c.Request.Key()); r != nil && senseless(err) {
+		s.fail(blame(r, err))
+	} else {
+		s.readFailed(err)
+	}
+	c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store cannot read the data")
+}
+
+func (s *Store) noteDamage(err error) {
+	if s.damage.CompareAndSwap(nil, &err) {
+		s.env.Logger.Error("the store is damaged, and will be replaced as soon as its ranges can do without it", "err", err)
+	}
+}
+
+// Damaged reports whether the store only waits to be replaced. Its node must then say that
+// it is draining, so that it leads nothing and gets no new replicas.
+func (s *Store) Damaged() bool { return s.damage.Load() != nil }
+
+// stopIfSpared ends a damaged store that no range needs.
+func (c *control) stopIfSpared() {
+	s := c.store
+	damage := s.damage.Load()
+	if damage == nil {
+		return
+	}
+	if c.damagedAt == 0 {
+		c.damagedAt = c.now
+	}
+	if !s.needed() && c.now >= c.damagedAt+damageNotice {
+		s.fail(*damage)
+	}
+}
+
+// needed reports whether a range might have no majority without this store.
+// A range that has no other member has no way to do without it, and does not count.
+func (s *Store) needed() bool {
+	return slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool {
+		v := r.View()
+		if !v.State.HasData() || v.Halted != "" {
+			return false
+		}
+		desc := v.RangeState.GetRange()
+		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return s.canRelyOn(m.Store) })
+	})
+}
+
+// canRelyOn lets the lower of two damaged stores go first.
+func (s *Store) canRelyOn(id uint64) bool {
+	store, known := s.env.Cluster().Store(id)
+	return id != s.env.Store && s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store)
+}

@@ -1,0 +1,22 @@
+# Two flipped bits took the majority from every range
+
+**How it showed.** Two nodes each had one flipped bit, in different ranges. The first set its store aside. Refilling it read the second's data, so that set its store aside too,
+and every range that was not yet refilled needed an operator (P11, X14).
+
+**The cause.** Any bad block failed the engine, and a store was set aside whole and at once, whoever needed it.
+
+**The fix.** A bad page of a table now fails only the read that needs it. The store's log and votes are sound, so it goes on.
+
+- It says that it is draining, so it hands over its leaderships and gets no new replicas. A sound replica then sends the snapshot that it could not.
+- It stops, and is set aside as before, once every range of its own has a majority of live voters without it.
+- It waits 3 s at least, and of two that drain the one with the lower ID goes first. So two that find damage at once do not both go.
+- If an entry needs the bad page, only that replica halts, [as for data that makes no sense](f41-senseless-version.md).
+
+**The tests.** `TestDamagedStoreVotesUntilItCanBeSpared` and `TestOnlyOneOfTwoDamagedStoresStops` fail without the fix. `TestTwoFlippedBitsLeaveEveryRangeItsMajority` is the
+case on three nodes, behind the tag `system`.
+
+**The cost.** A damaged store is replaced 3 s later, or for as long as another node of its ranges is away. Status shows it as draining meanwhile, and its log says why. Compactions of the bad table
+keep failing, and in the end may stall its writes.
+
+**What is left.** A store is still set aside at once for damage that keeps it from opening or proving itself whole: its logs, its manifest, its own records, or a table's footer or first block. So it is
+for a sector that cannot be read. A range loses its majority if one store is set aside and a write to the other's bad page comes before it is refilled.
