@@ -2,3 +2,50 @@
 
 Each check of [the list of promises](../docs/promise-list.md) is recorded here, failed runs included. They were made by a reader who did not write
 the code, with every node its own process on one machine. A seed repeats the faults, but not the timing. F numbers are those of [the known bugs](README.md).
+
+## The round for correctness
+
+Runs had four cores of a busy machine, often two or three at once. Replays had `node.memory=512MiB` unless it is given. Operations are the storm's, plus those that
+were replayed. "Every" is the default list of faults. A commit with * had the fault N1 taken out by hand, which proved its cause.
+
+| commit | `seam-chaos` | faults | seed | operations | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 59bf68e | run, 5 nodes | every | 810457231 | 265,576 | passed |
+| 59bf68e | run, 5 nodes, TLS | every | 390118642 | 240,935 | passed |
+| 59bf68e | replay's first form, 5 nodes | damage, replace, hail, clone, forgetful, reboot-all, clock-one, flap, long-pause, slow-disk | 552019873 | 22,702 + 46,775 | **failed**: F5, F12, F13 |
+| 59bf68e | replay's first form, 3 nodes | power-one, power-most, power-all, hail | 77120945 | 12,962 + 18,268 | **failed**: F5, F12 |
+| 59bf68e | replay, 3 nodes, TLS | slow-hail, long-pause, hail | 204881763 | 7,343 + 11,577 | **failed**: F4, F5, F6, F12 |
+| 59bf68e | replay, 5 nodes, odd keys | recover, kill, replace | 661902457 | 10,918 + not noted | **failed**: F4, F5, F6 |
+| 418b9d7 | replay, 3 nodes | clock-most, clock-all, kill, pause-all, hail | 118234907 | 11,353 + 20,748 | **failed**: F4, F5, F6, F12 |
+| 418b9d7 | replay, 4 nodes, large values | kill, forgetful, replace, restore, wipe, stop, lasting-cut | 930551846 | 14,904 + 22,596 | **failed**: F4, F5, F6 |
+| 418b9d7 | replay, 3 nodes | slow-hail | 47719230 | 9,621 + 9,188 | **failed**: F4, F6 |
+| 418b9d7 | replay, 5 nodes | clock-one, hail, reboot, long-pause, partition | 385006721 | 18,430 + 27,681 | **failed**: F4, F5, F6, F12, F13 |
+| 712b6b4 | scenario `alone` | | 1 | 10,073 | passed |
+| 712b6b4 | scenarios `access`, `kept`, `space` | | 1 | 4,021; 29,628; 46,939 | **failed**: N1; `access` also by a mistake in its script |
+| 0a8b8c2 | scenario `access` | | 1 | 35,077 | **failed**: N1 |
+| 0a8b8c2 | replay, 4 nodes, TLS, large values | kill, hail, recover, damage, pause | 208817465 | 10,829 + 13,369 | **failed**: N1, F4 |
+| af14517 | replay, 3 nodes, 64 MiB | power-one, power-most, power-all, hail | 501277364 | 13,758 + 14,793 | **failed**: N1, F4, F12 |
+| af14517 | scenarios `corrupt`, `dated-ids` | | 81, 82 | 4,038; 7,194 | passed |
+| 2d36975* | replay, 3 nodes | slow-hail twice, reboot, forgetful | 733910258 | 10,685 + 16,889 | **failed**: F4 |
+| 2d36975* | replay, 5 nodes | damage, replace, hail, clone, forgetful, reboot-all, flap, long-pause | 160448273 | 14,616 + 27,274 | **failed**: F4, F12 |
+| 713d0df* | replay, 4 nodes, TLS | recover, hail, kill-majority, partition, replace | 948120376 | 13,033 + 21,313 | **failed**: F4 |
+| 713d0df* | run, 3 nodes | every | 275530914 | 166,731 | passed |
+| eb401ea | replay, 3 nodes, odd keys, large values | hail, long-pause, partition, restore, stop, wipe, overload | 619034782 | 121,022 + 18,795 | **failed**: F4, F12 |
+| eb401ea | the lane `scenarios` of `scripts/promises.sh`, but for `wide` | | random | 384,016 | all eleven passed |
+| eb401ea | scenario `wide` | | 802316252 | 59,651 | **failed**: N4 |
+| 7162a3f | replay, 5 nodes | clock-one, hail, reboot, long-pause, partition, pause-all | 385006721 | 14,435 + 32,799 | **failed**: F4 |
+| 7162a3f | scenario `alone` | | 83 | 10,208 | passed |
+| 7162a3f | replay, 1 node | kill, pause, reboot, long-pause | 90412277 | 2,383 + 3,234 | **failed**: F4 |
+| 3a5510b | replay, 3 nodes | slow-hail, hail, partition, power-most, restore, clock-one | 317755028 | 5,437 + 9,731 | **failed** after 41 s by its script, as `restore` cannot replace a mounted folder; no answer was wrong |
+| 3a5510b | replay, 5 nodes, TLS | damage, replace, hail, clone, forgetful, reboot-all, clock-one, flap, long-pause, recover | 842216590 | 21,425 + 22,462 | **failed**: N2, N3, and see below |
+
+In the last run `seam range recover` was refused, because an earlier store of a damaged node had not been named. The script wiped both disks all the same, which it
+no longer does. So nothing could be read back, the fates of unanswered writes stayed unknown, and a dozen checks failed. The first wrong answers that they report fit
+unanswered writes that are missing from the model. The others were not examined, so the run says nothing either way about lost writes.
+
+| | new bug | cause |
+| --- | --- | --- |
+| N1 | A transaction whose `Else` scans was told that a condition had failed, and that the span was empty, while it held keys (P32). | The fix of F5 wrapped the `LegError` in the error for reads that could not be fetched. It is fixed in b615602. |
+| N2 | Valid etcd transactions were refused with `InvalidArgument`, for a step with no nonce or birth (P10, P37). | Not proved. Since the fix of F10 a new store's time is 0 until it hears another machine, and its own client may take that for a birth. |
+| N3 | With one clock 20 s ahead, the cluster's time jumped by 20 s during `seam range recover` (P39). Later one node called a committed revision the future. | Not proved. Recovery may take one survivor's guess of the time. |
+| N4 | In `wide`, a third as many counted scans succeeded as it demands. | Not found. It shared its cores with two replays, and F46 was still open. |

@@ -150,8 +150,11 @@ func (s strike) loseTwoAndRecover() error {
 	err := await(s.ctx, settleLimit, func(ctx context.Context) error {
 		return s.seam(ctx, &shown, "range", "recover", "--yes", first, second)
 	})
-	s.note("recovered %d spans: %v (error: %v)", len(shown.Spans), shown.Spans, err)
-	return errors.Join(err, a.Wipe(), b.Wipe(), s.start(a, b), s.awaitWhole())
+	if err != nil {
+		return err // with both disks intact, so that everything can still be read back
+	}
+	s.note("recovered %d spans: %v", len(shown.Spans), shown.Spans)
+	return errors.Join(a.Wipe(), b.Wipe(), s.start(a, b), s.awaitWhole())
 }
 
 // cutPower makes nodes lose whatever they have not synced. It needs root, since each node's
