@@ -15,7 +15,7 @@ were replayed. "Every" is the default list of faults. A commit with * had the fa
 | 59bf68e | replay's first form, 5 nodes | damage, replace, hail, clone, forgetful, reboot-all, clock-one, flap, long-pause, slow-disk | 552019873 | 22,702 + 46,775 | **failed**: F5, F12, F13 |
 | 59bf68e | replay's first form, 3 nodes | power-one, power-most, power-all, hail | 77120945 | 12,962 + 18,268 | **failed**: F5, F12 |
 | 59bf68e | replay, 3 nodes, TLS | slow-hail, long-pause, hail | 204881763 | 7,343 + 11,577 | **failed**: F4, F5, F6, F12 |
-| 59bf68e | replay, 5 nodes, odd keys | recover, kill, replace | 661902457 | 10,918 + not noted | **failed**: F4, F5, F6 |
+| 59bf68e | replay, 5 nodes, odd keys | recover, kill, replace | 661902457 | 10,918 + 18,819 | **failed**: F4, F5, F6 |
 | 418b9d7 | replay, 3 nodes | clock-most, clock-all, kill, pause-all, hail | 118234907 | 11,353 + 20,748 | **failed**: F4, F5, F6, F12 |
 | 418b9d7 | replay, 4 nodes, large values | kill, forgetful, replace, restore, wipe, stop, lasting-cut | 930551846 | 14,904 + 22,596 | **failed**: F4, F5, F6 |
 | 418b9d7 | replay, 3 nodes | slow-hail | 47719230 | 9,621 + 9,188 | **failed**: F4, F6 |
@@ -31,15 +31,16 @@ were replayed. "Every" is the default list of faults. A commit with * had the fa
 | 713d0df* | replay, 4 nodes, TLS | recover, hail, kill-majority, partition, replace | 948120376 | 13,033 + 21,313 | **failed**: F4 |
 | 713d0df* | run, 3 nodes | every | 275530914 | 166,731 | passed |
 | eb401ea | replay, 3 nodes, odd keys, large values | hail, long-pause, partition, restore, stop, wipe, overload | 619034782 | 121,022 + 18,795 | **failed**: F4, F12 |
-| eb401ea | the lane `scenarios` of `scripts/promises.sh`, but for `wide` | | random | 384,016 | all eleven passed |
+| eb401ea | the lane `scenarios` of `scripts/promises.sh`, but for `wide` | | random | 384,116 | all eleven passed |
 | eb401ea | scenario `wide` | | 802316252 | 59,651 | **failed**: N4 |
 | 7162a3f | replay, 5 nodes | clock-one, hail, reboot, long-pause, partition, pause-all | 385006721 | 14,435 + 32,799 | **failed**: F4 |
 | 7162a3f | scenario `alone` | | 83 | 10,208 | passed |
 | 7162a3f | replay, 1 node | kill, pause, reboot, long-pause | 90412277 | 2,383 + 3,234 | **failed**: F4 |
 | 3a5510b | replay, 3 nodes | slow-hail, hail, partition, power-most, restore, clock-one | 317755028 | 5,437 + 9,731 | **failed** after 41 s by its script, as `restore` cannot replace a mounted folder; no answer was wrong |
 | 3a5510b | replay, 5 nodes, TLS | damage, replace, hail, clone, forgetful, reboot-all, clock-one, flap, long-pause, recover | 842216590 | 21,425 + 22,462 | **failed**: N2, N3, and see below |
+| 6461551 | replay, 3 nodes | hail, long-pause, partition, restore | 150927634 | 5,687 + 13,888 | passed |
 
-In the last run `seam range recover` was refused, because an earlier store of a damaged node had not been named. The script wiped both disks all the same, which it
+In the run with seed 842216590, `seam range recover` was refused, because an earlier store of a damaged node had not been named. The script wiped both disks all the same, which it
 no longer does. So nothing could be read back, the fates of unanswered writes stayed unknown, and a dozen checks failed. The first wrong answers that they report fit
 unanswered writes that are missing from the model. The others were not examined, so the run says nothing either way about lost writes.
 
