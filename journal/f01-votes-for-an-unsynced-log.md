@@ -35,6 +35,10 @@ slow syncs, and a third of them have an audit of what is said against what is du
 With the fix taken out, the audit fails in `TestRandomStorms`. Without the audit, over half the seeds of `TestAimedKillsLoseNothing` elect a leader
 that lacks a committed entry.
 
+The model had taken an append to be durable at once. A disk in it can now stall, and `TestEachWaitForASyncIsNeeded` lets each of five things go
+before its sync. With the request for votes, it finds this bug in 13 moves. It lets an answer reach any later process, so it also shows that R34
+is enough without R35.
+
 ## What it cost
 
 An election takes two syncs one after the other, the candidate's and then the voters', where they used to overlap. That includes a

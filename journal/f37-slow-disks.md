@@ -36,3 +36,6 @@ voters elect a leader in 5 to 24 s.
 
 Once a sync takes about 5 s, a write can still commit without being acknowledged: the leader's 5 s pass between two entries, and the client
 gives an attempt 10 s. The caller is told that the outcome is unknown.
+
+One seed in 400 of `TestLastingFaultsStraightAfterAStorm` ran out of time, with a node dead and every other disk taking 0.8 s over each step. Nothing
+had stopped: a snapshot that its range could not commit without waited its turn for a minute, behind those of other voters, in a budget that held one at a time.

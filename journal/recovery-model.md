@@ -205,7 +205,8 @@ is that promise. The store therefore waits for the acknowledgement.
 - There are two keys and two ranges, so a range is never split again after a merge, and a snapshot subsumes one replica at most.
 - It has no timers, sleeping ranges, hand-overs of leadership, timestamps or follower reads. Liveness means that a run exists,
   not that the store's timers find it.
-- An append is durable at once. Only commit indexes are lost in a crash, and a split or a merge is durable as it is applied, so
+- In scenarios of one range, one disk at a time may stall, and a restart then loses all that was written since ([F1](f01-votes-for-an-unsynced-log.md)).
+  With two ranges an append is durable at once, and a split or a merge is durable as it is applied, so
   R13, R14 and R16 to R18 are assumed. A snapshot is a prefix of the log, installed in one step.
 - A leader can always send what a follower lacks. So the new term that a leader starts when a restored follower rejects what it had
   matched is not modelled. It is needed only because the Raft library never lowers that mark within a term.

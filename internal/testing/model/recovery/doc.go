@@ -14,6 +14,7 @@
 //     if they all lose power first.
 //
 // Begin with quorum_test.go, which is the rule, and guards_test.go, which takes out
-// each clause in turn. "go test -v" prints the schedule that breaks each. "make model"
+// each clause in turn. sync_test.go tells what is written from what is synced.
+// "go test -v" prints the schedule that breaks each. "make model"
 // runs the long searches. journal/recovery-model.md has the results and the omissions.
 package recovery

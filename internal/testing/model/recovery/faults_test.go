@@ -7,6 +7,7 @@ const cloneIncarnation = 8
 
 // restart loses a node's memory, and with forget all of the commit index that may be lost.
 func (m *model) restart(s *state, n uint8, forget bool) {
+	s.loseUnsynced(n)
 	for rng := range m.ranges {
 		r := &s.node[n].replica[rng]
 		if r.surveyed = 0; forget {
@@ -40,6 +41,7 @@ func (n *node) copyOfDisk() [2]replica {
 }
 
 func (m *model) restore(s *state, n uint8, disk [2]replica) bool {
+	s.loseUnsynced(n)
 	s.node[n].replica = disk
 	m.reboot(s, n, false)
 	return m.suspectToo(s, m.store[n])
@@ -55,6 +57,9 @@ func (m *model) startClone(s *state) bool {
 }
 
 func (m *model) declareGone(s *state, store uint8) bool {
+	if s.stalled.has(store) {
+		return false // it would never sync
+	}
 	if s.gone |= only(store); !m.lingers {
 		s.node[store].replica = [2]replica{}
 	}

@@ -33,6 +33,8 @@ const (
 	opRestore
 	opClone
 	opGone
+	opStall
+	opSync
 	ops
 )
 
@@ -133,7 +135,7 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 			m.proposals(s, n, rng, &d, func(when bool, e entry) { l.add(when, move{op: opPropose, n: n, rng: rng, entry: e}) })
 		}
 	}
-	l.add(r.applied < r.commit, move{op: opApply, n: n, rng: rng})
+	l.add(r.applied < r.commit && s.hasSynced(n, r.applied+1), move{op: opApply, n: n, rng: rng})
 	narrow := !wide(d.in, ^s.gone) || d.out != 0 && !wide(d.out, ^s.gone)
 	l.add((r.role != follower || mayCampaign) && r.surveyed != s.started && (narrow || !m.has(surveyAfresh)), move{op: opSurvey, n: n, rng: rng})
 	for k := range running.all {
@@ -206,6 +208,8 @@ func (m *model) faultMoves(s *state, l *moveList) {
 	for n := range (m.running(s) & m.everyone).all {
 		crash(used.restarts < m.restarts, opRestart, n)
 		crash(used.reboots < m.reboots, opReboot, n)
+		l.add(used.stalls < m.stalls && s.stalled == 0 && m.ranges == 1, move{op: opStall, n: n})
+		l.add(s.stalled.has(n), move{op: opSync, n: n})
 		if used.restores < m.restores && stores(m.victims).has(n) && !s.gone.has(n) {
 			l.add(s.backupOf == 0, move{op: opBackUp, n: n})
 			l.add(s.backupOf.has(n), move{op: opRestore, n: n})
@@ -250,7 +254,7 @@ func (m *model) act(s *state, mv move) bool {
 		s.spent.campaigns++
 		m.campaign(s, n, rng, mv.at)
 	case opAskVote:
-		return m.send(s, voteRequest, mv)
+		return !m.waitsForSync(s, n, requestAfterSync) && m.send(s, voteRequest, mv)
 	case opPreVote:
 		return m.send(s, preVote, mv)
 	case opAppend:
@@ -353,6 +357,10 @@ func (m *model) fail(s *state, mv move) bool {
 	case opGone:
 		s.spent.gone++
 		return m.declareGone(s, n)
+	case opStall:
+		m.stall(s, n)
+	case opSync:
+		m.sync(s, n)
 	}
 	return true
 }
@@ -392,6 +400,8 @@ func (m *model) format(mv move) string {
 		opRestore:   "$n is restored",
 		opClone:     "$n is cloned",
 		opGone:      "$n is declared gone",
+		opStall:     "$n stalls",
+		opSync:      "$n syncs",
 	}[mv.op])
 	if mv.rng == right {
 		text = "R: " + text

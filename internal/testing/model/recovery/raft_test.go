@@ -86,6 +86,9 @@ func (m *model) receive(s *state, msg *message, n uint8) (reply message) {
 		if (r.vote == 0 || r.vote == msg.fromID && !m.has(voteOnce)) && !msg.at.before(r.lastEntry()) {
 			r.vote, reply.kind, reply.at.index = msg.fromID, voteReply, 1
 		}
+		if m.waitsForSync(s, n, voteAfterSync) {
+			return message{}
+		}
 		return reply
 	}
 	switch m.follow(s, n, msg.rng); {
@@ -95,6 +98,9 @@ func (m *model) receive(s *state, msg *message, n uint8) (reply message) {
 		reply.kind, reply.at.index = appendReply, msg.last
 	case msg.kind == heartbeat && (msg.toIncarnation == incarnation || !m.has(heartbeatNamed)):
 		m.commitTo(s, n, msg.rng, msg.commit)
+	}
+	if m.waitsForSync(s, n, ackAfterSync) {
+		return message{}
 	}
 	return reply
 }
@@ -160,7 +166,7 @@ func (m *model) campaign(s *state, n, rng, term uint8) {
 
 func (m *model) win(s *state, n, rng uint8) bool {
 	r := &s.node[n].replica[rng]
-	if m.hear(s, n, rng, n, s.node[n].incarnation, 1); !m.quorum(s, n, rng, 1) {
+	if m.hear(s, n, rng, n, s.node[n].incarnation, 1); !m.quorum(s, n, rng, 1) || m.waitsForSync(s, n, ownVoteAfterSync) {
 		return false
 	}
 	if s.led[rng]&(1<<r.term) != 0 {
@@ -206,6 +212,9 @@ func (r *replica) mayChange() bool {
 
 func (m *model) tryCommit(s *state, n, rng, index uint8) bool {
 	r := &s.node[n].replica[rng]
+	if !s.hasSynced(n, index) && m.early != ownAckAfterSync {
+		return false
+	}
 	if m.hear(s, n, rng, n, s.node[n].incarnation, index); r.termAt(index) != r.term || !m.quorum(s, n, rng, index) {
 		return false
 	}
@@ -235,7 +244,7 @@ func (m *model) commitTo(s *state, n, rng, index uint8) {
 func (m *model) applyCommitted(s *state, n, rng uint8) {
 	r := &s.node[n].replica[rng]
 	lags := r.role == leader || !m.has(applyBeforeCampaign|surveySeesCommitted)
-	for r.applied < r.commit && !(lags && r.entries[r.applied].changesMembers()) {
+	for r.applied < r.commit && s.hasSynced(n, r.applied+1) && !(lags && r.entries[r.applied].changesMembers()) {
 		r.applied++
 		e := r.at(r.applied)
 		if e.changesMembers() {

@@ -5,6 +5,7 @@ import "testing"
 // searches are exhaustive, with every guard in. Those in shortSearches take about a second each.
 var shortSearches = []trial{
 	{"restore", scenario{voters: abc, victims: abc, live: true, budget: budget{restores: 1, campaigns: 1, writes: 1, records: 1}}},
+	{"a stalled disk", scenario{voters: abc, live: true, budget: budget{stalls: 1, restarts: 1, campaigns: 2, writes: 1}}},
 	{"clone", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 1, records: 1, writes: 1}}},
 	{"swap", scenario{voters: abc, learners: "D", plan: plan(joint("BCD"), leave, drop('A')), losable: abcd, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
 	{"split", scenario{voters: abc, victims: abc, losable: abc, live: true, oneAway: true, budget: budget{splits: 1, restores: 1, gone: 1, snapshots: 2}}},
@@ -12,6 +13,7 @@ var shortSearches = []trial{
 }
 
 var longSearches = []trial{
+	{"a stalled disk and a late message", scenario{voters: abc, budget: budget{stalls: 1, restarts: 1, campaigns: 2, writes: 1, holds: 1}}},
 	{"three elections", scenario{voters: abc, victims: "AB", live: true, budget: budget{restores: 1, campaigns: 3, records: 1}}},
 	{"clone of a follower", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 2, records: 2, writes: 1}}},
 	{"clone recorded back and forth", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 1, records: 3, writes: 1}}},
@@ -54,7 +56,7 @@ func TestRuleHolds(t *testing.T) {
 // storm allows more of everything than a search could exhaust.
 func storm(sc scenario) scenario {
 	sc.budget = budget{
-		campaigns: 7, writes: 2, records: 6, restarts: 2, reboots: 2, powerCuts: 1, restores: 2, gone: 1, holds: 6, snapshots: 3,
+		campaigns: 7, writes: 2, records: 6, restarts: 2, reboots: 2, powerCuts: 1, restores: 2, gone: 1, holds: 6, snapshots: 3, stalls: 3,
 		splits: sc.splits, merges: sc.merges, aborts: sc.aborts,
 	}
 	sc.victims = sc.voters + sc.learners + sc.spare

@@ -40,6 +40,7 @@ type scenario struct {
 	witnessed bool
 
 	removed guard
+	early   wait
 	// healing says when a second store may be restored, and unpromised allows any faults at all.
 	healing    healing
 	unpromised bool

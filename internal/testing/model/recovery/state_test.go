@@ -7,6 +7,8 @@ type state struct {
 	held message
 	// backup is a copy of the disk of backupOf, taken during the run.
 	backup [2]replica
+	// synced is what the disk of the node in stalled has, while that node runs ahead of it.
+	synced replica
 
 	// The rest is known to the checker alone.
 	committed [2]log
@@ -15,7 +17,7 @@ type state struct {
 	origin  [2]descriptor
 	topTerm [2]uint8
 	// started is the nodes that have ever run, and gone the stores that are declared gone.
-	started, gone, backupOf set
+	started, gone, backupOf, stalled set
 	// suspect is the stores that were restored or cloned, until the ranges have healed.
 	suspect set
 	spent   budget
@@ -96,7 +98,7 @@ type tally struct {
 type budget struct {
 	campaigns, writes, records, splits, merges, aborts uint8
 	restarts, reboots, powerCuts, restores, gone       uint8
-	holds, snapshots                                   uint8
+	holds, snapshots, stalls                           uint8
 }
 
 type violation uint8
