@@ -19,6 +19,9 @@ as one that reads wrongly is: by the store's proof that it is whole (R21).
 `TestUnreadableSectorsThatAreNeededAreNotWrittenOver` holds the other side. `TestDisksThatRefuseWritesForAMomentKeepTheirStores` and
 `TestFailedSyncThenPowerCutLosesNoWrite` use ext4 on loop devices; they need root, and are behind the tag `system`.
 
+**A wrong first version.** If the trial itself met an unreadable sector in a file that is no log, it gave no verdict, and the store was neither mended nor set aside, for ever. A seed of the
+simulator found that. Such a sector is now judged like any other, and `TestUnreadableSectorsThatAreNeededAreNotWrittenOver` has the case.
+
 **The cost.** Mending needs room for a copy of one log file, and waits if there is none. A start reads the engine's log from the disk.
 
 **What is left.** From inside one disk, the last frames of the Raft log, after the engine's last batch, look the same whether their write failed or they were lost

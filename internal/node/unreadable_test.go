@@ -159,20 +159,26 @@ func TestFailedWriteThatCannotBeReadBackCostsNoStore(t *testing.T) {
 
 func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"log/*.log", "state/MANIFEST-*"} {
+	for _, scars := range []map[string]int64{
+		{"log/*.log": 0},
+		{"state/MANIFEST-*": 0},
+		{"log/*.log": 512 << 10, "state/OPTIONS-*": 0}, // the first is met first, and is not needed
+	} {
 		c := testcluster.Start(t, testcluster.Config{Nodes: 1})
 		check, disk := write(t, c), &scarredDisk{FS: vfs.Default}
 		c.Stop(0)
-		paths, _ := filepath.Glob(filepath.Join(c.Dir(0), "store", pattern))
-		for _, path := range paths {
-			disk.addScar(path, 0)
+		for pattern, from := range scars {
+			paths, _ := filepath.Glob(filepath.Join(c.Dir(0), "store", pattern))
+			for _, path := range paths {
+				disk.addScar(path, from)
+			}
 		}
 		n, err := node.Start(node.Config{FS: disk, Dir: c.Dir(0), Listen: c.Endpoints()[0], Insecure: true, Logger: slog.New(slog.DiscardHandler)})
 		if err == nil {
 			n.Close()
 		}
 		if err == nil || !strings.Contains(err.Error(), "no other nodes") {
-			t.Fatalf("with %s unreadable: got %v", pattern, err)
+			t.Fatalf("with %v unreadable: got %v", scars, err)
 		}
 		c.Restart(0) // as after the disk's repair
 		check()

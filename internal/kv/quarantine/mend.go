@@ -22,6 +22,9 @@ var errDiskAway = errors.New("the disk does not work")
 // beyondMending mends the store if it can, and reports whether it has proved that it cannot.
 func (f Folder) beyondMending(read *store.ReadError) bool {
 	err := f.mend()
+	if other, ok := errors.AsType[*store.ReadError](err); ok {
+		return f.lost(other)
+	}
 	return errors.Is(err, store.ErrCorrupt) || err == nil && f.lost(read)
 }
 
@@ -55,15 +58,12 @@ func (f Folder) mend() error {
 func (f Folder) salvage(path string) (content []byte, patched bool, err error) {
 	file, err := f.FS.Open(path)
 	if err != nil {
-		if f.lost(&store.ReadError{Path: path}) {
-			err = errors.Join(store.ErrCorrupt, err)
-		}
-		return nil, false, err
+		return nil, false, &store.ReadError{Path: path, Err: err}
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, false, err
+		return nil, false, &store.ReadError{Path: path, Err: err}
 	}
 	content = make([]byte, info.Size())
 	if n, _ := file.ReadAt(content, 0); n == len(content) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,8 +50,17 @@ func checkLogEnd(sequence, synced uint64) error {
 }
 
 // Prove returns ErrCorrupt unless both halves of the store in dir are whole, and reach as
-// far as the other vouches. It writes nothing.
+// far as the other vouches. It writes nothing. If a read fails, it returns that ReadError.
 func Prove(disk vfs.FS, dir string) error {
+	var unread atomic.Pointer[error]
+	err := prove(watchedFS{disk, func(err error) { unread.CompareAndSwap(nil, &err) }}, dir)
+	if first := unread.Load(); first != nil { // err is then only its consequence
+		return *first
+	}
+	return err
+}
+
+func prove(disk vfs.FS, dir string) error {
 	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder))
 	if err != nil {
 		return classify(err)
@@ -68,7 +78,7 @@ func Replayed(disk vfs.FS, dir string) (paths []string, err error) {
 	for _, folder := range []string{logFolder, stateFolder} {
 		names, err := disk.List(disk.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, &ReadError{Path: disk.PathJoin(dir, folder), Err: err}
 		}
 		for _, name := range names {
 			if enginefs.IsReplayed(name) {
