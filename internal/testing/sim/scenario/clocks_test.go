@@ -37,13 +37,15 @@ func readOn(s *Script, n *sim.Node, mode seampb.Read_Mode, at int64) (response *
 }
 
 func TestOneFastClockAndAPauseMoveNoTime(t *testing.T) {
-	const keep = 20 * time.Second
+	const keep = 2 * time.Minute
 	for _, rate := range []int{25, 100} {
 		s := keepingRequests(keep)
 		do(t, s, "transfer z A")
 		s.Nodes[2].SetRates(rate, rate)
 		keepWriting(s, 2*time.Minute)
-		do(t, s, "pause nap C", "run 5s", "release nap")
+		do(t, s, "pause nap C")
+		keepWriting(s, 5*time.Second)
+		do(t, s, "release nap")
 		expectTrueTime(t, s)
 
 		do(t, s, "transfer z C")
@@ -58,12 +60,12 @@ func TestOneFastClockAndAPauseMoveNoTime(t *testing.T) {
 
 // The wall clocks have no say while ranges are in the future, but two monotonic clocks still have.
 func TestFastClockExpiresNoRequestIDWhileRangesAreInTheFuture(t *testing.T) {
-	const keep = 20 * time.Second
+	const keep = 2 * time.Minute
 	s := keepingRequests(keep)
 	defer finish(t, s)
 	do(t, s, "crash A,B,C kill", "skew A 1h", "skew B 1h", "skew C 1h", "start A,B,C", "put a 1", "skew A 0s", "skew B 0s", "skew C 0s", "transfer z C")
-	s.Nodes[2].SetRates(100, 100)
-	keepWriting(s, 2*keep)
+	s.Nodes[2].SetRates(200, 200)
+	keepWriting(s, keep)
 	namedAdd(s, "y~", "rent")
 	keepWriting(s, keep*4/5)
 	if again := namedAdd(s, "y~", "rent"); again.Total != 70 {
