@@ -291,6 +291,7 @@ func (m *Fix) CloneVT() *Fix {
 	r.Fence = m.Fence
 	r.Hold = m.Hold
 	r.Since = m.Since
+	r.Began = m.Began
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1112,6 +1113,9 @@ func (this *Fix) EqualVT(that *Fix) bool {
 		return false
 	}
 	if this.Since != that.Since {
+		return false
+	}
+	if this.Began != that.Began {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2538,6 +2542,12 @@ func (m *Fix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Began != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Began))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Since != 0 {
 		i -= 8
@@ -4122,6 +4132,9 @@ func (m *Fix) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hold))
 	}
 	if m.Since != 0 {
+		n += 9
+	}
+	if m.Began != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -6545,6 +6558,16 @@ func (m *Fix) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Since = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Began = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -11654,6 +11677,16 @@ func (m *Fix) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Since = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Began = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

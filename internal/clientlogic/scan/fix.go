@@ -42,8 +42,9 @@ type piece struct {
 // between the two. If none has, all stood still at the instant between the rounds.
 // That proof needs no fence. Fences only keep busy ranges still, so that it succeeds.
 func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
+	first := c.Now()
 	for attempt := range maxAttempts {
-		timestamp, ok, err := try(c, spans, fresh, attempt)
+		timestamp, ok, err := try(c, spans, fresh, first, attempt)
 		if ok || err != nil {
 			return timestamp, err
 		}
@@ -51,7 +52,7 @@ func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
 	return 0, ErrTooBusy
 }
 
-func try(c Cluster, spans []keys.Span, fresh bool, attempt int) (timestamp int64, ok bool, err error) {
+func try(c Cluster, spans []keys.Span, fresh bool, first int64, attempt int) (timestamp int64, ok bool, err error) {
 	began := c.Now()
 	pieces, rest, err := look(c, spans, fresh)
 	round := time.Duration(max(c.Now()-began, 0))
@@ -68,7 +69,7 @@ func try(c Cluster, spans []keys.Span, fresh bool, attempt int) (timestamp int64
 			return 0, false, err
 		}
 	}
-	if busy, err = fence(c, busy, (firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second))<<attempt); err != nil {
+	if busy, err = fence(c, busy, first, (firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second))<<attempt); err != nil {
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
@@ -120,10 +121,10 @@ func divide(pieces []piece, all bool) (busy, quiet []piece) {
 
 // fence stops the writes to some pieces, and returns them as they then stand. Each
 // has a fence of its own, as two may be in one range.
-func fence(c Cluster, pieces []piece, hold time.Duration) (fenced []piece, err error) {
+func fence(c Cluster, pieces []piece, began int64, hold time.Duration) (fenced []piece, err error) {
 	err = visit(c, pieces, func(p *piece) *seampb.Read {
 		p.fence = max(c.Random(), 1)
-		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold)})
+		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold), Began: began})
 	}, func(p piece, resp *seampb.Response) {
 		p.closed = resp.Timestamp
 		fenced = append(fenced, p)

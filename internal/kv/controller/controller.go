@@ -67,6 +67,8 @@ type Range interface {
 
 	// Fenced reports whether a scan is holding the range still.
 	Fenced() bool
+	// FlushSeals proposes the seals that were put off.
+	FlushSeals()
 	// FlushWrites proposes all the writes that wait, fenced or not. RetryCalls gives
 	// parked calls another try.
 	FlushWrites()
@@ -198,6 +200,7 @@ func (ctl *Controller) changing() bool {
 
 // propose reports whether the change is in the log.
 func (ctl *Controller) propose(c *wire.Change) bool {
+	ctl.replica.FlushSeals()
 	index, ok := ctl.group.ProposeChange(c)
 	if ok {
 		ctl.changeIndex, ctl.changeProposedAt = index, ctl.clock.Now()

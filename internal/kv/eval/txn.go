@@ -130,11 +130,7 @@ func (a *attempt) release(taken []holds.Hold, outcome *seampb.Outcome) error {
 // Adds that can be reserved together are left out, unless all is set.
 func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (more bool)) {
 	if w.Txn == nil {
-		l := seampb.Leg{Key: w.Key}
-		if w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN {
-			l.End = append([]byte{}, w.Mutation.End...)
-		}
-		set.On(&l)(fn)
+		set.On(LegOf(w))(fn)
 		return
 	}
 	for _, l := range w.Txn.Legs {
@@ -152,6 +148,15 @@ func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (mo
 			}
 		}
 	}
+}
+
+// LegOf returns the keys of a write that is no step of a transaction.
+func LegOf(w *seampb.Write) *seampb.Leg {
+	l := &seampb.Leg{Key: w.Key}
+	if w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN {
+		l.End = append([]byte{}, w.Mutation.End...)
+	}
+	return l
 }
 
 // Blocked reports whether Blockers would find any.

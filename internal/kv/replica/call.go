@@ -27,6 +27,8 @@ type Call struct {
 	ofRange, term, index uint64
 	// arrived is the cluster's clock when a current read first had to wait, or 0.
 	arrived int64
+	// sealDue is set once a seal may be put off no longer.
+	sealDue bool
 	// waiting is set once it has had to wait for a transaction.
 	waiting *waiting
 }

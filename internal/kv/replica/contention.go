@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -37,6 +39,8 @@ const (
 	// A Close that is answered before it is proposed is in no budget, so they must be few and small.
 	maxEarlyCloses, earlyCloseBytes = 32, 32 << 10
 
+	// A request with more than maxClaims legs claims the one span that covers them.
+	maxClaims  = 8
 	maxWaiters = 64
 	maxHolds   = 16 << 10
 )
@@ -205,15 +209,39 @@ func (q *requests) awaitHolds(c Call) bool {
 		return false
 	}
 	q.noteConflict(&c)
-	eval.Blockers(set, w, alone, func(h holds.Hold) bool {
-		asserts := q.contend(c, h.Leg)
-		if asserts {
+	if q.contend(c, claimOf(w)...) {
+		eval.Blockers(set, w, alone, func(h holds.Hold) bool {
 			q.wound(c, h)
-		}
-		return asserts
-	})
+			return true
+		})
+	}
 	q.park(c, "a transaction holds the key")
 	return true
+}
+
+// claimOf returns all the keys that a write needs. If it claimed only those that are held,
+// younger Prepares would keep taking the others.
+func claimOf(w *seampb.Write) []*seampb.Leg {
+	switch legs := w.Txn.GetLegs(); {
+	case w.Txn == nil:
+		return []*seampb.Leg{eval.LegOf(w)}
+	case len(legs) <= maxClaims:
+		return legs
+	}
+	all := &seampb.Leg{Key: w.Txn.Legs[0].Key, End: keys.Next(w.Txn.Legs[0].Key)}
+	for _, l := range w.Txn.Legs {
+		end := l.End
+		if !l.IsSpan() {
+			end = keys.Next(l.Key)
+		}
+		if bytes.Compare(l.Key, all.Key) < 0 {
+			all.Key = l.Key
+		}
+		if keys.CompareEnds(end, all.End) > 0 {
+			all.End = end
+		}
+	}
+	return []*seampb.Leg{all}
 }
 
 func (q *requests) noteConflict(c *Call) {
@@ -224,22 +252,33 @@ func (q *requests) noteConflict(c *Call) {
 }
 
 // contend has a call wait for some keys, and reports whether it has waited long enough to assert its age.
-func (q *requests) contend(c Call, l *seampb.Leg) bool {
+func (q *requests) contend(c Call, legs ...*seampb.Leg) bool {
 	r := q.replica
 	if q.hurry(); r.host.Now()-c.since >= grace/4 {
-		r.leading.contention.add(waiter{l, c.waiting.since})
+		for _, l := range legs {
+			r.leading.contention.add(waiter{l, c.waiting.since})
+		}
 	} else {
 		r.clock.WakeAt(c.since + grace/4)
 	}
 	return r.clock.Due(c.since + q.commits.hold(grace))
 }
 
+// add makes room by dropping the youngest.
 func (n *contention) add(w waiter) {
 	covered := func(o waiter) bool {
 		return o.since <= w.since && !o.leg.IsSpan() && !w.leg.IsSpan() && o.leg.Meets(w.leg)
 	}
-	if len(n.waiters) < maxWaiters && !slices.ContainsFunc(n.waiters, covered) {
+	if slices.ContainsFunc(n.waiters, covered) {
+		return
+	}
+	if len(n.waiters) < maxWaiters {
 		n.waiters = append(n.waiters, w)
+		return
+	}
+	youngest := slices.MaxFunc(n.waiters, func(a, b waiter) int { return cmp.Compare(a.since, b.since) })
+	if w.since < youngest.since {
+		n.waiters[slices.Index(n.waiters, youngest)] = w
 	}
 }
 

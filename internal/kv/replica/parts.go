@@ -85,7 +85,10 @@ func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
 
 func (c forController) Fenced() bool { return c.r.leading.fences.any(c.r.host.Now()) }
 
+func (c forController) FlushSeals() { c.r.requests.flushSeals() }
+
 func (c forController) FlushWrites() {
+	c.FlushSeals()
 	c.r.leading.fences = fences{}
 	c.r.requests.proposeWaitingWrites()
 }

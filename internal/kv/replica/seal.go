@@ -59,7 +59,10 @@ func (q *requests) handleFence(c Call) {
 		q.park(c, "its writes are slow to commit")
 	case r.data.Holds.Holds() != nil && !r.clock.Due(c.since+min(hold, maxHold)/2):
 		for h := range r.data.Holds.Holds().All() {
-			q.recoverHold(h) // its Commit may be behind another of the scan's fences
+			// Its Commit may be behind another of the scan's fences. An older one that has already had to begin again goes first (R33).
+			if h.Since == h.Born || h.Since >= fix.Began {
+				q.recoverHold(h)
+			}
 		}
 		q.park(c, "transactions hold its keys")
 	case changing && !r.clock.Due(c.since+min(hold, maxHold)/2): // the fence may not outlive the change
@@ -76,7 +79,7 @@ func (q *requests) handleSeal(c Call) {
 	r := q.replica
 	read, f := c.Request.Read, &r.leading.fences
 	f.lift(read.Fix.Fence)
-	if len(q.writes) == 0 && !r.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
+	if len(q.writes) == 0 && !c.sealDue && !r.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
 		f.sealParked = true
 		q.park(c, "its seal was put off")
 		return
@@ -96,14 +99,33 @@ func (q *requests) handleSeal(c Call) {
 	q.await(index, entry, []Call{c})
 }
 
+// flushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after
+// a split or a merge, a write to another range's keys would spoil them.
+func (q *requests) flushSeals() {
+	f := &q.replica.leading.fences
+	if !f.sealParked {
+		return
+	}
+	var seals []Call
+	q.parked = slices.DeleteFunc(q.parked, func(c Call) bool {
+		isSeal := c.Request.Read.GetFix().GetStep() == seampb.Fix_SEAL
+		if isSeal {
+			seals = append(seals, c)
+		}
+		return isSeal
+	})
+	f.sealParked = false
+	for _, c := range seals {
+		c.sealDue = true
+		q.handle(c)
+	}
+}
+
 // fenced reports whether the leader's writes must wait, and sets the timer for them.
 func (q *requests) fenced() bool {
 	r := q.replica
 	f := &r.leading.fences
-	if f.sealParked {
-		f.sealParked = false
-		q.unpark()
-	}
+	q.flushSeals()
 	until := f.holdUntil(r.host.Now(), q.commits)
 	if until != 0 {
 		r.clock.WakeAt(until)
