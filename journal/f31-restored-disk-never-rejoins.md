@@ -7,7 +7,9 @@
 **The fix.** If a peer has heard this store go on from where its disk ends, and the process has admitted nobody in this incarnation, it believes that peer (`Protocol.shownOld`). The peer still vets it.
 The evidence is [kept in the store's record](f25-two-doubtful-disks.md), so it outlasts the store's next report. A copy that already runs among other copies has admitted them, and so believes nobody in this way.
 
-**The tests.** `TestOldDiskRejoinsAfterItsPeersWereReplaced` and `TestRestoresOneAtATimeAllRejoin`.
+A real node that was off while its copy ran among other copies is shown the same proof. So whoever believes it takes that side in one step, and [counts as having lost its list of peers](f27-known-node-brings-word-from-copies.md). It can then carry no word back.
+
+**The tests.** `TestOldDiskRejoinsAfterItsPeersWereReplaced`, `TestRestoresOneAtATimeAllRejoin` and `TestProcessThatBelievesItselfOldIsNobodysHeir`.
 
 **What it cost.** The answer to a vetting carries each store's count of syncs.
 

@@ -78,7 +78,9 @@ func (m *Membership) examine(p Peer, implied ...*Record) error {
 		return fmt.Errorf("cannot vet the new process of store %d: %w", p.Store, err)
 	}
 	m.mu.Lock()
+	before := m.roster.position
 	claims, err := m.protocol.Vet(p, append(implied, endings...))
+	m.followUp(before)
 	m.mu.Unlock()
 	if err == nil {
 		err = m.putToStores(claims)

@@ -75,7 +75,11 @@ func (c Claim) RefutedBy(p Peer) error {
 // An heir is a known store that has restarted with all that it was heard to have. What an operator
 // told it counts, as does its word that this process was ousted.
 func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
-	if s.blank() || s.kin(p) && s.shownOld(endings) {
+	if s.blank() {
+		return nil, nil
+	}
+	if s.kin(p) && s.shownOld(endings) {
+		s.defect(endings)
 		return nil, nil
 	}
 	if !s.kin(p) && !slices.ContainsFunc(endings, func(r *Record) bool { return r.Tenure != nil && s.record(r.Store).Tenure != nil }) {
@@ -129,6 +133,16 @@ func (s *Protocol) shownOld(endings []*Record) bool {
 	theirs := endings[i]
 	rebooted := theirs.Tenure.ended(left.Incarnation).GetSyncs() == left.Syncs && !s.tenure.accountsFor(theirs.Tenure)
 	return rebooted || theirs.reached(left.Incarnation) > left.Syncs
+}
+
+// defect takes the side of a peer that was not vetted, and may be a copy's. So the process
+// gives up its own list of peers, and is no longer anybody's heir.
+func (s *Protocol) defect(endings []*Record) {
+	s.tenure = s.tenure.CloneVT()
+	s.tenure.Memory = s.self.Boot
+	s.succeed(s.tenure)
+	s.Hear(endings...)
+	s.mustSave()
 }
 
 // couldKnowAnHeir is false for a process that stopped before it had saved any peer's tenure.

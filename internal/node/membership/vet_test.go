@@ -142,3 +142,24 @@ func TestRestoredDiskBelievesNewPeers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Store 1 was off while a copy of its folder ran among other copies. To it, that looks like its own lost future.
+func TestProcessThatBelievesItselfOldIsNobodysHeir(t *testing.T) {
+	original, peer := started(1, 1), started(2, 2)
+	call(original, peer)
+	call(peer, original)
+	copies := started(2, 20, original.record(2))
+	peer.Hear(&Record{Store: 2, Facts: &Facts{Version: 1, Incarnation: 2, Usage: &Usage{Syncs: 100}}})
+	copies.Hear(rebooted(original, 100).record(1))
+
+	s := rebooted(original, 100)
+	if _, err := s.Vet(copies.Peer(), copies.Endings()); err != nil {
+		t.Fatal(err)
+	}
+	if s.Admit(peer.Peer()) == nil {
+		t.Error("it admits both sides")
+	}
+	if _, err := peer.Vet(s.Peer(), s.Endings()); !errors.Is(err, ErrFork) {
+		t.Errorf("the real node takes its word for the copies: %v", err)
+	}
+}
