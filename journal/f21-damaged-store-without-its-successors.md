@@ -14,4 +14,4 @@ one damaged disk and one restored, where going on loses writes ([F25](f25-two-do
 
 ## Changed tests
 
-`TestNodeDisownsOnlyWhatItRanItself` tested the deleted function, and five mutants guarded it; the tests of damaged copies in `internal/node` are unchanged. `TestNewStoreKeepsOnlyAddresses` no longer expects the folder's own mark to be kept.
+`TestNodeDisownsOnlyWhatItRanItself` tested the deleted function, and now tests each guard of the one that is left. Four mutants went with the deleted code; the tests of damaged copies in `internal/node` are unchanged. `TestNewStoreKeepsOnlyAddresses` no longer expects the folder's own mark to be kept.

@@ -1,0 +1,49 @@
+package membership
+
+import "testing"
+
+// The ranges can do without a store that is well, too. So their word is not enough if the folder may be a copy.
+func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
+	t.Parallel()
+	const successor = 1 << 40
+	m := form(newHosts(t, 1))[0]
+	ran := &Tenure{Epoch: 2, Boot: 2, Incarnation: 2}
+	store := uint64(100)
+	for name, c := range map[string]struct {
+		addr                 string
+		known                *Tenure
+		unconfirmed, answers bool
+		gone                 bool
+	}{
+		"it was the last to run the store": {addr: m.addr, known: ran, gone: true},
+		"the ranges still name it":         {addr: m.addr, known: ran, unconfirmed: true},
+		"it ran at another address":        {addr: "elsewhere", known: ran},
+		"the store has started since":      {addr: m.addr, known: &Tenure{Epoch: 3, Boot: 3, Incarnation: 2}},
+		"no peer ever admitted it":         {addr: m.addr, known: &Tenure{Epoch: 1, Boot: 1, Incarnation: 1}},
+		"another process answers for it":   {addr: m.addr, known: ran, answers: true},
+	} {
+		store++
+		successors, self := []uint64{successor}, m.Membership
+		if c.unconfirmed {
+			successors = nil
+		}
+		if c.answers { // at the address that this node was told to advertise
+			original := newHosts(t, 1)[0]
+			original.store = store
+			original.start()
+			copied := newHosts(t, 1)[0]
+			copied.addr = original.addr
+			copied.start()
+			self, c.addr = copied.Membership, original.addr
+		}
+		self.hear([]*Record{{Store: store, Tenure: c.known}})
+		old := &Saved{records: &Records{Store: store, Records: []*Record{{Store: store, Tenure: ran, Facts: &Facts{Addr: c.addr}}}}}
+		if _, gone := self.Disown(old, successors); gone != c.gone {
+			t.Errorf("%s: gone is %v", name, gone)
+		}
+	}
+	m.Refresh()
+	if _, known := m.View().Member(successor); !known {
+		t.Error("a survey would not ask the store's successor")
+	}
+}
