@@ -7,7 +7,10 @@
 **The fix.** A tenure names the incarnations that it follows. If it goes back to the store's first, and does not name one that the range has applied or logged, its holder is a rival of that one, and its word does not count (`raftgroup/count.go`, `Protocol.Descent`).
 A restored disk is no rival, since it must learn the last incarnation before it is admitted. Keeping a list of ended incarnations in the log was considered. But a leader may record them in any order, so an honest store could have been ended by mistake.
 
-**The test.** `TestOustedOriginalMakesNoQuorumWithARestoredDisk`.
+The simulator found a flaw in the first version, in 2 seeds of 600. A restored disk's tenure came through a node that had missed the recorded one, and outranked that, so nobody was left to tell the disk of it and its ranges waited for good.
+A record now keeps any incarnation that its tenure overtakes, and the disk counts as one that has forgotten.
+
+**The tests.** `TestOustedOriginalMakesNoQuorumWithARestoredDisk` and `TestRestoredDiskIsNoRivalOfATenureThatItOvertakes`.
 
 **What it cost.** Such a range waits, and `seam status` names the original. Words that count in full are not looked at.
 

@@ -264,3 +264,15 @@ func TestTenureThatHasLapsedIsNotTakenForACopy(t *testing.T) {
 		t.Errorf("the peer knows %v", peer.record(1))
 	}
 }
+
+// Its tenure reaches a peer through a third, and outranks the one that only the peer knew.
+func TestRestoredDiskIsNoRivalOfATenureThatItOvertakes(t *testing.T) {
+	peer, backup := started(2, 2), started(1, 1)
+	recorded := rebooted(backup, 100)
+	call(recorded, peer)
+	restored := rebooted(rebooted(backup, 100), 100)
+	peer.Hear(restored.Records()...)
+	if got := peer.Descent(1, restored.self.Incarnation, recorded.self.Incarnation); got != quorum.Forgetful {
+		t.Errorf("got %v, knowing %v", got, peer.record(1))
+	}
+}

@@ -93,12 +93,24 @@ func (r *Record) reached(incarnation uint64) uint64 {
 }
 
 // shortOf returns the incarnations that either record shows to have got further than t's disk holds.
+// That includes any which t overtakes without naming it, since a range may have recorded that one.
 func (t *Tenure) shortOf(a, b *Record) (lost []*Ended) {
-	for _, e := range t.GetEnded() {
-		if syncs := max(a.reached(e.Incarnation), b.reached(e.Incarnation)); syncs > e.Syncs {
-			lost = append(lost, &Ended{Incarnation: e.Incarnation, Syncs: syncs})
+	consider := func(incarnation uint64) {
+		held := t.ended(incarnation)
+		if incarnation == 0 || incarnation == t.GetIncarnation() || held == nil && t.lapsed() || noteOf(incarnation, lost) != nil {
+			return
+		}
+		if syncs := max(a.reached(incarnation), b.reached(incarnation)); held == nil || syncs > held.Syncs {
+			lost = append(lost, &Ended{Incarnation: incarnation, Syncs: syncs})
 		}
 	}
+	for _, r := range []*Record{a, b} {
+		consider(r.Tenure.GetIncarnation())
+		for _, e := range slices.Concat(r.Tenure.GetEnded(), r.Lost) {
+			consider(e.Incarnation)
+		}
+	}
+	slices.SortFunc(lost, func(x, y *Ended) int { return cmp.Compare(x.Incarnation, y.Incarnation) })
 	return lost
 }
 
@@ -110,10 +122,10 @@ func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
 	switch left := t.ended(recorded); {
 	case t.GetIncarnation() != incarnation, incarnation == recorded, t.lapsed(), incarnation != store && t.ended(store).GetSyncs() == 0:
 		return quorum.Unproven
+	case left != nil && left.Syncs == 0, noteOf(recorded, r.Lost) != nil:
+		return quorum.Forgetful
 	case left == nil:
 		return quorum.Rival
-	case left.Syncs == 0 || noteOf(recorded, r.Lost) != nil:
-		return quorum.Forgetful
 	}
 	return quorum.Unproven
 }
