@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -341,13 +342,26 @@ func (g generator) request() *pb.RequestOp {
 	return g.txn(g.key(), 0)
 }
 
+// onceCaughtUp repeats a serializable read, as etcd's client would, while the node's own replica says that it lags.
+// Any other request, and any other error, gets one try.
+func onceCaughtUp(r *pb.RangeRequest, read func() (*pb.RangeResponse, error)) (*pb.RangeResponse, error) {
+	for deadline := time.Now().Add(10 * time.Second); ; {
+		resp, err := read()
+		lags := status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "has not reached the timestamp")
+		if !r.Serializable || !lags || time.Now().After(deadline) {
+			return resp, err
+		}
+	}
+}
+
 // send makes a request, and returns the response and its revision.
 func send(t *testing.T, kv pb.KVClient, op *pb.RequestOp) (*pb.ResponseOp, int64, error) {
 	switch ctx := t.Context(); {
 	case op.GetRequestRange() != nil:
-		resp, err := kv.Range(ctx, op.GetRequestRange())
+		r := op.GetRequestRange()
+		resp, err := onceCaughtUp(r, func() (*pb.RangeResponse, error) { return kv.Range(ctx, r) })
 		if err == nil {
-			checkStream(t, kv, op.GetRequestRange(), resp)
+			checkStream(t, kv, r, resp)
 		}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: resp}}, resp.GetHeader().GetRevision(), err
 	case op.GetRequestPut() != nil:
@@ -363,14 +377,17 @@ func send(t *testing.T, kv pb.KVClient, op *pb.RequestOp) (*pb.ResponseOp, int64
 
 // checkStream requires the chunks of a RangeStream to add up to the answer to Range.
 func checkStream(t *testing.T, kv pb.KVClient, r *pb.RangeRequest, want *pb.RangeResponse) {
-	got := new(pb.RangeResponse)
-	stream, err := kv.RangeStream(t.Context(), r)
-	for err == nil {
-		var chunk *pb.RangeStreamResponse
-		if chunk, err = stream.Recv(); err == nil {
-			proto.Merge(got, chunk.RangeResponse)
+	got, err := onceCaughtUp(r, func() (*pb.RangeResponse, error) {
+		got := new(pb.RangeResponse)
+		stream, err := kv.RangeStream(t.Context(), r)
+		for err == nil {
+			var chunk *pb.RangeStreamResponse
+			if chunk, err = stream.Recv(); err == nil {
+				proto.Merge(got, chunk.RangeResponse)
+			}
 		}
-	}
+		return got, err
+	})
 	if *realEtcd != "" && status.Code(err) == codes.Unimplemented { // for sorting and filters
 		return
 	}
