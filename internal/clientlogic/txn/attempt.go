@@ -19,7 +19,7 @@ const maxPause = 50 * time.Millisecond
 type transaction struct {
 	plan
 	co     *Coordinator
-	caller Caller
+	caller *watched
 
 	// asked is when its caller asked for it.
 	asked time.Duration
@@ -37,6 +37,9 @@ type transaction struct {
 	// It was let in by the window in a period, and at a time.
 	period  int
 	started time.Duration
+	// It has a place among those that are open, and may count against the window.
+	place  int
+	counts bool
 }
 
 type attempt struct {
@@ -255,6 +258,7 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
 	case seampb.TxnReply_BARRED:
 		a.bars++
+		a.co.window.noteBar()
 		a.transaction.patience = patienceAfter(a.bars, a.co.cluster.Mono()-a.began, a.patience)
 	}
 	a.again()

@@ -64,11 +64,13 @@ type Coordinator struct {
 }
 
 // New returns a coordinator.
-func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
+func New(cluster Cluster) *Coordinator {
+	return &Coordinator{cluster: cluster, window: window{base: minWindow, probes: map[uint64]*probe{}}}
+}
 
 // Run starts a transaction, which must not change until the caller is told that it is done.
 func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
-	t := &transaction{co: co, caller: caller, asked: co.cluster.Mono()}
+	t := &transaction{co: co, caller: &watched{Caller: caller}, asked: co.cluster.Mono()}
 	if err := t.make(txn); err != nil {
 		caller.Done(nil, err)
 		return

@@ -196,11 +196,12 @@ func TestACloseRidesOnTheNextCommit(t *testing.T) {
 // stalled is a world in which no step is answered until the test says so.
 type stalled struct {
 	world
+	steps   []*seampb.Write
 	waiting []func(*seampb.Response, error)
 }
 
-func (s *stalled) Send(_ *seampb.Write, then func(*seampb.Response, error)) {
-	s.waiting = append(s.waiting, then)
+func (s *stalled) Send(step *seampb.Write, then func(*seampb.Response, error)) {
+	s.steps, s.waiting = append(s.steps, step), append(s.waiting, then)
 }
 
 func TestTheWindowQueuesTransactionsBeforeTheyHoldAnything(t *testing.T) {
@@ -240,5 +241,63 @@ func TestQueuedTransactionEndsWithItsCallersPatience(t *testing.T) {
 	s.now += queueTime
 	if s.timers[len(s.timers)-1](); gone.err == nil {
 		t.Error("it is still in the middle of the queue")
+	}
+}
+
+// outage is a world in which the range of "a" answers nothing until it is back.
+type outage struct {
+	stalled
+	back bool
+}
+
+func (o *outage) Send(step *seampb.Write, then func(*seampb.Response, error)) {
+	if step.Key[0] == 'a' && !o.back {
+		o.stalled.Send(step, then)
+	} else {
+		o.world.Send(step, then)
+	}
+}
+
+// pass lets some periods go by, with the timers that they find set.
+func (o *outage) pass(periods int, each func()) {
+	for range periods {
+		o.now += 2 * queueTime
+		each()
+		timers := o.timers
+		o.timers = nil
+		for _, fn := range timers {
+			fn()
+		}
+	}
+}
+
+func TestTransactionsWaitInTheClientForASilentRange(t *testing.T) {
+	o := new(outage)
+	co := New(o)
+	doomed, other := parse(t, `then {kind: PUT key: "a"} then {kind: PUT key: "j"}`), parse(t, `then {kind: PUT key: "j2"}`)
+	count := func(text string) int { return strings.Count(strings.Join(o.sent, ", ")+",", text+",") }
+	const periods, each = 50, 100
+	o.pass(periods, func() {
+		for range each {
+			co.Run(doomed, o)
+			co.Run(other, o)
+		}
+	})
+	if held, others := count("prepare j"), count("commit j2"); held > minWindow || others != periods*each {
+		t.Fatalf("%d took holds for a home that is away, and %d others got through", held, others)
+	}
+
+	// The range answers its probe, but is too busy for more.
+	before := len(o.waiting)
+	o.waiting[slices.IndexFunc(o.steps, func(w *seampb.Write) bool { return w.Txn.Kind == seampb.TxnCommand_CLOSE })](new(seampb.Response), nil)
+	if o.pass(3, func() {}); len(o.waiting)-before > 2*leastWindow {
+		t.Errorf("%d more were sent at once", len(o.waiting)-before)
+	}
+	o.back = true
+	for _, answer := range o.waiting[before:] {
+		answer(&seampb.Response{Txn: &seampb.TxnReply{Outcome: &seampb.Outcome{Timestamp: 1}}}, nil)
+	}
+	if o.pass(periods, func() {}); count("prepare j") != periods*each {
+		t.Errorf("%d of %d were started once the range was back", count("prepare j"), periods*each)
 	}
 }

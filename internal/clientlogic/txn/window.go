@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// As many transactions may be under way as have lately ended in queueTime, plus minWindow.
+	// As many transactions may be under way as have lately ended in queueTime, plus a base of up to minWindow.
 	minWindow = 512
 	queueTime = 40 * time.Millisecond
+	// The base is halved, down to leastWindow, after a period in which more than one attempt in troubledShare
+	// was late or barred. After any other it grows by baseStep.
+	leastWindow, baseStep, troubledShare = 32, 16, 8
 	// The rate is taken over this many periods, and the quickest attempt is forgotten as slowly.
 	rateMemory = 8
 	// busyPeriod is how many make a period busy: some thousands a second.
@@ -24,50 +27,75 @@ const (
 // window keeps transactions from starting while the cluster is behind. Otherwise each would
 // queue at the nodes with its keys held, and the longer keys are held, the less gets done.
 //
-// A transaction counts only until the end of the next period. One that takes longer is
-// waiting for something other than capacity, and must not keep the rest out.
+// A transaction lingers once the period after its own has ended. It may be waiting for something other than capacity, and
+// must not keep the rest out. So it counts only while the base is narrowed, and never if it waits for a silent range.
 type window struct {
 	mu sync.Mutex
 	// period is numbered from 1, and lasts until periodEnd.
 	period    int
 	periodEnd time.Duration
-	// open counts those that started in this period, and in the last.
-	open [2]int
-	// ended counts those that have in this period, and usual is its average.
-	ended int
-	usual float64
+	// open is the transactions under way, of which so many count.
+	open    []*transaction
+	counted int
+	base    int
+	// ended counts those that have in this period, and usual is its average. troubled counts its late and barred attempts.
+	ended, troubled int
+	usual           float64
 	// quickest is how long a transaction takes that does not queue.
 	quickest time.Duration
 
 	// busy is set while so many end that their Resolves had better share entries.
 	busy atomic.Bool
 
-	queue   []*transaction
-	ticking bool
-	sweptAt time.Duration
+	probes map[uint64]*probe
+	// The queue waits for room, and those that are parked for a silent range.
+	queue, parked []*transaction
+	ticking       bool
+	sweptAt       time.Duration
 }
 
 // length is that of a period, which is twice the time that transactions are held to. That must
 // not be a sum: in a long overload even the quickest has queued, and the queue would go on growing.
 func (w *window) length() time.Duration { return 2 * max(queueTime, w.quickest) }
 
-func (w *window) advance(now time.Duration) {
+func (co *Coordinator) advance(now time.Duration) {
+	w := &co.window
 	if now < w.periodEnd {
 		return
 	}
 	// It opens at once, and closes slowly.
 	w.usual = max(float64(w.ended), w.usual+(float64(w.ended)-w.usual)/rateMemory)
 	w.busy.Store(w.ended >= busyPeriod && now < w.periodEnd+w.length())
+	if w.troubled*troubledShare > w.ended {
+		w.base = max(w.base/2, leastWindow)
+	} else {
+		w.base = min(w.base+baseStep*int(1+(now-w.periodEnd)/w.length()), minWindow)
+	}
+	for _, p := range w.probes {
+		p.silent = p.silent || now-p.sent >= w.length()
+	}
 	w.quickest += w.quickest / (4 * rateMemory)
-	w.period, w.periodEnd, w.open, w.ended = w.period+1, now+w.length(), [2]int{0, w.open[0]}, 0
+	w.period, w.periodEnd, w.ended, w.troubled, w.counted = w.period+1, now+w.length(), 0, 0, 0
+	for _, t := range w.open {
+		if t.counts = !w.lingers(t) || !co.waitsForSilence(t, now) && w.base < minWindow; t.counts {
+			w.counted++
+		}
+	}
 }
 
-func (w *window) admit(t *transaction, now time.Duration) bool {
-	if w.open[0]+w.open[1] >= minWindow+int(w.usual/2) {
+func (w *window) lingers(t *transaction) bool { return w.period-t.period > 1 }
+
+func (w *window) hasRoom() bool { return w.counted < w.base+int(w.usual/2) }
+
+// admit returns false if it has parked the transaction.
+func (co *Coordinator) admit(t *transaction, now time.Duration) bool {
+	w := &co.window
+	if co.needsSilence(t) {
+		w.parked = append(w.parked, t)
 		return false
 	}
-	w.open[0]++
-	t.period, t.started = w.period, now
+	t.period, t.started, t.counts, t.place = w.period, now, true, len(w.open)
+	w.open, w.counted = append(w.open, t), w.counted+1
 	return true
 }
 
@@ -75,10 +103,14 @@ func (w *window) admit(t *transaction, now time.Duration) bool {
 func (co *Coordinator) enter(t *transaction) {
 	w, now := &co.window, co.cluster.Mono()
 	w.mu.Lock()
-	w.advance(now)
-	admitted, tick := len(w.queue) == 0 && w.admit(t, now), false
+	co.advance(now)
+	admitted, tick := false, false
+	if t.started = now; len(w.queue) == 0 && w.hasRoom() {
+		admitted = co.admit(t, now)
+	} else {
+		w.queue = append(w.queue, t)
+	}
 	if !admitted {
-		t.started, w.queue = now, append(w.queue, t)
 		tick, w.ticking = !w.ticking, true
 	}
 	w.mu.Unlock()
@@ -89,42 +121,51 @@ func (co *Coordinator) enter(t *transaction) {
 	}
 }
 
+// noteBar takes an attempt that was recovered before it could commit.
+func (w *window) noteBar() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.troubled++
+}
+
 // leave takes a transaction that has ended, and starts those that there is now room for.
 func (co *Coordinator) leave(t *transaction, decided bool) {
 	w, now := &co.window, co.cluster.Mono()
 	w.mu.Lock()
-	w.advance(now)
-	if age := w.period - t.period; age < len(w.open) {
-		w.open[age]--
+	last := len(w.open) - 1
+	w.open[t.place], w.open[last].place = w.open[last], t.place
+	if w.open = slices.Delete(w.open, last, last+1); t.counts {
+		w.counted--
 	}
-	if !decided { // it may not have waited for anything, so the next must not start on its stack
+	if co.advance(now); !decided { // it may not have waited for anything, so the next must not start on its stack
 		w.mu.Unlock()
 		return
+	}
+	if w.lingers(t) {
+		w.troubled++
 	}
 	if w.ended++; w.quickest == 0 || now-t.started < w.quickest {
 		w.quickest = now - t.started
 	}
 	var few [4]*transaction
-	released := w.release(now, few[:0])
+	released := co.release(now, few[:0])
 	w.mu.Unlock()
 	for _, next := range released {
 		next.attempt()
 	}
 }
 
-func (w *window) release(now time.Duration, released []*transaction) []*transaction {
-	for len(w.queue) > 0 {
-		next := 0
-		if now-w.queue[0].started > maxQueueing {
-			next = len(w.queue) - 1
-		}
-		if !w.admit(w.queue[next], now) {
-			break
-		}
-		if released, w.queue[next] = append(released, w.queue[next]), nil; next == 0 {
-			w.queue = w.queue[1:]
+func (co *Coordinator) release(now time.Duration, released []*transaction) []*transaction {
+	w := &co.window
+	for len(w.queue) > 0 && w.hasRoom() {
+		next := w.queue[0]
+		if last := len(w.queue) - 1; now-next.started > maxQueueing {
+			next, w.queue[last], w.queue = w.queue[last], nil, w.queue[:last]
 		} else {
-			w.queue = w.queue[:next]
+			w.queue[0], w.queue = nil, w.queue[1:]
+		}
+		if co.admit(next, now) {
+			released = append(released, next)
 		}
 	}
 	return released
@@ -132,16 +173,17 @@ func (w *window) release(now time.Duration, released []*transaction) []*transact
 
 // sweep takes out of the queue those whose callers have given up.
 func (w *window) sweep(now time.Duration) (expired []*transaction) {
-	if now-w.sweptAt < time.Duration(len(w.queue))*restPerQueued {
+	if now-w.sweptAt < time.Duration(len(w.queue)+len(w.parked))*restPerQueued {
 		return nil
 	}
-	w.sweptAt, w.queue = now, slices.DeleteFunc(w.queue, func(t *transaction) bool {
+	givenUp := func(t *transaction) bool {
 		over := t.caller.Expired() != nil
 		if over {
 			expired = append(expired, t)
 		}
 		return over
-	})
+	}
+	w.sweptAt, w.queue, w.parked = now, slices.DeleteFunc(w.queue, givenUp), slices.DeleteFunc(w.parked, givenUp)
 	return expired
 }
 
@@ -149,10 +191,10 @@ func (w *window) sweep(now time.Duration) (expired []*transaction) {
 func (co *Coordinator) tick() {
 	w, now := &co.window, co.cluster.Mono()
 	w.mu.Lock()
-	w.advance(now)
+	co.advance(now)
 	expired := w.sweep(now)
-	released := w.release(now, nil)
-	again := len(w.queue) > 0
+	released := co.release(now, nil)
+	again := len(w.queue)+len(w.parked) > 0
 	w.ticking = again
 	w.mu.Unlock()
 	for _, t := range expired {

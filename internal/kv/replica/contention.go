@@ -43,6 +43,8 @@ const (
 	maxClaims  = 8
 	maxWaiters = 64
 	maxHolds   = 16 << 10
+	// A home is lost if lostHolds of its attempts' holds have outlasted their patience by lostAfter.
+	lostHolds, lostAfter = 32, time.Second
 )
 
 // Recoverer finishes transactions in place of their coordinators, as a client of the cluster.
@@ -58,6 +60,8 @@ type contention struct {
 	waiters []waiter
 	// asked is when the recovery of each attempt's holds was last asked for.
 	asked map[holds.ID]time.Duration
+	// overdue counts, for each home range, the holds whose recovery has long gone unanswered.
+	overdue map[uint64]int
 	// decisionsAt is when the decisions are next looked over.
 	decisionsAt time.Duration
 }
@@ -101,6 +105,8 @@ func (q *requests) admitStep(c Call) bool {
 		q.finish(c)
 	case r.data.Holds.Holds().Len() >= maxHolds, r.data.Holds.Bytes() >= memory.Holds(r.env.Settings.NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
+	case step.Kind == seampb.TxnCommand_PREPARE && q.homeIsLost(step): // its holds would stay, and leave no room for others'
+		q.refuse(c, seampb.Error_OVERLOADED, "the range that is to decide the transaction does not answer")
 	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.outranked(step):
 		q.noteConflict(&c)
 		r.clock.WakeIn(grace) // the other may give up
@@ -109,6 +115,17 @@ func (q *requests) admitStep(c Call) bool {
 		return true
 	}
 	return false
+}
+
+func (q *requests) homeIsLost(prepare *seampb.TxnCommand) bool {
+	r := q.replica
+	overdue := r.leading.contention.overdue
+	return len(overdue) > 0 && r.data.Holds.Holds() != nil && overdue[q.rangeOf(prepare.Home)] >= lostHolds
+}
+
+// rangeOf returns the ID of a key's range by the directory, or 0.
+func (q *requests) rangeOf(key []byte) uint64 {
+	return q.replica.env.Directory.Lookup(key).GetRange().GetId()
 }
 
 // finish takes a step that ends a transaction, however busy or full the store is.
@@ -289,9 +306,10 @@ func (n *contention) outranked(prepare *seampb.TxnCommand) bool {
 }
 
 // wound has a hold recovered if it is younger than a call that waits for it. Reserved adds seldom wait
-// themselves, and come by the hundred, so they get a third of their patience first.
+// themselves, and come by the hundred, so they get a third of the usual patience first. It is not their own,
+// which grows each time that they are recovered, until the call has been sent away before it may wound them.
 func (q *requests) wound(c Call, h holds.Hold) {
-	if h.Mode == seampb.Hold_RESERVED && !q.replica.clock.Due(h.At+patienceOf(h)/3) {
+	if h.Mode == seampb.Hold_RESERVED && !q.replica.clock.Due(h.At+usualPatience/3) {
 		return
 	}
 	if cmp.Or(cmp.Compare(c.waiting.since, h.Since), cmp.Compare(c.Request.Write.GetNonce(), h.Nonce)) < 0 {
@@ -334,14 +352,23 @@ func (q *requests) watchHolds() {
 func (q *requests) sweepHolds() {
 	r := q.replica
 	table := r.data.Holds
-	if table == nil || !r.raft.Serving() {
+	if !r.raft.Serving() {
 		return
 	}
 	n, now := &r.leading.contention, r.host.Now()
+	if n.overdue = nil; table == nil {
+		return
+	}
 	maps.DeleteFunc(n.asked, func(_ holds.ID, at time.Duration) bool { return now >= at+askAgain })
 	for h := range table.Holds().All() {
 		if h.Undecided() && r.clock.Due(h.At+patienceOf(h)) {
 			q.recoverHold(h)
+		}
+		if h.Undecided() && now >= h.At+patienceOf(h)+lostAfter {
+			if n.overdue == nil {
+				n.overdue = map[uint64]int{}
+			}
+			n.overdue[q.rangeOf(h.Home)]++
 		}
 	}
 	if table.Decisions() == 0 || !r.clock.Due(n.decisionsAt) {
