@@ -41,3 +41,4 @@ timestamps have got. No revision can then be proved to cover them, so the choice
 The read is made beyond any time that a range may have reached by a clock that is a quarter of a second ahead, and takes that much longer. A read of
 another key at that revision can miss an acknowledged write only if such a partition comes together with clocks that differ by more, and only if it is
 made on the other side, or after the partition has healed.
+`TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks` shows that, under the tag `knownbugs`.
