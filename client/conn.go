@@ -157,7 +157,7 @@ func (cn *conn) handshake() error {
 	pong, err := link.receive()
 	roundTrip := c.mono() - sent
 	if err == nil {
-		err = cn.n.checkSeconded(cn.ctx, pong.Cluster)
+		err = cn.n.checkSeconded(cn.ctx, pong)
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
 		err = errNoGreeting
 	}
@@ -169,7 +169,7 @@ func (cn *conn) handshake() error {
 	}
 	if err == nil {
 		cn.lineage.Store(new(pong.Process.GetLineage()))
-		err = cn.n.checkLineage(pong.Process.GetLineage())
+		err = cn.n.checkLineage(cn.ctx, pong.Process)
 	}
 	if err != nil {
 		return err

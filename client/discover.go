@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -177,7 +178,8 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 		return nodes[i].routes(ctx, req)
 	})
 	if failures != nil {
-		return false, failures[0]
+		telling := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errTwoSides) })
+		return false, failures[max(telling, 0)]
 	}
 	return c.learn(resp), nil
 }

@@ -8,11 +8,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/hedge"
+	"github.com/seamkv/seam/api/seampb"
 )
 
-// secondWithin is how long a new client waits for a second endpoint to name its cluster.
-const secondWithin = time.Second
+const (
+	// A new client asks up to maxSeconds other endpoints. It waits secondWithin for one of
+	// them to name its cluster, and then stragglersWithin for the rest.
+	maxSeconds       = 16
+	secondWithin     = time.Second
+	stragglersWithin = 250 * time.Millisecond
+)
 
 var errEndpointsDisagree = errors.New("the endpoints are in different clusters")
 
@@ -30,43 +35,62 @@ func (c *Client) recognize(cluster string) error {
 }
 
 // checkSeconded comes before recognize, since the first endpoint to answer may have passed to another
-// cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees.
-func (n *node) checkSeconded(ctx context.Context, cluster string) error {
+// cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees. But no number
+// of them outweighs one on the other side of a recovery, since the side that was left behind is the larger.
+func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (verdict error) {
 	c := n.c
-	if cluster == "" || c.cluster.Load() != nil {
+	settled, sided := c.cluster.Load() != nil, c.config.Local != nil || c.lineage.chosen()
+	if pong.Cluster == "" || settled && sided {
 		return nil
 	}
 	others := slices.DeleteFunc(c.nodes.inOrder(0), func(other *node) bool { return other == n })
 	if len(others) == 0 {
 		return nil
 	}
+	others = others[:min(len(others), maxSeconds)]
 	ctx, cancel := context.WithTimeout(ctx, secondWithin)
 	defer cancel()
-	_, failures := hedge.First(ctx, len(others), hedgeAfter, func(ctx context.Context, i int) (struct{}, error) {
-		theirs, err := c.clusterAt(ctx, others[i].addr)
-		if err == nil && theirs == "" {
-			err = errNoView
-		} else if err == nil && theirs != cluster {
-			err = fmt.Errorf("%w: this one is in %s, and %s in %s", errEndpointsDisagree, cluster, others[i].addr, theirs)
+	type opinion struct {
+		addr string
+		*seampb.ResponseBatch
+	}
+	opinions := make(chan opinion, len(others))
+	for _, other := range others {
+		go func() { opinions <- opinion{other.addr, c.ping(ctx, other.addr)} }()
+	}
+	var enough <-chan time.Time
+	for range others {
+		if settled && enough == nil {
+			enough = time.After(stragglersWithin)
 		}
-		return struct{}{}, err
-	})
-	for _, err := range failures {
-		if errors.Is(err, errEndpointsDisagree) {
-			return err
+		select {
+		case <-enough:
+			return nil
+		case o := <-opinions:
+			switch theirs := o.GetCluster(); {
+			case theirs == pong.Cluster && !sided && !slices.Equal(o.Process.GetLineage(), pong.Process.GetLineage()):
+				return fmt.Errorf("%w, this one and %s: stop one side, or leave it out", errTwoSides, o.addr)
+			case theirs == pong.Cluster:
+				settled, verdict = true, nil
+			case theirs != "" && !settled:
+				verdict = fmt.Errorf("%w: this one is in %s, and %s in %s", errEndpointsDisagree, pong.Cluster, o.addr, theirs)
+			}
 		}
 	}
-	return nil
+	return verdict
 }
 
-// clusterAt pings a node on a link of its own, which ends with ctx. The node's
-// usual connection would not do, as it may be waiting for a second itself.
-func (c *Client) clusterAt(ctx context.Context, addr string) (string, error) {
+// ping returns a node's answer, or nil. It uses a link of its own, which ends with ctx. The
+// node's usual connection would not do, as it may be waiting for a second itself.
+func (c *Client) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
 	link, err := c.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return c.connect(ctx, addr) })
 	if err != nil {
-		return "", err
+		return nil
 	}
 	link.send(nil)
 	pong, err := link.receive()
-	return pong.GetCluster(), err
+	if err != nil {
+		return nil
+	}
+	return pong
 }

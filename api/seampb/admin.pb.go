@@ -1990,7 +1990,10 @@ type RemoveRequest struct {
 	Retire bool `protobuf:"varint,30,opt,name=retire,proto3" json:"retire,omitempty"`
 	// The stores that the caller knows of, to which the ranges may have moved. The node
 	// takes note of them first, so that its surveys ask them in place of this one.
-	Known         []uint64 `protobuf:"varint,80,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Known []uint64 `protobuf:"varint,80,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// The cluster and the lineage whose answers the caller goes by. If it names a cluster, a node of any other refuses.
+	Cluster       string   `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Lineage       []uint64 `protobuf:"fixed64,51,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,6 +2059,20 @@ func (x *RemoveRequest) GetRetire() bool {
 func (x *RemoveRequest) GetKnown() []uint64 {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *RemoveRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *RemoveRequest) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -2478,13 +2495,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"\x87\x01\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xbb\x01\n" +
 	"\rRemoveRequest\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
-	"\x05known\x18P \x03(\x04R\x05knownJ\x04\b\x01\x10\x02\"\x10\n" +
+	"\x05known\x18P \x03(\x04R\x05known\x12\x18\n" +
+	"\acluster\x182 \x01(\tR\acluster\x12\x18\n" +
+	"\alineage\x183 \x03(\x06R\alineageJ\x04\b\x01\x10\x02\"\x10\n" +
 	"\x0eRemoveResponse\"\xd5\x02\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

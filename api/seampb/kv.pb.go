@@ -2320,8 +2320,10 @@ type RoutesResponse struct {
 	// The ID of the cluster that these routes are of.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The answer to vouch. A node that is cut off from its cluster gives none.
-	Admitted      *bool      `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
-	HighWater     *HighWater `protobuf:"bytes,20,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	Admitted  *bool      `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
+	HighWater *HighWater `protobuf:"bytes,20,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	// The node that answers.
+	Process       *Process `protobuf:"bytes,50,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2401,6 +2403,13 @@ func (x *RoutesResponse) GetAdmitted() bool {
 func (x *RoutesResponse) GetHighWater() *HighWater {
 	if x != nil {
 		return x.HighWater
+	}
+	return nil
+}
+
+func (x *RoutesResponse) GetProcess() *Process {
+	if x != nil {
+		return x.Process
 	}
 	return nil
 }
@@ -2865,7 +2874,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\alineage\x18\x03 \x03(\x06R\alineage\"\x96\x02\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\"\xc2\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
@@ -2875,7 +2884,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
 	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01\x121\n" +
 	"\n" +
-	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWaterB\v\n" +
+	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
+	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocessB\v\n" +
 	"\t_admitted\"a\n" +
 	"\tHighWater\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2982,17 +2992,18 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	21, // 31: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
 	29, // 32: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
 	26, // 33: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 34: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	28, // 35: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	6,  // 36: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	23, // 37: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 38: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	25, // 39: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	38, // [38:40] is the sub-list for method output_type
-	36, // [36:38] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 34: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	27, // 35: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	28, // 36: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	6,  // 37: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	23, // 38: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 39: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	25, // 40: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	39, // [39:41] is the sub-list for method output_type
+	37, // [37:39] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A recovery rebuilds ranges that outrank all others, and it may be run on a stray copy of a folder.
 // So it begins a lineage, and nodes of different lineages exchange nothing but greetings. A store
-// enters a lineage only if the operator's command has invited it, or if it is new and has no replica to bring.
+// enters a lineage only if the operator's command has invited it, or if it is new, has no replica to bring,
+// and is led there by a process that it knew before, which no copy can be.
 //
 // A store that meets a later lineage, and was not invited, was left behind. It cannot tell for sure
 // whether that recovery was the real one, so it stops, and its data stays where it is.
@@ -22,8 +22,6 @@ const (
 	fenceFile = "FENCED"
 	// maxRecoveries keeps a lineage short enough for a hello.
 	maxRecoveries = 256
-	// newcomerFor outlasts the time from a command's list of survivors to their new lineage.
-	newcomerFor = time.Minute
 )
 
 var (
@@ -92,11 +90,12 @@ func (m *Membership) Follow(recovery uint64) error {
 
 // checkLineage acts on a peer of a later lineage. A store that was invited follows it, which finishes
 // what an interrupted command began. Any other stops, unless the peer is shown to come from a copy.
-// But a new one may have joined too late to be invited, and follows as if it had joined a moment later.
+// But a new one may have joined too late to be invited, and follows a process that it has worked with.
 func (m *Membership) checkLineage(p Peer) {
 	m.mu.Lock()
 	later := m.protocol.beyond(p)
 	invited := len(later) == 1 && slices.Contains(m.protocol.identity.Invitations, later[0])
+	known := len(later) == 1 && m.protocol.Knows(p)
 	ignored := len(later) == 0 || m.protocol.fenced != nil || m.protocol.record(p.Store).gone() || p.Store == m.self.store
 	m.mu.Unlock()
 	if invited {
@@ -107,7 +106,7 @@ func (m *Membership) checkLineage(p Peer) {
 	if ignored || m.examine(p, &Record{Store: m.self.store, Mark: &Mark{Kind: Mark_GONE}}) != nil {
 		return
 	}
-	if len(later) == 1 && m.newcomer() {
+	if known && m.cfg.Saved.Store() != m.self.store && len(m.cfg.Store.Replicas()) == 0 {
 		if m.Invite(later[0]) == nil {
 			m.Follow(later[0])
 		}
@@ -123,12 +122,6 @@ func (m *Membership) checkLineage(p Peer) {
 	}
 	m.protocol.fenced = fmt.Errorf("%w (the recovered node is %s)", ErrLeftBehind, p.Addr)
 	m.noteMembership()
-}
-
-// newcomer reports whether the store was made a moment ago, and has no replica. An older one would have
-// been invited to a real recovery, and would lead the clients that know its address to a stray one.
-func (m *Membership) newcomer() bool {
-	return m.cfg.Saved.Store() != m.self.store && time.Since(m.started) < newcomerFor && len(m.cfg.Store.Replicas()) == 0
 }
 
 // checkFence fails if a folder was left behind by a recovery.

@@ -23,6 +23,9 @@ func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.R
 	} else if !s.withStore(func(Store) {}) {
 		return nil, errNoStore
 	}
+	if req.Cluster != "" && (req.Cluster != members.ClusterID() || !slices.Equal(req.Lineage, members.Lineage())) {
+		return nil, errOtherLineage
+	}
 	m, known := members.View().Member(req.Store)
 	if !known {
 		return nil, status.Errorf(codes.NotFound, "no node has the ID %d", req.Store)

@@ -189,6 +189,7 @@ func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.R
 		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
 		Now:     s.sureTime(),
 		Cluster: members.ClusterID(),
+		Process: members.Process(),
 	}
 	s.withStore(func(st Store) { resp.GuessedNow = st.GuessTime() })
 	view, named := members.View(), map[uint64]bool{}

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,6 +37,18 @@ const (
 
 // Client connects to nodes as it needs them. It is safe for concurrent use.
 type Client struct {
+	*pool
+	// side, if it is set, is all that the client hears.
+	side *side
+}
+
+// A side is the nodes of a cluster that have been through the same recoveries.
+type side struct {
+	cluster string
+	lineage []uint64
+}
+
+type pool struct {
 	endpoints []string
 	creds     credentials.TransportCredentials
 
@@ -48,7 +61,7 @@ type Client struct {
 // New returns a client that asks endpoints about the cluster. Without a TLS
 // configuration it connects in the clear.
 func New(endpoints []string, config *tls.Config) *Client {
-	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}
+	c := &Client{pool: &pool{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}}
 	if config != nil {
 		c.creds = credentials.NewTLS(config)
 	}
@@ -162,19 +175,33 @@ func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, er
 func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
 		resp, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
-		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster(), resp.GetLineage()))
 	})
 }
 
 // recognize makes an endpoint in another cluster count as silent. Its address may have been
 // reused, and that cluster's ranges would confirm that they need none of this one's stores.
-func (c *Client) recognize(cluster string) error {
+// So would those on the other side of a recovery.
+func (c *Client) recognize(cluster string, lineage []uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cluster = cmp.Or(c.cluster, cluster); cluster != c.cluster {
 		return status.Errorf(codes.Unavailable, "the node is in cluster %s, not %s", cluster, c.cluster)
 	}
+	if c.side != nil && !slices.Equal(lineage, c.side.lineage) {
+		return status.Error(codes.Unavailable, "the node is on the other side of a recovery")
+	}
 	return nil
+}
+
+// takeSide returns a client that hears only the lineage of the first endpoint to answer. Whatever
+// draws a conclusion from several answers begins with it.
+func (c *Client) takeSide(ctx context.Context) (*Client, error) {
+	if c.side != nil {
+		return c, nil
+	}
+	status, err := c.Status(ctx)
+	return &Client{c.pool, &side{status.GetCluster(), status.GetLineage()}}, err
 }
 
 // Inspect describes the replicas of the node at addr.
@@ -205,6 +232,13 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 		if err != nil {
 			return nil, err
 		}
+		if c.side != nil {
+			_ = stream.Send(&seampb.RequestBatch{}) // a ping
+			pong, err := stream.Recv()
+			if err := cmp.Or(err, c.recognize(pong.GetCluster(), pong.GetProcess().GetLineage())); err != nil {
+				return nil, err
+			}
+		}
 		for i, r := range requests {
 			r.Tag = uint64(i)
 		}
@@ -229,7 +263,7 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
 		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
-		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster(), resp.GetProcess().GetLineage()))
 	})
 }
 

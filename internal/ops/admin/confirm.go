@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,10 @@ const (
 func (c *Client) Confirm(ctx context.Context, span keys.Span) (*inquiry.Tiling, error) {
 	limited, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
+	c, err := c.takeSide(limited)
+	if err != nil {
+		return nil, err
+	}
 	tiling, hints, addrs := inquiry.NewTiling(), directory.New(), map[uint64]string{}
 	for round := 0; len(tiling.Gaps(span)) > 0 && limited.Err() == nil; round++ {
 		if round > 0 {
@@ -91,7 +96,8 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 	wg.Wait()
 }
 
-// canvass puts a request to every store that is not gone, whatever gossip says of it.
+// canvass puts a request to every store that is not gone, whatever gossip says of it. One that answers from the
+// other side of a recovery is neither a witness nor silent, and nothing shows which side is the real one.
 func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req *seampb.InspectRequest) (*inquiry.Canvass, error) {
 	// Status leaves out a displaced store that the directory knows no replica of, and both are hints.
 	nodes := slices.Concat(status.Nodes, status.Departed)
@@ -112,7 +118,7 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 			continue
 		}
 		wg.Go(func() {
-			if answer := c.inspectNode(ctx, n, req); answer.GetStore() == n.Store && slices.Equal(answer.GetLineage(), status.Lineage) {
+			if answer := c.inspectNode(ctx, n, req); answer.GetStore() == n.Store {
 				mu.Lock()
 				defer mu.Unlock()
 				canvass.Answers[n.Store] = answer
@@ -120,6 +126,11 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 		})
 	}
 	wg.Wait()
+	for _, n := range nodes {
+		if answer := canvass.Answers[n.Store]; answer != nil && !slices.Equal(answer.Lineage, status.Lineage) {
+			return nil, fmt.Errorf("%s is running on the other side of a recovery from the endpoint: stop the side that is not wanted", n.Addr)
+		}
+	}
 	return canvass, ctx.Err()
 }
 

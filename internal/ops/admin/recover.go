@@ -31,6 +31,10 @@ var ErrNoSurvivor = errors.New("no replica is left")
 // PlanRecovery says what would have to be rebuilt if some stores were lost, and which writes could
 // go with them. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Recovery, *seampb.StatusResponse, error) {
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	return c.plan(ctx, lost, true)
 }
 
@@ -51,6 +55,10 @@ func (c *Client) plan(ctx context.Context, lost []uint64, transactions bool) (*i
 // rather than lose more than a plan that was shown. Without one it makes its own, in which no span may
 // start empty. It returns once every range has confirmed its descriptor, and is safe to repeat.
 func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Recovery) error {
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
+	}
 	plan, status, err := c.plan(ctx, lost, false)
 	if err != nil {
 		return err
@@ -58,8 +66,8 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 	if span, empty := plan.Empty(); shown == nil && empty {
 		return fmt.Errorf("%w of %v", ErrNoSurvivor, span)
 	}
-	r := &recovery{Client: c, lost: lost, shown: cmp.Or(shown, plan), lineage: status.Lineage}
-	if err = r.shown.Allows(plan); err == nil && !slices.Equal(r.shown.Lineage(), r.lineage) {
+	r := &recovery{Client: c, lost: lost, shown: cmp.Or(shown, plan)}
+	if err = r.shown.Allows(plan); err == nil && !slices.Equal(r.shown.Lineage(), status.Lineage) {
 		err = fmt.Errorf("%w: there has been another recovery", inquiry.ErrPlanChanged)
 	}
 	if err == nil {
@@ -72,11 +80,13 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if len(r.shown.Losses) > 0 {
-		if r.lineage, err = c.beginLineage(ctx, status, lost); err != nil {
+		lineage, err := c.beginLineage(ctx, status, lost)
+		if err != nil {
 			return err
 		}
+		r.Client = &Client{c.pool, &side{status.Cluster, lineage}}
 	}
-	if err := c.fence(ctx, status, lost); err != nil {
+	if err := r.fence(ctx, status, lost); err != nil {
 		return err
 	}
 	return r.finish(ctx)
@@ -85,9 +95,8 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 // A recovery is one run of Recover.
 type recovery struct {
 	*Client
-	lost    []uint64
-	shown   *inquiry.Recovery
-	lineage []uint64
+	lost  []uint64
+	shown *inquiry.Recovery
 	// present was the time at readAt, when the lost stores had stopped.
 	present int64
 	readAt  time.Time
@@ -121,8 +130,6 @@ func (r *recovery) finish(ctx context.Context) error {
 			}
 		case !plan.Same(before):
 			err = errors.New("the ranges keep changing")
-		case !slices.Equal(status.Lineage, r.lineage):
-			err = errors.New("a node that took no part in this recovery answers for the cluster")
 		default:
 			if err = r.shown.Allows(plan); err == nil { // a store that has just restarted can make a range seem lost
 				err, plan = cmp.Or(r.rebuild(ctx, status, plan), errors.New("the stores have not rebuilt every span: see their logs")), nil
@@ -176,7 +183,7 @@ func (r *recovery) send(ctx context.Context, status *seampb.StatusResponse, requ
 	defer cancel()
 	var all errgroup.Group
 	for _, req := range requests {
-		req.Lost, req.Lineage, req.Now = r.lost, r.lineage, r.present+int64(max(time.Since(r.readAt), clockMargin))
+		req.Lost, req.Lineage, req.Now = r.lost, r.side.lineage, r.present+int64(max(time.Since(r.readAt), clockMargin))
 		all.Go(func() error {
 			_, err := call(r.Client, Addr(status, req.Store), func(conn *grpc.ClientConn) (*seampb.RecoverResponse, error) {
 				return seampb.NewAdminClient(conn).Recover(ctx, req)

@@ -43,6 +43,10 @@ func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass
 // MayStop returns nil if every range would go on serving without a node. It waits a
 // few seconds for other replicas to catch up.
 func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
+	}
 	// It is the address that gets drained and stopped, so the answer must be about its store.
 	if other := c.inspectNode(ctx, node, brief).GetStore(); other != 0 && other != node.Store {
 		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
@@ -68,6 +72,7 @@ func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainReques
 func (c *Client) markAt(ctx context.Context, addr string, req *seampb.RemoveRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
+	req.Cluster, req.Lineage = c.side.cluster, c.side.lineage
 	_, err := call(c, addr, func(conn *grpc.ClientConn) (*seampb.RemoveResponse, error) {
 		return seampb.NewAdminClient(conn).Remove(ctx, req)
 	})
@@ -90,6 +95,10 @@ func (c *Client) mark(ctx context.Context, node *seampb.NodeStatus, req *seampb.
 
 // Stay calls off a removal.
 func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
+	}
 	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true})
 }
 
@@ -97,6 +106,10 @@ func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
 func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 	if node.Leaving || node.State == seampb.NodeStatus_GONE {
 		return nil
+	}
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
 	}
 	// Removing nobody fails either way, but tells a caller with no right to it that first.
 	if err := c.mark(ctx, &seampb.NodeStatus{}, &seampb.RemoveRequest{}); Code(err) == codes.PermissionDenied {
@@ -126,6 +139,10 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 // removal. It tells progress how many replicas are left. If ctx ends first, it returns
 // what it was waiting for.
 func (c *Client) Retire(ctx context.Context, node *seampb.NodeStatus, progress func(left uint32)) error {
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
+	}
 	for waiting := error(nil); ; sleep.For(ctx, pollEvery) {
 		over, err := c.tryRetire(ctx, node, progress)
 		if over {
@@ -209,6 +226,10 @@ func (c *Client) spreadMark(ctx context.Context, status *seampb.StatusResponse, 
 func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error {
 	if node.State == seampb.NodeStatus_GONE {
 		return nil
+	}
+	c, err := c.takeSide(ctx)
+	if err != nil {
+		return err
 	}
 	// The first round tells nobody, so that a refusal gets in no other operator's way.
 	if _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {

@@ -1,0 +1,33 @@
+# Clients followed the wrong side of a recovery
+
+## How it showed
+
+- After a recovery the two lost nodes came back, out of the survivor's reach. A new client that was given all three, and reached all three, read an overwritten value.
+- A cluster was down for a moment, and a recovered backup listened at one of its addresses. A running client followed it, read old data, and never went back.
+
+## The cause
+
+Both sides have one cluster ID. A new client stopped asking once a second endpoint agreed, and the lost nodes agree with each other. A running one took any later lineage for the real one.
+
+## The fix
+
+A new client asks all its endpoints at once, up to 16, and uses none while two are in different lineages. It cannot know which side was meant.
+
+A running client enters a later lineage only by a process whose incarnation it knew before, from another node's word or from its first connection. A real survivor keeps its incarnation through the recovery,
+and a copy of its folder cannot. A node's own client takes its node's side.
+
+A new cluster ID for each recovery would have been simpler, and would have made every client stop at every recovery, though most ranges keep their majority and lose nothing.
+
+## Tests
+
+`TestClientThatReachesTheSurvivorReadsNothingFromLostNodes` and `TestClientFollowsNoRecoveryUntold`.
+
+`TestRecoverFromOneSurvivor` had failed once in 30 runs, for no known reason. It starts new clients on all three addresses while the two lost nodes turn up, which is the first case above, so that is
+the likely cause; the failure's output was not kept. With the fix such a client is refused for a moment, and `Connect` therefore waits up to five seconds for one side to go.
+
+## What it cost, and what is left
+
+- A new client waits 250 ms if an endpoint neither answers nor refuses. A client must be restarted if every survivor has rebooted since it last heard of them. `RoutesResponse` names the process that answers.
+- A client that reaches only the lost nodes still reads their old data (X6). They have the same disks, and it gets the same answers, as when the third node is merely down, and P40 requires them to serve then.
+  For the same reason a survivor that is too slow to answer a new client counts as down.
+- A client that is connected to the lost nodes as they wake, and has no reason to ask the survivor, is in that position too. So is any etcd client.
