@@ -16,7 +16,7 @@ const (
 	// them to name its cluster, and then stragglersWithin for the rest.
 	maxSeconds       = 16
 	secondWithin     = time.Second
-	stragglersWithin = 250 * time.Millisecond
+	stragglersWithin = 500 * time.Millisecond
 )
 
 var errEndpointsDisagree = errors.New("the endpoints are in different clusters")

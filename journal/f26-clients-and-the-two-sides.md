@@ -27,7 +27,7 @@ the likely cause; the failure's output was not kept. With the fix such a client 
 
 ## What it cost, and what is left
 
-- A new client waits 250 ms if an endpoint neither answers nor refuses. A client must be restarted if every survivor has rebooted since it last heard of them. `RoutesResponse` names the process that answers.
+- A new client waits 500 ms if an endpoint neither answers nor refuses. A client must be restarted if every survivor has rebooted since it last heard of them. `RoutesResponse` names the process that answers.
 - A client that reaches only the lost nodes still reads their old data (X6). They have the same disks, and it gets the same answers, as when the third node is merely down, and P40 requires them to serve then.
   For the same reason a survivor that is too slow to answer a new client counts as down.
 - A client that is connected to the lost nodes as they wake, and has no reason to ask the survivor, is in that position too. So is any etcd client.

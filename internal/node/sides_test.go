@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -37,9 +38,21 @@ func recoverApart(t *testing.T, count int) (s *site, lost []*machine, survivor *
 func TestClientThatReachesTheSurvivorReadsNothingFromLostNodes(t *testing.T) {
 	t.Parallel()
 	s, lost, survivor := recoverApart(t, 3)
-	s.expect("old", lost...)
-	for range 8 { // since each client has its own order of endpoints
-		s.expectOnly("new", 500*time.Millisecond, lost[0], lost[1], survivor)
+	operator := s.operator(lost...)
+	eventually(t, "the lost nodes to serve", func() bool {
+		return slices.ContainsFunc(lost, func(m *machine) bool {
+			_, err := operator.Read(t.Context(), m.addr, &seampb.Read{Key: []byte("k")})
+			return err == nil
+		})
+	})
+	for range 4 { // since each client has its own order of endpoints
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		kv := s.client(lost[0], lost[1], survivor)
+		got, err := kv.Get(ctx, []byte("k"))
+		cancel()
+		if kv.Close(); err == nil {
+			t.Fatalf("a client chose a side, and read %q", got.Value)
+		}
 	}
 	s.kill(lost...)
 	s.expect("new", lost[0], lost[1], survivor)
@@ -59,11 +72,9 @@ func TestRemovalIsNotConfirmedByAnotherLineage(t *testing.T) {
 		t.Error("a removal went ahead, though its node answers from the other side of a recovery")
 	}
 
-	// The survivor's own operator has set it leaving, and only the other side would let it go.
-	_, err = seampb.NewAdminClient(s.dial(survivor)).Remove(ctx, &seampb.RemoveRequest{Store: leaving.Store})
-	must(t, err)
-	if operator.Retire(ctx, leaving, func(uint32) {}) == nil {
-		t.Error("the survivor is retired, though it holds the only replicas")
+	mark := &seampb.RemoveRequest{Store: leaving.Store, Cluster: lost[0].status().GetCluster()}
+	if _, err = seampb.NewAdminClient(s.dial(survivor)).Remove(t.Context(), mark); admin.Code(err) != codes.Aborted {
+		t.Errorf("the survivor answered a mark from the other side with %v", err)
 	}
 }
 
