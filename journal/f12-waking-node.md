@@ -14,9 +14,12 @@ A store is sure of the time only for a second after [another machine's word](f10
 a read past its replica's closed timestamp and a write all wait, and then get `UNAVAILABLE`. The batches that waited in its sockets are old news. Each echoes a reading of its own clock,
 which bounds how old, and a timestamp is in the future only if it is beyond that too, and beyond any clock that could not be outvoted.
 
+The first version left out that last part if any wall clock showed the cluster's time. The replay then found a read of the present refused, during a hail of restarts with one clock an hour behind:
+beside that clock the time lagged by over half a second. Now the later clock always counts.
+
 ## Tests
 
-`TestReadAtAWakingNodeIsExactOrRetryable`, `TestRecentReadAtAWakingNodeIsRecent` and `TestStoreThatWakesCallsNoTrueTimeTheFuture`.
+`TestReadAtAWakingNodeIsExactOrRetryable`, `TestRecentReadAtAWakingNodeIsRecent`, `TestStoreThatWakesCallsNoTrueTimeTheFuture` and `TestTimeThatLagsCallsNoTrueTimeTheFuture`.
 
 ## What it cost
 

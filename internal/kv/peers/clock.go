@@ -45,7 +45,7 @@ type clock struct {
 	// wallLead is the wall clock less the monotonic one, as last seen.
 	wallLead     int64
 	doubtedUntil time.Duration
-	// settled is set once two machines' wall clocks have borne out a vote, here or at a peer.
+	// settled is set once another machine's wall clock has agreed with this one, until this one jumps.
 	settled   bool
 	witnesses witnesses
 }
@@ -62,8 +62,8 @@ type reading struct {
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
 	// and by delay, if the words were long on their way.
 	dispute, delay int64
-	// alone is set if the store's own word was the only one.
-	alone bool
+	// alone is set if the store's own word was the only one. vouched is as in a tally.
+	alone, vouched bool
 	age
 }
 
@@ -105,7 +105,7 @@ func (c *clock) ownWord(store uint64) word {
 	if c.kept += int64(passed(c.keptAt, mono)); r.at == 0 {
 		c.kept = wall // it has no time so far to go by
 	} else if apart(lead, c.wallLead) > jump {
-		c.doubtedUntil = mono + doubtLasts
+		c.doubtedUntil, c.settled = mono+doubtLasts, false
 	}
 	c.keptAt, c.wallLead = mono, lead
 	if c.machine == 0 && c.site != nil {
@@ -130,12 +130,12 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 		known, reach, heardAt, askedAt = max(known, w.now), max(reach, w.reach()), max(heardAt, w.heardAt), min(askedAt, w.askedAt)
 	}
 	t := count(words, known)
-	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, sureUntil: heardAt + wordLasts, alone: len(words) == 1}
+	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, sureUntil: heardAt + wordLasts, alone: len(words) == 1, vouched: t.vouched}
 	if c.floor.Load() > t.walls+int64(Overrun) {
 		// Ranges were left in the future. They go on as ever, but slowly enough for the wall clocks to catch up.
 		r.now = t.kept - int64(passed(old.at, r.at)/8)
 	}
-	c.kept, c.settled = r.now, t.settled
+	c.kept, c.settled = r.now, c.settled || t.seconded
 	// The others' words were carried forwards by this machine's monotonic clock, which is believed only so far.
 	r.stop = min(r.now+int64(wordLasts), max(reach+int64(wordLasts), known))
 	r.dispute, r.delay = max(t.latest-c.at(r, r.at), 0), int64(max(r.at-askedAt-usualEcho, 0))
@@ -196,10 +196,13 @@ func (t *Table) Limit() int64 {
 	return now + Margin
 }
 
-// Latest is the latest that the true time may be, if the store is sure of it. It is Now,
-// unless clocks disagree and none can be outvoted.
+// Latest is the time for what must not seem older than it is. It is Now, unless
+// clocks disagree, none can be outvoted, and no settled one shows Now.
 func (t *Table) Latest() int64 {
 	r, now, _ := t.clock.read()
+	if r.vouched {
+		return now
+	}
 	return now + r.dispute
 }
 

@@ -377,3 +377,33 @@ func TestStoreThatHasNeverVotedGuessesByItsWallClock(t *testing.T) {
 		t.Errorf("it is off by %v", time.Duration(s.Guess()-s.Wall()))
 	}
 }
+
+// Beside a clock that is behind, the time lags by as long as that was away, or by its error.
+func TestTimeThatLagsCallsNoTrueTimeTheFuture(t *testing.T) {
+	for _, skew := range []time.Duration{-5 * time.Second, -month} {
+		for away := 100 * time.Millisecond; away < 10*time.Second; away += 300 * time.Millisecond {
+			w := newWorld(0, 0)
+			w.stores[1].paused = true
+			w.run(away)
+			w.boot(2, 101, skew)
+			w.run(time.Second)
+			for _, s := range w.stores {
+				if present := int64(noon + w.now); s.Future(present) || s.Latest() < present-jump {
+					t.Errorf("off by %v and away for %v: store %d has the present in its future", skew, away, s.self)
+				}
+			}
+		}
+	}
+}
+
+// Or the request IDs that are recorded meanwhile would be kept for as much longer.
+func TestClockThatIsAheadOfASettledOneIsNotTheLatest(t *testing.T) {
+	w := newWorld(0, 0)
+	w.boot(2, 101, month)
+	w.run(time.Second)
+	for _, s := range w.stores {
+		if s.Latest() != s.Now() {
+			t.Errorf("store %d thinks that the time may be off by %v", s.self, time.Duration(s.Latest()-s.Now()))
+		}
+	}
+}

@@ -110,8 +110,9 @@ type tally struct {
 	// kept is the median of the times that the machines have kept. Of two in the middle it is the earlier.
 	kept int64
 	// latest is the latest that the true time may be.
-	latest  int64
-	settled bool
+	latest int64
+	// seconded is set if the store's own wall clock and another show the outcome, and vouched if any two do, or a settled one.
+	seconded, vouched bool
 }
 
 // count takes an electorate, and a time that two machines are known to have reached.
@@ -142,17 +143,15 @@ func count(words []word, known int64) tally {
 		kept:   sortedBy(words, func(w word) int64 { return w.kept })[earlier],
 		latest: raw[later],
 	}
-	agreeing := len(slices.DeleteFunc(raw, func(wall int64) bool { return apart(wall, t.walls) > jump }))
-	t.settled = agreeing > 1 || slices.ContainsFunc(words, func(w word) bool { return w.settled })
-	if !t.settled {
+	agreeing := slices.DeleteFunc(slices.Clone(raw), func(wall int64) bool { return apart(wall, t.walls) > jump })
+	if len(agreeing) < 2 && !slices.ContainsFunc(words, func(w word) bool { return w.settled }) {
 		t.walls = min(t.walls, reaches[0])
 	}
 	if apart(own.wall, t.walls) <= tolerance {
 		t.walls = own.wall
 	}
-	if t.settled && agreeing > 0 {
-		t.latest = t.walls
-	}
+	t.seconded = len(agreeing) > 1 && apart(own.wall, t.walls) <= jump
+	t.vouched = len(agreeing) > 1 || slices.ContainsFunc(words, func(w word) bool { return w.settled && apart(w.wall, t.walls) <= jump })
 	return t
 }
 
