@@ -34,3 +34,8 @@ A real copy of such a store, tried once, was admitted as a restored disk before 
 
 With one or two survivors, an operator's clock that is ahead can move the cluster's time by up to a minute, and one that is further ahead must be set first.
 `RoutesRequest` has a new field, and the command, not the node, fills in `RecoverRequest.now`.
+
+## Changed tests
+
+The first report damaged a second store while the question stood, and waited for it to be gone. Since [F21](f21-damaged-store-without-its-successors.md) such a store is not gone without an operator, so that set-up never ends; it passed with this fix before then.
+`TestRecoveryStopsIfItsPlanChangesAfterItAsks` takes its place on real processes, and restores the survivor's disk instead. `TestRecoveryRebuildsOnlyWhatItShowed` keeps the first case, a span that is lost after an empty plan, without the prompt.

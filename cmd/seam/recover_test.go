@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bufio"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
@@ -117,4 +121,52 @@ func TestRangeThatNoLiveNodeKnows(t *testing.T) {
 	s.mentions("ALL ITS DATA IS LOST", append([]string{"range", "recover", "--yes", "--allow-empty"}, holders...)...)
 	s.prints("", "scan", "", "")
 	s.ok("put", "k", "new")
+}
+
+// The survivor's disk goes back in time while the question stands, so the recovery would lose more than it has shown.
+func TestRecoveryStopsIfItsPlanChangesAfterItAsks(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	survivor, backup := c.Node(2), t.TempDir()
+	s.ok("put", "k", "old")
+	s.check()
+	survivor.Kill()
+	must(t, os.CopyFS(backup, os.DirFS(survivor.Dir)))
+	must(t, survivor.Start(t.Context()))
+	s.ok("put", "k", "new")
+	operator := admin.New([]string{survivor.Addr}, nil)
+	defer operator.Close()
+	eventually(t, "the survivor had the write", func() bool {
+		got, _ := operator.Read(t.Context(), survivor.Addr, &seampb.Read{Key: []byte("k"), Mode: seampb.Read_RECENT})
+		return string(got.GetItem().GetValue()) == "new"
+	})
+	c.Node(0).Kill()
+	c.Node(1).Kill()
+	args := []string{"range", "recover", c.Node(0).Addr, c.Node(1).Addr}
+	planned := func() bool {
+		out, _, _ := s.run(append(args, "--dry-run")...)
+		return strings.Contains(out, "WRITES MAY BE LOST AFTER")
+	}
+	eventually(t, "there was a plan", planned)
+
+	cmd := s.command(args...)
+	cmd.Stdin = nil
+	answer, err := cmd.StdinPipe()
+	must(t, err)
+	stdout, err := cmd.StdoutPipe()
+	must(t, err)
+	cmd.Stderr = cmd.Stdout
+	must(t, cmd.Start())
+	output := bufio.NewReader(stdout)
+	question, err := output.ReadString('"')
+	must(t, err)
+
+	survivor.Kill()
+	must(t, errors.Join(os.RemoveAll(survivor.Dir), os.CopyFS(survivor.Dir, os.DirFS(backup)), survivor.Start(t.Context())))
+	eventually(t, "there was another plan", planned)
+	_, err = io.WriteString(answer, "recover\n")
+	must(t, errors.Join(err, answer.Close()))
+	if rest, _ := io.ReadAll(output); cmd.Wait() == nil || !strings.Contains(string(rest), "the plan has changed") {
+		t.Errorf("the command's output was:\n%s%s", question, rest)
+	}
 }
