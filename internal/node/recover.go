@@ -128,7 +128,7 @@ func (n *Node) release(old *damagedStore) {
 	}
 }
 
-// disown declares a damaged store gone, once its ranges have replaced it.
+// disown declares a damaged store gone, once its ranges have replaced it, and none is disputed.
 func (in *instance) disown() {
 	old := in.n.undeclared.Load()
 	if old == nil {
@@ -137,7 +137,7 @@ func (in *instance) disown() {
 	var successors []uint64
 	named := func(r *seampb.Route) bool { return r.Range.OnStore(old.saved.Store()) != nil }
 	if !slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // or the ranges need not be troubled
-		if tiling := in.confirmRanges(); inquiry.MayRetire(old.saved.Store(), tiling) == nil {
+		if tiling := in.confirmRanges(); inquiry.MayDisown(old.saved.Store(), tiling) == nil {
 			successors = tiling.Stores()
 		}
 	}

@@ -35,7 +35,7 @@ const maxUnapplied = 16 << 20
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	return g.propose(wire.EncodeAfter(writesTag, writes))
+	return g.propose(wire.EncodeWrites(writesTag, writes))
 }
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the

@@ -43,6 +43,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.raft.Halt(e.Index, err)
 			break
 		}
+		if e.Writes != nil && r.requests.proposedAt(e.Position) == nil && !wire.Intact(e.Writes) {
+			r.checker.noteDamagedEntry(b, e.Index)
+		}
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -32,6 +34,17 @@ func (c *checker) takeAgreement(agreed *wire.Digest) {
 		c.lineage.save(b, r.rangeID)
 		_ = b.Commit() // an error has failed the store
 	}
+}
+
+// noteDamagedEntry is called before such an entry is applied. A log passes it on to others, so it
+// counts as a source. A check finds whether it has made any difference.
+func (c *checker) noteDamagedEntry(w metaWriter, index uint64) {
+	r := c.replica
+	if !slices.Contains(c.lineage.sources, damagedEntry) {
+		r.logger().Error("an entry of the log is not as it was proposed", "index", index)
+	}
+	c.lineage = descendsFrom(c.lineage.sources, []uint64{damagedEntry})
+	c.lineage.save(w, r.rangeID)
 }
 
 // takeDigest pins the state at a check's entry, and hashes it in the background. It passes over

@@ -9,6 +9,9 @@ import (
 // lineageRecord is stored beside a replica's other records, but is not replicated.
 const lineageRecord = 'c'
 
+// damagedEntry is the source that all replicas share which have applied one. It is no store's ID.
+const damagedEntry = 0
+
 // lineage says which stores a replica's data was copied from. A snapshot passes on whatever is
 // wrong with its sender, so a copy is no second opinion until all three replicas have
 // been seen to agree (R22).

@@ -101,3 +101,60 @@ func TestCopyOfAWrongRecordOutvotesNobody(t *testing.T) {
 		}
 	}
 }
+
+// An entry that was damaged on its way into one log is passed on from there once that replica leads.
+// The two then agree, though neither has had a snapshot from the other.
+func TestCopyOfADamagedEntryOutvotesNobody(t *testing.T) {
+	c := newChecked(t)
+	right, wrong, late := c.stores[0], c.stores[1], c.stores[2]
+	flipped := false
+	c.tap = func(b *wire.Batch) {
+		if b.From == right.ID() && b.To == late.ID() {
+			b.Messages = nil
+		}
+		for _, m := range b.Messages {
+			for _, entry := range m.Entries {
+				if i := bytes.Index(entry, []byte("salary")); i >= 0 && b.To == wrong.ID() {
+					entry[i], flipped = entry[i]^1, true
+				}
+			}
+		}
+	}
+	c.served(put("a", "salary"))
+	if c.lead(wrong); !flipped {
+		t.Fatal("no bit was flipped")
+	}
+	c.tap = func(*wire.Batch) {}
+	c.run(20 * time.Second)
+	if right.Stats().Diverged > 0 {
+		t.Error("the only right replica was outvoted")
+	}
+	for _, s := range c.stores {
+		if got := c.answerOf(s, &seampb.Request{Read: &seampb.Read{Key: []byte("a")}}); got.Error == nil && string(got.Item.GetValue()) != "salary" {
+			t.Errorf("after the check the value reads as %q", got.Item.GetValue())
+		}
+	}
+}
+
+// Each follower has stored a write under a wrong key. Deleting those leaves the leader no garbage
+// of its own to collect, and by the settings no check is due for a long time.
+func TestDisputeEndsSoonAfterStrayKeysAreDeleted(t *testing.T) {
+	c := newStepped(t, func(s *settings.Settings) { s.RangeCheckEvery, s.HistoryKeep = 5*time.Minute, 10*time.Second })
+	leader, nonce := c.stores[0], uint64(0)
+	c.lead(leader)
+	plain := func(kind seampb.Mutation_Kind, key string) *seampb.Request {
+		nonce++
+		return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Nonce: nonce, Born: leader.Wall(), Mutation: &seampb.Mutation{Kind: kind}}}
+	}
+	c.flipping(plain(seampb.Mutation_PUT, "first"), c.stores[1], "first")
+	c.flipping(plain(seampb.Mutation_PUT, "second"), c.stores[2], "second")
+	disputed := func() bool { return leader.Stats().Disputed > 0 }
+	c.runUntil(11*time.Minute, disputed)
+	for _, key := range []string{"first", "second", "girst", "recond"} {
+		c.served(plain(seampb.Mutation_DELETE, key))
+		c.run(30 * time.Second)
+	}
+	if disputed() {
+		t.Error("the replicas have held the same keys for longer than the history, and the range is still disputed")
+	}
+}

@@ -7,17 +7,18 @@ type Encodable interface {
 }
 
 // Encode returns a message's bytes.
-func Encode(m Encodable) []byte { return encode(0, m) }
+func Encode(m Encodable) []byte { return encode(0, m, 0) }
 
 // EncodeAfter returns a tag, followed by a message's bytes.
 func EncodeAfter(tag byte, m Encodable) []byte {
-	data := encode(1, m)
+	data := encode(1, m, 0)
 	data[0] = tag
 	return data
 }
 
-func encode(prefix int, m Encodable) []byte {
-	data := make([]byte, prefix+m.SizeVT())
+func encode(prefix int, m Encodable, spare int) []byte {
+	size := prefix + m.SizeVT()
+	data := make([]byte, size, size+spare)
 	if _, err := m.MarshalToSizedBufferVT(data[prefix:]); err != nil {
 		panic(err) // generated code has no way to fail
 	}

@@ -1126,7 +1126,9 @@ type Writes struct {
 	// The latest that the time may have been, if the leader could not be sure of proposed.
 	Latest int64 `protobuf:"fixed64,50,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The range takes no new request IDs that are not dated.
-	NamesFull     bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
+	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
+	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
+	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1189,13 @@ func (x *Writes) GetNamesFull() bool {
 		return x.NamesFull
 	}
 	return false
+}
+
+func (x *Writes) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // Change is any other log entry. It holds exactly one of its parts.
@@ -1838,13 +1847,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x83\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x9f\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\"\xd1\x06\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd1\x06\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

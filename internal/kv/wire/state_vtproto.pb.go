@@ -367,6 +367,7 @@ func (m *Writes) CloneVT() *Writes {
 	r.Proposed = m.Proposed
 	r.Latest = m.Latest
 	r.NamesFull = m.NamesFull
+	r.Checksum = m.Checksum
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*seampb.Write, len(rhs))
 		for k, v := range rhs {
@@ -1074,6 +1075,9 @@ func (this *Writes) EqualVT(that *Writes) bool {
 				return false
 			}
 		}
+	}
+	if this.Checksum != that.Checksum {
+		return false
 	}
 	if this.Latest != that.Latest {
 		return false
@@ -2369,6 +2373,12 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x7d
+	}
 	if len(m.Writes) > 0 {
 		for iNdEx := len(m.Writes) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Writes[iNdEx]).(interface {
@@ -3312,6 +3322,9 @@ func (m *Writes) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Checksum != 0 {
+		n += 5
 	}
 	if m.Latest != 0 {
 		n += 10
@@ -5744,6 +5757,16 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
@@ -9277,6 +9300,16 @@ func (m *Writes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)

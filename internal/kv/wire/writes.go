@@ -1,12 +1,36 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
 )
+
+// Writes carry their proposer's checksum. Those of the network and the log are taken anew at each
+// hop, so they would vouch for an entry that was damaged in between.
+const (
+	checksumTag  = 15<<3 | byte(protowire.Fixed32Type)
+	checksumSize = 1 + 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// EncodeWrites is EncodeAfter, and adds the checksum.
+func EncodeWrites(tag byte, writes *Writes) []byte {
+	data := encode(1, writes, checksumSize)
+	data[0] = tag
+	return binary.LittleEndian.AppendUint32(append(data, checksumTag), crc32.Checksum(data[1:], castagnoli))
+}
+
+// Intact reports whether encoded writes, without their tag, are still as they were proposed.
+func Intact(data []byte) bool {
+	end := len(data) - checksumSize
+	return end >= 0 && data[end] == checksumTag && crc32.Checksum(data[:end], castagnoli) == binary.LittleEndian.Uint32(data[end+1:])
+}
 
 // WritesDecoder decodes entries of writes into memory that it reuses, since two
 // replicas in three decode every write only to apply it.

@@ -86,6 +86,16 @@ func MayRetire(store uint64, t *Tiling) error {
 	return err
 }
 
+// MayDisown is MayRetire for a store that its node has set aside. To count it as gone would strike out
+// its opinion in a dispute, which only an operator may do (R22).
+func MayDisown(store uint64, t *Tiling) error {
+	ranges, _ := t.Ranges(keys.Span{}) // MayRetire reports a gap
+	if i := slices.IndexFunc(ranges, (*seampb.ReplicaInfo).GetDisputed); i >= 0 {
+		return fmt.Errorf("range %d is disputed", ranges[i].Route.Range.Id)
+	}
+	return MayRetire(store, t)
+}
+
 // MayDeclareGone returns nil if every range could do without a store for good.
 //
 // Ranges need not be serving. It is enough that, for every key, most voters of the newest

@@ -34,6 +34,12 @@ func confirmed(behind uint64, routes ...string) *Tiling {
 	return t
 }
 
+func disputed(text string) *Tiling {
+	t := NewTiling()
+	t.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: route(text), Disputed: true}})
+	return t
+}
+
 // canvass has stores A to F, of which those named answer, each with its replicas of the ranges.
 func canvass(answering string, routes ...string) *Canvass {
 	c := &Canvass{Answers: map[uint64]*seampb.InspectResponse{}}
@@ -97,6 +103,10 @@ func TestDecisions(t *testing.T) {
 		"retire":              {MayRetire('E', whole), ""},
 		"retire a learner":    {MayRetire('E', confirmed(0, "- 2 ABCe")), "still has a replica"},
 		"retire across a gap": {MayRetire('A', confirmed(0, "m- 2 BCD")), "no range has confirmed"},
+
+		"disown":              {MayDisown('E', whole), ""},
+		"disown a learner":    {MayDisown('E', confirmed(0, "- 2 ABCe")), "still has a replica"},
+		"disown in a dispute": {MayDisown('E', disputed("- 2 ABC")), "is disputed"},
 
 		"force one of three":          {MayDeclareGone('A', canvass("BC", "- 1 ABC")), ""},
 		"force one that runs":         {MayDeclareGone('A', canvass("ABC", "- 1 ABC")), "is running"},

@@ -1,0 +1,75 @@
+//go:build system
+
+package node_test
+
+import (
+	"errors"
+	"math"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// misstore changes a stopped node's value of a key, under good checksums.
+func misstore(t *testing.T, dir string, key []byte) {
+	t.Helper()
+	engine, err := mvcc.Open(vfs.Default, filepath.Join(dir, "store", "state"), mvcc.Options{})
+	must(t, err)
+	b := engine.NewBatch()
+	v, err := b.Get(key, math.MaxInt64, mvcc.Tombstones{})
+	must(t, err)
+	v.Value = []byte("wrong")
+	b.Damage(key, v)
+	must(t, errors.Join(b.Commit(), engine.Close()))
+}
+
+// Node 0 has the only right replica of a disputed range, and then sets its store aside. That says nothing
+// about who was right, so its opinion stands until an operator removes the store.
+func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	kv, key, right := connect(t, c.Endpoints(), nil), []byte("k"), c.Node(0).StoreID()
+	_, err := kv.Put(t.Context(), key, []byte("right"))
+	must(t, err)
+	must(t, kv.TransferLeader(t.Context(), key, c.Node(1).StoreID()))
+	c.Stop(2)
+	c.Stop(1)
+	misstore(t, c.Dir(1), key)
+	c.Restart(1)
+	_, err = c.Admin(0).Drain(t.Context(), &seampb.DrainRequest{})
+	must(t, err)
+	must(t, kv.TransferLeader(t.Context(), key, c.Node(1).StoreID()))
+	c.Wipe(2)
+	c.Restart(2)
+	for i := range 3 {
+		eventually(t, "the parties to keep their copies", func() bool {
+			copies, _ := filepath.Glob(filepath.Join(c.Dir(i), "store", "diverged", "*.jsonl"))
+			return len(copies) > 0
+		})
+	}
+	time.Sleep(3 * time.Second) // for the log to say so
+
+	c.Stop(0)
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	c.Restart(0)
+	c.WaitStatus("the store to be replaced", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == c.Node(0).StoreID() && n.Replicas == 1 })
+	})
+	for until := time.Now().Add(8 * time.Second); time.Now().Before(until); {
+		if got, err := kv.Get(briefly(t), key); err == nil {
+			t.Fatalf("nobody has settled the dispute, and the key reads as %q", got.Value)
+		}
+	}
+
+	_, err = c.Admin(1).Remove(t.Context(), &seampb.RemoveRequest{Store: right, Force: true})
+	must(t, err)
+	_, err = kv.Get(t.Context(), key)
+	must(t, err)
+}
