@@ -45,6 +45,8 @@ func (b *Batch) Flush() {
 // batchCalls takes the local node's answers, whose tags are indexes.
 type batchCalls []*call
 
+func (calls batchCalls) Context() context.Context { return calls[0].ctx }
+
 func (calls batchCalls) Respond(resp *seampb.Response) {
 	if k := calls[resp.Tag]; resp.Error == nil {
 		k.finish(resp, nil)

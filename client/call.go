@@ -280,6 +280,9 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	return nil, failure, nil
 }
 
+// Context implements [Responder].
+func (k *call) Context() context.Context { return k.ctx }
+
 // Respond takes the local node's answer. It runs inside the store, so a retry
 // must leave this goroutine.
 func (k *call) Respond(resp *seampb.Response) {

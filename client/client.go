@@ -98,6 +98,8 @@ type Local interface {
 // Responder receives the responses to requests given to a [Local]. Respond
 // does not block and does not call back into the Local.
 type Responder interface {
+	// Context is that of the first request, and tells whom they are for. It is asked before any response.
+	Context() context.Context
 	Respond(*seampb.Response)
 }
 

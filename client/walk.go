@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
@@ -19,6 +20,8 @@ const (
 	// The most routes fetched at once for a walk, and the longest wait for them.
 	walkRoutes     = 4096
 	walkRoutesWait = 250 * time.Millisecond
+	// askBytes is about what a request in flight takes, with its goroutine.
+	askBytes = 8 << 10
 )
 
 // A walk covers a span with requests, several at a time, and takes the
@@ -32,6 +35,8 @@ type walk struct {
 	c *Client
 	// width is how many requests are in flight. It grows as responses are taken.
 	width int
+	// bytes is the most that a response may hold in items.
+	bytes int64
 	// relayed lets a piece be a run of ranges, which ask must have relayed.
 	relayed bool
 	// ask runs on goroutines of its own, which may briefly outlive the walk.
@@ -48,19 +53,47 @@ type reply struct {
 	ready chan struct{}
 	resp  *seampb.Response
 	err   error
+	// charged is what it takes of the caller's account, if it was asked for ahead of its turn.
+	charged int64
 }
 
-// run walks span, whose slices must never change.
+// await returns once the response has come, and leaves it to be charged by whoever takes it.
+func (r *reply) await(account *memory.Account) {
+	if <-r.ready; r.charged > 0 {
+		account.Release(r.charged)
+	}
+}
+
+// run walks span, whose slices must never change. Inside a node, it asks no further ahead than
+// its caller's account has room for.
 func (w *walk) run(ctx context.Context, span keys.Span) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cut := cutter{c: w.c, rest: span, relayed: w.relayed}
 	var queue []*reply
+	account := memory.AccountOf(ctx)
+	if account != nil {
+		defer func() {
+			for _, r := range queue {
+				go r.await(account)
+			}
+		}()
+	}
 	for !w.ended {
 		for len(queue) < w.width && !cut.done {
-			r := &reply{piece: cut.next(ctx), ready: make(chan struct{})}
+			r := &reply{ready: make(chan struct{})}
+			if account != nil && len(queue) > 0 {
+				if r.charged = askBytes + w.bytes; !account.TakeSpare(r.charged) {
+					break
+				}
+			}
+			r.piece = cut.next(ctx)
 			ask := func() {
-				r.resp, r.err = w.ask(ctx, r.piece)
+				if r.resp, r.err = w.ask(ctx, r.piece); r.charged > 0 {
+					size := min(int64(r.resp.SizeVT()+len(r.resp.GetItems())*seampb.PartBytes), r.charged)
+					account.Release(r.charged - size)
+					r.charged = size
+				}
 				close(r.ready)
 			}
 			if queue = append(queue, r); len(queue) == 1 && (cut.done || w.width == 1) {
@@ -73,9 +106,8 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 			break
 		}
 		r := queue[0]
-		queue = queue[1:]
-		<-r.ready
-		if r.err != nil {
+		queue[0], queue = nil, queue[1:]
+		if r.await(account); r.err != nil {
 			return r.err
 		}
 		if err := w.finishPiece(ctx, r.piece, r.resp); err != nil {

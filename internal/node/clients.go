@@ -18,7 +18,9 @@ import (
 // local is the way from the etcd API's client to this node's own store.
 type local struct{ *server.Server }
 
-func (l local) Submit(reqs []*seampb.Request, to client.Responder) { l.Server.Submit(reqs, to) }
+func (l local) Submit(reqs []*seampb.Request, to client.Responder) {
+	l.Server.Submit(to.Context(), reqs, to)
+}
 
 func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
 

@@ -1,6 +1,8 @@
 package memory
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -90,5 +92,19 @@ func TestOneClientCannotTakeEveryPlace(t *testing.T) {
 	}
 	if p.Open("greedy", false, func() {}, epoch.Add(idleAfter)) == nil || p.Open("admin", true, nil, epoch) == nil {
 		t.Error("idle connections keep others out")
+	}
+}
+
+func TestMoreMachinesBuyACertificateNoMore(t *testing.T) {
+	p := NewPool(testLimit, 100)
+	modest := []*connection{connect(p, Client("modest", "a")), connect(p, Client("modest", "a")), connect(p, Client("modest", "a"))}
+	modest[0].Charge(2 << 20)
+	for machine := range 500 {
+		if c := connect(p, Client("greedy", strconv.Itoa(machine))); c != nil && machine < 50 {
+			c.Charge(1 << 20)
+		}
+	}
+	if slices.ContainsFunc(modest, func(c *connection) bool { return c.dropped }) || connect(p, Client("modest", "a")) == nil {
+		t.Error("the other certificate suffers")
 	}
 }

@@ -12,7 +12,7 @@ const (
 	MemTables = 4
 	// ConnectionBytes is what a client's connection takes before it has asked for anything.
 	ConnectionBytes = 64 << 10
-	// Overdraft is how many times its share a Pool, or the requests in flight, may come to hold.
+	// Overdraft is how many times its share a Pool, the requests in flight, or the holds may come to hold.
 	Overdraft = 2
 
 	// Smallest is the least node.memory for which a plan adds up. Below it, the shares
@@ -32,6 +32,9 @@ type Plan struct {
 	Requests int64
 	// Clients is for the Pool: messages that are arriving, gRPC calls, and unsent responses.
 	Clients int64
+	// Holds is for those of transactions, in all of the node's ranges. Once that or a range's
+	// limit is used up, each caller may still add HoldRation in the time that a hold lasts.
+	Holds, HoldRation int64
 	// Connections is how many clients may connect.
 	Connections int
 }
@@ -45,6 +48,8 @@ func PlanFor(total int64) Plan {
 		Reads:       max(total, Smallest) / 32,
 		Requests:    max(total, Smallest) / 32,
 		Clients:     max(total, Smallest) / 16,
+		Holds:       max(total, Smallest) / 16,
+		HoldRation:  Holds(total) / 4,
 		Connections: int(max(total, Smallest) / 8 / ConnectionBytes),
 	}
 }
@@ -56,7 +61,7 @@ func (p Plan) engine() int64 { return p.EngineCache + engineWork + MemTables*p.M
 
 // heap is the parts that are always in Go's heap.
 func (p Plan) heap() int64 {
-	return p.Unapplied + p.Reads + Overdraft*(p.Requests+p.Clients) + int64(p.Connections)*ConnectionBytes
+	return p.Unapplied + p.Reads + p.Requests/2 + Overdraft*(p.Requests+p.Clients+p.Holds) + int64(p.Connections)*ConnectionBytes
 }
 
 // HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions, up to a third, is

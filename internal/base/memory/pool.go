@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,34 @@ type Account struct {
 	activeAt, stuckAt time.Time
 }
 
+// Client names a certificate on a machine. More machines buy a certificate no more of a pool.
+func Client(certificate, machine string) string { return certificate + " " + machine }
+
+func certificateOf(client string) string {
+	certificate, _, _ := strings.Cut(client, " ")
+	return certificate
+}
+
+// heaviest returns the clients of the certificate whose accounts weigh most, and that weight.
+func (p *Pool) heaviest(weigh func(*Account) int64) (clients []map[*Account]bool, most int64) {
+	sums, top := map[string]int64{}, ""
+	for client, accounts := range p.clients {
+		certificate, sum := certificateOf(client), int64(0)
+		for a := range accounts {
+			sum += weigh(a)
+		}
+		if sums[certificate] += sum; sums[certificate] > most {
+			top, most = certificate, sums[certificate]
+		}
+	}
+	for client, accounts := range p.clients {
+		if certificateOf(client) == top {
+			clients = append(clients, accounts)
+		}
+	}
+	return clients, most
+}
+
 // Open returns an account for a client's new connection, or nil if there is no place for it. drop
 // must close the connection without waiting. A reserved connection always has a place.
 func (p *Pool) Open(client string, reserved bool, drop func(), now time.Time) *Account {
@@ -82,13 +111,19 @@ func (p *Pool) Open(client string, reserved bool, drop func(), now time.Time) *A
 	return a
 }
 
-// makePlace drops the idlest connection of the client that has most. Unless that
-// leaves it with more than the newcomer's client, the connection must be quite idle.
+// makePlace drops the idlest connection of the client that has most, under the certificate that has most. Unless
+// that leaves the certificate or else the client with more than the newcomer's, the connection must be quite idle.
 func (p *Pool) makePlace(client string, now time.Time) bool {
 	var idlest *Account
 	var since time.Time
+	clients, theirs := p.heaviest(func(a *Account) int64 {
+		if a.reserved {
+			return 0
+		}
+		return 1
+	})
 	most := 0
-	for _, accounts := range p.clients {
+	for _, accounts := range clients {
 		if len(accounts) < most {
 			continue
 		}
@@ -98,7 +133,19 @@ func (p *Pool) makePlace(client string, now time.Time) bool {
 			}
 		}
 	}
-	if idlest == nil || most <= len(p.clients[client])+1 && now.Sub(since) < idleAfter {
+	if idlest == nil {
+		return false
+	}
+	own := len(p.clients[client])
+	if certificate := certificateOf(client); certificate != certificateOf(idlest.client) {
+		most, own = int(theirs), 0
+		for other, accounts := range p.clients {
+			if certificateOf(other) == certificate {
+				own += len(accounts)
+			}
+		}
+	}
+	if most <= own+1 && now.Sub(since) < idleAfter {
 		return false
 	}
 	p.shed(idlest)
@@ -114,10 +161,11 @@ func (a *Account) lastActive(now time.Time) time.Time {
 	return a.activeAt
 }
 
-// largest returns the largest account of the client that holds most.
+// largest returns the largest account of the client that holds most, under the certificate that does.
 func (p *Pool) largest() (largest *Account) {
 	var most int64
-	for _, accounts := range p.clients {
+	clients, _ := p.heaviest((*Account).Held)
+	for _, accounts := range clients {
 		var top *Account
 		var sum, topHeld int64
 		for a := range accounts {
@@ -232,6 +280,16 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 	return true
 }
 
+// TakeSpare is Take for work that can be done without. It never makes the pool tight,
+// unless the connection holds little.
+func (a *Account) TakeSpare(bytes int64) bool {
+	if used := a.pool.Used() + bytes; used > a.pool.limit/2 && (used > Overdraft*a.pool.limit || a.Held()+bytes > allowance) {
+		return false
+	}
+	a.add(bytes)
+	return true
+}
+
 // Largest is the most that can be taken at once.
 func (p *Pool) Largest() int64 { return p.limit * 3 / 2 }
 
@@ -263,5 +321,8 @@ func WithAccount(ctx context.Context, a *Account) context.Context {
 	return context.WithValue(ctx, accountKey{}, a)
 }
 
-// AccountOf returns the account of the connection that a call came by.
-func AccountOf(ctx context.Context) *Account { return ctx.Value(accountKey{}).(*Account) }
+// AccountOf returns the account of the connection that a call came by, or nil if it came by none.
+func AccountOf(ctx context.Context) *Account {
+	a, _ := ctx.Value(accountKey{}).(*Account)
+	return a
+}

@@ -49,6 +49,8 @@ type Walk struct {
 	Width int
 	// Relay lets one node answer for a run of ranges.
 	Relay bool
+	// Bytes is the most that a response may hold in items.
+	Bytes int64
 	// Read makes the request for a piece of the span. It may be called from anywhere.
 	Read func(piece keys.Span) *seampb.Read
 	// Take is given each response with what was asked for, and returns false to end the walk.

@@ -12,6 +12,8 @@ import (
 
 const (
 	chunkBytes = 512 << 10
+	// pageBytes allows for a last item of the largest size.
+	pageBytes = chunkBytes + 1<<20
 	// How many ranges a scan with no limit begins by reading at once.
 	firstWidth = 8
 	// How often a scan picks a new timestamp because a range cannot be read at the last,
@@ -144,6 +146,9 @@ func (s *Scan) restart(timestamp int64) {
 // read goes on at the timestamp, up to end.
 func (s *Scan) read(end []byte) error {
 	w := Walk{Span: keys.Span{Start: s.rest.Start, End: end}, Width: firstWidth}
+	if s.Shape != seampb.Read_COUNT {
+		w.Bytes = pageBytes
+	}
 	if s.Want > 0 {
 		w.Width = 1
 	} else if s.Shape == seampb.Read_COUNT {

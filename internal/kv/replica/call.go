@@ -29,6 +29,8 @@ type Call struct {
 	arrived int64
 	// sealDue is set once a seal may be put off no longer.
 	sealDue bool
+	// rationed is set once a step has been taken from its caller's ration of holds.
+	rationed bool
 	// waiting is set once it has had to wait for a transaction.
 	waiting *waiting
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
@@ -42,7 +41,6 @@ const (
 	// A request with more than maxClaims legs claims the one span that covers them.
 	maxClaims  = 8
 	maxWaiters = 64
-	maxHolds   = 16 << 10
 	// A home is lost if lostHolds of its attempts' holds have outlasted their patience by lostAfter.
 	lostHolds, lostAfter = 32, time.Second
 )
@@ -103,7 +101,7 @@ func (q *requests) admitStep(c Call) bool {
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
 		q.finish(c)
-	case r.data.Holds.Holds().Len() >= maxHolds, r.data.Holds.Bytes() >= memory.Holds(r.env.Settings.NodeMemory):
+	case !r.hasRoomForHolds(c):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
 	case step.Kind == seampb.TxnCommand_PREPARE && q.homeIsLost(step): // its holds would stay, and leave no room for others'
 		q.refuse(c, seampb.Error_OVERLOADED, "the range that is to decide the transaction does not answer")

@@ -87,6 +87,7 @@ func (r *Replica) publish() {
 	old, v := r.View(), r.newView()
 	v.epoch = old.epoch
 	r.gate.view.Store(v)
+	r.countHolds()
 	if v.State.HasData() && (old.State == Installing || old.RangeState != v.RangeState || old.Leader != v.Leader) {
 		r.env.Directory.Learn(v.Route())
 	}
@@ -112,6 +113,7 @@ func (r *Replica) restrictIn(epoch uint64) {
 	r.gate.mu.Lock()
 	r.gate.view.Store(v)
 	r.gate.mu.Unlock()
+	r.countHolds()
 	if v.State.HasData() {
 		r.env.Directory.Learn(v.Route())
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -16,6 +18,9 @@ type Env struct {
 	Keep      Keeper
 	Remnants  Remnants
 	Recoverer Recoverer
+
+	// holdBytes is what the holds and decisions of all the replicas take.
+	holdBytes atomic.Int64
 }
 
 // Host is a replica's worker, through which it and its parts act on the world. Every

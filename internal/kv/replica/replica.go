@@ -39,6 +39,8 @@ type Replica struct {
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
 	remnant     remnant
+	// countedHolds is its part of Env.holdBytes.
+	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
 	checkpointing uint64
 	snapshots     uint32

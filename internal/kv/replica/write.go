@@ -37,6 +37,7 @@ type answers struct {
 func (q *requests) handleWrite(c Call) {
 	r := q.replica
 	w := c.Request.Write
+	r.ration(&c)
 	switch now, sure := r.env.Peers.Time(); {
 	case !sure && !r.env.Peers.Vote():
 		q.awaitTime(c)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // prepareAdd returns a Prepare that reserves a credit. No coordinator follows it up, and here no recovery is answered.
@@ -47,5 +48,50 @@ func TestOlderRequestWoundsAReservedAddHoweverPatient(t *testing.T) {
 	s.Submit([]*seampb.Request{put("counter", "0")}, responder(func(*seampb.Response) {}))
 	if c.run(900 * time.Millisecond); s.Stats().Recoveries == 0 {
 		t.Error("the younger hold was left alone")
+	}
+}
+
+type rationedResponder struct {
+	responder
+	left *int
+}
+
+func (r rationedResponder) Ration(bytes int) bool {
+	*r.left -= bytes
+	return *r.left >= 0
+}
+
+func TestHoldsAreBoundedInAllRangesTogetherAndRationedBeyond(t *testing.T) {
+	c, s := leaderWithKey(t)
+	s.env.Recoverer, s.env.Settings.NodeMemory = noRecovery{}, memory.Smallest
+	const ranges = 8
+	for i := range ranges {
+		if !c.ask(split(fmt.Sprint("m", i))) {
+			t.Fatal("a split failed")
+		}
+	}
+	nonce, value := uint64(0), make([]byte, 1<<20)
+	takes := func(key string, ration *int) (taken bool) {
+		nonce++
+		req := prepareAdd(s, nonce, key, key)
+		req.Write.Txn.Legs[0].Writes[0] = &seampb.LegWrite{Kind: seampb.Step_PUT, Value: value}
+		answered := false
+		s.Submit([]*seampb.Request{req}, rationedResponder{func(r *seampb.Response) { answered, taken = true, r.Error == nil }, ration})
+		for !answered {
+			c.run(time.Millisecond)
+		}
+		return taken
+	}
+	greedy, modest, held := 2<<20, 2<<20, int64(0)
+	for i := range 7 * ranges {
+		if takes(fmt.Sprint("m", i%ranges, "/", i), &greedy) {
+			held += int64(len(value))
+		}
+	}
+	if share := memory.PlanFor(memory.Smallest).Holds; held < share || held > share+2<<20 {
+		t.Errorf("one caller holds %d MiB, and the store's share is %d", held>>20, share>>20)
+	}
+	if !takes("m0/other", &modest) {
+		t.Error("another caller was refused")
 	}
 }

@@ -27,20 +27,27 @@ const (
 	maxPinnedScans = 32
 )
 
-// A Responder that is a caller tells whose requests it takes, by a value that can be compared.
-type caller interface{ Caller() any }
+// A Responder may tell whose requests it takes, and by which of that certificate's streams
+// they came, in values that can be compared.
+type (
+	certified interface{ Certificate() any }
+	caller    interface{ Caller() any }
+)
 
-// scanQueue has a lane for each caller whose scans wait. The lanes take turns.
+// scanQueue has the scans that wait. Certificates take turns, and so do the streams of each.
 type scanQueue struct {
-	mu                       sync.Mutex
-	running, waiting, pinned int
-	lanes                    []*scanLane
-	byCaller                 map[any]*scanLane
+	mu              sync.Mutex
+	running, pinned int
+	scanLane
 }
 
+// A scanLane has scans, or else lanes that take turns, none of which is empty.
 type scanLane struct {
-	caller any
-	scans  []waitingScan
+	name    any
+	waiting int
+	scans   []waitingScan
+	lanes   []*scanLane
+	byName  map[any]*scanLane
 }
 
 type waitingScan struct {
@@ -80,27 +87,18 @@ func (s *Store) scan(reading replica.Reading) {
 
 // add queues a scan. If that makes too many, it gives up the last of a lane that has more than its share.
 func (q *scanQueue) add(scan waitingScan) (excess waitingScan, full bool) {
-	var who any
+	var path [2]any
+	if c, ok := scan.Call.To.(certified); ok {
+		path[0] = c.Certificate()
+	}
 	if c, ok := scan.Call.To.(caller); ok {
-		who = c.Caller()
+		path[1] = c.Caller()
 	}
-	lane := q.byCaller[who]
-	if full = q.waiting == maxWaitingScans; full {
-		if lane != nil && len(lane.scans)*len(q.lanes) >= q.waiting || len(q.lanes) == q.waiting {
-			return scan, true
-		}
-		longest := slices.MaxFunc(q.lanes, func(a, b *scanLane) int { return len(a.scans) - len(b.scans) })
-		last := len(longest.scans) - 1
-		excess = longest.scans[last]
-		longest.scans, q.waiting, q.pinned = slices.Delete(longest.scans, last, last+1), q.waiting-1, q.pinned-excess.pinned
+	q.push(scan, path[:])
+	if full = q.waiting > maxWaitingScans; full {
+		excess = q.popExcess(path[:])
 	}
-	if lane == nil {
-		if lane = (&scanLane{caller: who}); q.byCaller == nil {
-			q.byCaller = map[any]*scanLane{}
-		}
-		q.byCaller[who], q.lanes = lane, append(q.lanes, lane)
-	}
-	lane.scans, q.waiting, q.pinned = append(lane.scans, scan), q.waiting+1, q.pinned+scan.pinned
+	q.pinned += scan.pinned - excess.pinned
 	return excess, full
 }
 
@@ -112,15 +110,58 @@ func (q *scanQueue) next() (scan waitingScan, ok bool) {
 		q.running--
 		return scan, false
 	}
-	lane := q.lanes[0]
-	scan, lane.scans[0], q.lanes[0] = lane.scans[0], scan, nil
-	q.lanes, lane.scans, q.waiting, q.pinned = q.lanes[1:], lane.scans[1:], q.waiting-1, q.pinned-scan.pinned
-	if len(lane.scans) > 0 {
-		q.lanes = append(q.lanes, lane)
-	} else {
-		delete(q.byCaller, lane.caller)
-	}
+	scan = q.pop()
+	q.pinned -= scan.pinned
 	return scan, true
+}
+
+func (l *scanLane) push(scan waitingScan, path []any) {
+	if l.waiting++; len(path) == 0 {
+		l.scans = append(l.scans, scan)
+		return
+	}
+	inner := l.byName[path[0]]
+	if inner == nil {
+		if inner = (&scanLane{name: path[0]}); l.byName == nil {
+			l.byName = map[any]*scanLane{}
+		}
+		l.byName[inner.name], l.lanes = inner, append(l.lanes, inner)
+	}
+	inner.push(scan, path[1:])
+}
+
+// pop removes the scan whose turn it is.
+func (l *scanLane) pop() (scan waitingScan) {
+	if l.waiting--; len(l.lanes) == 0 {
+		scan, l.scans[0], l.scans = l.scans[0], scan, l.scans[1:]
+		return scan
+	}
+	inner := l.lanes[0]
+	l.lanes[0], l.lanes = nil, l.lanes[1:]
+	if scan = inner.pop(); inner.waiting > 0 {
+		l.lanes = append(l.lanes, inner)
+	} else {
+		delete(l.byName, inner.name)
+	}
+	return scan
+}
+
+// popExcess removes the last scan on a path, as far as its lanes have their share, and else of the longest.
+func (l *scanLane) popExcess(path []any) (scan waitingScan) {
+	if l.waiting--; len(path) == 0 {
+		last := len(l.scans) - 1
+		scan, l.scans[last], l.scans = l.scans[last], scan, l.scans[:last]
+		return scan
+	}
+	inner := l.byName[path[0]]
+	if inner == nil || inner.waiting*len(l.lanes) <= l.waiting {
+		inner = slices.MaxFunc(l.lanes, func(a, b *scanLane) int { return a.waiting - b.waiting })
+	}
+	if scan = inner.popExcess(path[1:]); inner.waiting == 0 {
+		l.lanes = slices.DeleteFunc(l.lanes, func(o *scanLane) bool { return o == inner })
+		delete(l.byName, inner.name)
+	}
+	return scan
 }
 
 // runScan takes a slot, and keeps it for as long as scans are waiting. A new goroutine for

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -63,5 +64,32 @@ func TestScansOfOneCallerDoNotKeepAnotherWaiting(t *testing.T) {
 	}, "modest"})
 	if cluster.runTasks(); place == 0 || place > 2*minScanSlots || answered != 2*maxWaitingScans || s.scans.pinned != 0 {
 		t.Errorf("the other caller was served after %d scans, of which %d were answered", place, answered)
+	}
+}
+
+type certifiedResponder struct {
+	namedResponder
+	certificate string
+}
+
+func (r certifiedResponder) Certificate() any { return r.certificate }
+
+func TestMoreStreamsBuyNoMoreScans(t *testing.T) {
+	cluster := newStepped(t)
+	s, served, place := cluster.stores[0], 0, 0
+	scan := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_SCAN, Timestamp: s.Replicas()[0].Closed}
+	submit := func(certificate string, stream int, then func()) {
+		s.Submit([]*seampb.Request{{Read: scan}}, certifiedResponder{namedResponder{func(r *seampb.Response) {
+			if r.Error == nil {
+				then()
+			}
+		}, strconv.Itoa(stream)}, certificate})
+	}
+	for stream := range 2 * maxWaitingScans {
+		submit("greedy", stream, func() { served++ })
+	}
+	submit("modest", -1, func() { place = served })
+	if cluster.runTasks(); place == 0 || place > 2*minScanSlots {
+		t.Errorf("the other certificate was served after %d scans of %d", place, served)
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"math"
 	"net"
 	"sync"
@@ -39,10 +40,12 @@ const (
 
 var errOverloaded = status.New(codes.ResourceExhausted, "overloaded: the call would not be answered in time")
 
-// shedder refuses the unary calls that would miss their deadlines, before they are
+// A Shedder refuses the unary calls that would miss their deadlines, before they are
 // decoded. It waits for proof that calls are late for want of capacity, so neither a
 // burst that can be absorbed nor calls that wait for a lost majority are a reason.
-type shedder struct {
+//
+// That proof rests on timeouts, which callers choose. So those who do not trust each other need one each.
+type Shedder struct {
 	mu          sync.Mutex
 	open        int
 	ended, late int // since
@@ -50,6 +53,20 @@ type shedder struct {
 	rate        float64 // calls ended in a second
 	until       time.Time
 	shedding    atomic.Bool // as of the last call that was judged
+}
+
+type shedderKey struct{}
+
+// WithShedder returns the context of a connection whose calls are judged apart from the server's others.
+func WithShedder(ctx context.Context, s *Shedder) context.Context {
+	return context.WithValue(ctx, shedderKey{}, s)
+}
+
+func (s *Server) shedderIn(ctx context.Context) *Shedder {
+	if own, ok := ctx.Value(shedderKey{}).(*Shedder); ok {
+		return own
+	}
+	return &s.shedder
 }
 
 // A queue is what a call finds on its connection.
@@ -60,7 +77,7 @@ type queue struct {
 }
 
 // refuses judges a call at its headers.
-func (s *shedder) refuses(now time.Time, timeout time.Duration, q queue) bool {
+func (s *Shedder) refuses(now time.Time, timeout time.Duration, q queue) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if passed := now.Sub(s.since); passed >= rateMemory {
@@ -80,13 +97,13 @@ func (s *shedder) refuses(now time.Time, timeout time.Duration, q queue) bool {
 }
 
 // begin counts a call whose request is whole, until end.
-func (s *shedder) begin() {
+func (s *Shedder) begin() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open++
 }
 
-func (s *shedder) end(now time.Time, left, timeout time.Duration, succeeded bool) {
+func (s *Shedder) end(now time.Time, left, timeout time.Duration, succeeded bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open--
@@ -96,7 +113,7 @@ func (s *shedder) end(now time.Time, left, timeout time.Duration, succeeded bool
 	}
 }
 
-func (s *shedder) noteLate(now time.Time) {
+func (s *Shedder) noteLate(now time.Time) {
 	if s.late++; s.late >= lateCalls {
 		s.until = now.Add(sheddingLasts)
 	}
@@ -105,7 +122,7 @@ func (s *shedder) noteLate(now time.Time) {
 // overloaded reports whether to refuse the call whose headers have just been read. It runs under mu.
 func (r *reader) overloaded(timeout time.Duration) bool {
 	now := time.Now()
-	return r.s.shedder.refuses(now, timeout, queue{now.Sub(r.intake.arrived), r.intake.remaining(now), len(r.blocked)})
+	return r.shedder.refuses(now, timeout, queue{now.Sub(r.intake.arrived), r.intake.remaining(now), len(r.blocked)})
 }
 
 // refuse ends a stream for overload, at its headers. It never becomes a Call. It runs under mu.

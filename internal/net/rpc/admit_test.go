@@ -14,7 +14,7 @@ import (
 )
 
 func TestSheddingNeedsProofAndEnds(t *testing.T) {
-	var s shedder
+	var s Shedder
 	now := time.Now()
 	admit := func(now time.Time, waited, timeout time.Duration) bool {
 		if s.refuses(now, timeout, queue{waited: waited, behind: timeout / 2}) {
@@ -51,7 +51,7 @@ func TestSheddingNeedsProofAndEnds(t *testing.T) {
 
 func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
 	for waited, want := range map[time.Duration]bool{time.Second / paceShare: false, time.Second / 3: true} {
-		var s shedder
+		var s Shedder
 		now, refused := time.Now(), false
 		for range lateCalls {
 			refused = s.refuses(now, time.Second, queue{waited: waited, behind: time.Second})
@@ -69,7 +69,7 @@ func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
 
 func TestRateOutlastsAPause(t *testing.T) {
 	now := time.Now()
-	s := shedder{since: now, rate: 10_000, open: 1000, until: now.Add(sheddingLasts)}
+	s := Shedder{since: now, rate: 10_000, open: 1000, until: now.Add(sheddingLasts)}
 	if s.refuses(now.Add(rateMemory), time.Second, queue{}) {
 		t.Error("half a second without endings closed the door")
 	}

@@ -193,7 +193,7 @@ func (call *Call) sendBuffer(buf *[]byte) {
 func (call *Call) Reply(response any, err error) {
 	c := call.c
 	if now := time.Now(); call.timeout > 0 {
-		c.s.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
+		c.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
 	}
 	var buf *[]byte
 	if err == nil {

@@ -43,12 +43,13 @@ var gaugePing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 // conn is one client. Its reader starts calls, anyone may queue frames without
 // waiting, and its writer sends all that has gathered.
 type conn struct {
-	s      *Server
-	nc     net.Conn
-	ctx    context.Context
-	cancel context.CancelFunc
-	wake   chan struct{} // for the writer
-	heard  atomic.Bool   // since the last look at the keepalive
+	s       *Server
+	shedder *Shedder
+	nc      net.Conn
+	ctx     context.Context
+	cancel  context.CancelFunc
+	wake    chan struct{} // for the writer
+	heard   atomic.Bool   // since the last look at the keepalive
 
 	mu   sync.Mutex
 	room sync.Cond // out has shrunk, or the connection has closed
@@ -87,7 +88,7 @@ type conn struct {
 
 func newConn(ctx context.Context, s *Server, nc net.Conn) *conn {
 	c := &conn{
-		s: s, nc: nc, wake: make(chan struct{}, 1), calls: map[uint32]*Call{},
+		s: s, shedder: s.shedderIn(ctx), nc: nc, wake: make(chan struct{}, 1), calls: map[uint32]*Call{},
 		window: initialWindow, initialWindow: initialWindow, lastTaken: math.MaxUint32,
 		ledger: ledger{account: memory.AccountOf(ctx)},
 	}

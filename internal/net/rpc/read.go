@@ -237,7 +237,7 @@ func (r *reader) takeFrame(f http2.Frame, b *batch) (err error) {
 	r.mu.Unlock() // the writer is woken once for all that was read, by handOver
 	switch {
 	case whole == nil:
-	case len(body) <= frameSize && r.s.shedder.shedding.Load():
+	case len(body) <= frameSize && r.shedder.shedding.Load():
 		b.deferred = append(b.deferred, wholeCall{whole, bytes.Clone(body)})
 	default:
 		whole.startUnary(body, b)
@@ -355,7 +355,7 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 		call.setInput(nil)
 	}
 	if call.timeout > 0 {
-		r.s.shedder.begin()
+		r.shedder.begin()
 	}
 	r.running++
 	call.holdWhileRunning(inlineBytes + len(body) + (inlineWeight-1)*min(len(body), frameSize))

@@ -54,7 +54,7 @@ type Inline interface {
 // Server holds the services. All are registered before it serves.
 type Server struct {
 	codec   Codec
-	shedder shedder
+	shedder Shedder
 
 	methods  map[string]*method // by path
 	services map[string]grpc.ServiceInfo

@@ -25,7 +25,7 @@ type playback struct {
 	deletes []client.Span
 
 	bytes int
-	held  claim
+	held  *claim
 }
 
 func (p *playback) txn(ctx context.Context, r *pb.TxnRequest, taken *seampb.Branch) (*pb.TxnResponse, error) {

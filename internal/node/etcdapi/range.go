@@ -152,6 +152,7 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 	resp := &pb.RangeResponse{Header: s.node.header(0)}
 	held := claimFor(ctx)
 	defer held.release()
+	sending := 0 // the items before these, and their encoding, while the caller is slow to read
 	for page, err := range s.c.Pages(ctx, r.Key, endOf(r.Key, r.RangeEnd), options...) {
 		if err != nil {
 			return nil, readStatusOf(ctx, r, err)
@@ -162,19 +163,20 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 		if err := s.budget.checkResponse(sel.bytes); err != nil {
 			return nil, err
 		}
-		if err := held.resize(sel.bytes); err != nil {
+		if err := held.resize(sel.bytes + sending); err != nil {
 			return nil, err
 		}
 		if flush == nil {
 			continue
 		}
+		size := sel.bytes
 		if next := sel.take(); len(next) > 0 {
 			if len(resp.Kvs) > 0 {
 				if err := flush(&pb.RangeResponse{Kvs: resp.Kvs}); err != nil {
 					return nil, err
 				}
 			}
-			resp.Kvs = next
+			resp.Kvs, sending = next, 2*size
 		}
 	}
 	if flush == nil {

@@ -64,6 +64,8 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if t.key == nil || t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
+	held := claimFor(ctx)
+	defer held.release()
 	var latest int64
 	for request := range t.past {
 		resp, err := s.readPast(ctx, request)
@@ -74,9 +76,12 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		if err := t.weigh(resp); err != nil {
 			return nil, err
 		}
+		if err := held.resize(t.bytes); err != nil {
+			return nil, err
+		}
 	}
 	if t.several {
-		return s.writeTxn(ctx, &t, r)
+		return s.writeTxn(ctx, &t, r, &held)
 	}
 	st, err := s.txnStep(&t, r)
 	if err != nil {
@@ -85,9 +90,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if t.serializable() && len(t.past) == t.ranges && latest > 0 { // nothing depends on the key's present state
 		return st.respond(ctx, client.Result{Timestamp: latest}, nil)
 	}
-	held := claimFor(ctx)
-	defer held.release()
-	if err := held.resize(st.bytes); err != nil {
+	if err := held.resize(t.bytes + st.bytes); err != nil {
 		return nil, err
 	}
 	return st.run(ctx, s.c)

@@ -27,8 +27,8 @@ type translation struct {
 	faults []error
 }
 
-// writeTxn runs a Txn that has been surveyed, and whose reads of the past have been made.
-func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+// writeTxn runs a Txn that has been surveyed, and whose reads of the past have been made and are held.
+func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest, held *claim) (*pb.TxnResponse, error) {
 	if _, err := writesOf(r); err != nil {
 		return nil, err
 	}
@@ -44,8 +44,7 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest) (*pb.
 	case result.Decline != nil:
 		return nil, tr.faults[binary.BigEndian.Uint32(result.Decline.Key)]
 	}
-	p := playback{s: s, past: t.past, header: s.node.header(result.Timestamp), bytes: t.bytes, held: claimFor(ctx)}
-	defer p.held.release()
+	p := playback{s: s, past: t.past, header: s.node.header(result.Timestamp), bytes: t.bytes, held: held}
 	resp, err := p.txn(ctx, r, result.Branch)
 	if err != nil && ctx.Err() == nil { // with any other code, the caller might try again or take it that nothing was written
 		err = status.Errorf(codes.Unknown, "seam: the transaction was committed at revision %d, but has no response: %s", result.Timestamp, status.Convert(err).Message())

@@ -96,17 +96,30 @@ func showsScope(step *seampb.TxnCommand) bool {
 func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (resp any, err error) {
 	g := certs.GrantIn(ctx)
 	switch req.(type) {
-	case *seampb.StatusRequest, *seampb.InspectRequest, *seampb.HistoryRequest:
-		if !g.SeesAll() {
-			return nil, errLimited
-		}
-		return handler(ctx, req)
+	case *seampb.StatusRequest:
+		return s.guardReport(ctx, statusReport, req, handler)
+	case *seampb.InspectRequest:
+		return s.guardReport(ctx, inspectReport, req, handler)
+	case *seampb.HistoryRequest:
+		return s.guardReport(ctx, historyReport, req, handler)
 	}
 	if err = errNotAdmin; g.Role == certs.Admin {
 		resp, err = handler(ctx, req)
 	}
 	s.logAction(ctx, path.Base(info.FullMethod), req.(proto.Message), err)
 	return resp, err
+}
+
+func (s *Server) guardReport(ctx context.Context, r report, req any, handler grpc.UnaryHandler) (any, error) {
+	if !certs.GrantIn(ctx).SeesAll() {
+		return nil, errLimited
+	}
+	done, err := s.awaitTurn(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return handler(ctx, req)
 }
 
 // maxLogged bounds what the log shows of a request. A recovery's may name thousands of ranges.

@@ -34,8 +34,20 @@ func (codec) Decode(data []byte, v any) error {
 	if !ok {
 		return proto.Unmarshal(data, v.(proto.Message))
 	}
-	return m.UnmarshalVT(data)
+	if err := m.UnmarshalVT(data); err != nil || len(data) <= m.SizeVT()+maxSurplus {
+		return err
+	}
+	plain, err := codec{}.Append(nil, m)
+	if err != nil {
+		return err
+	}
+	proto.Reset(v.(proto.Message))
+	return m.UnmarshalVT(plain)
 }
+
+// A field may come twice, and the decoder keeps the first one's buffer for the second. Requests are
+// charged for what they hold, so one that came in maxSurplus more than that is decoded afresh.
+const maxSurplus = 128
 
 // Two bytes can encode a message that takes two hundred, and the generated decoders recurse without
 // limit. So a request is measured before it is decoded. A small one cannot nest deeply, and only its top is.

@@ -78,10 +78,13 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
+	who := s.callers.enter(state, s.cfg.Memory)
+	ctx = rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder)
 	s.metrics.Connections.Add(1)
 	return memory.WithAccount(ctx, account), func() {
 		drop()
 		account.Close()
+		s.callers.leave(who, time.Now())
 		s.metrics.Connections.Add(-1)
 	}
 }
@@ -89,10 +92,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 // clientOf names whoever is behind a connection, as well as can be told: a certificate on a machine.
 func clientOf(from net.Addr, state *tls.ConnectionState) string {
 	host, _, _ := net.SplitHostPort(from.String())
-	if state != nil {
-		host += " " + state.PeerCertificates[0].SerialNumber.String()
-	}
-	return host
+	return memory.Client(serialOf(state), host)
 }
 
 func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
@@ -230,6 +230,9 @@ func (f *framed) answerRoutes(data []byte) error {
 	if err != nil {
 		return err
 	}
+	size := int64(resp.SizeVT())
+	f.held += size
+	f.account.Charge(size)
 	return f.write(frame.Routes, resp)
 }
 

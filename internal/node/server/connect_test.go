@@ -150,7 +150,7 @@ func TestManySlowClientsShareOneBound(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	batch := batchOf(1, false)
 	for range 10 * testBudget >> 20 {
-		st := &stream{s: f.Server, account: f.pool.Open("slow", true, func() {}, time.Now())}
+		st := &stream{s: f.Server, caller: f.self, account: f.pool.Open("slow", true, func() {}, time.Now())}
 		st.submit(batch.Requests, false)
 	}
 	if backlog := f.pool.Used(); backlog > memory.Overdraft*testBudget {
@@ -162,7 +162,7 @@ func TestLocalRequestsAreSubmittedTogether(t *testing.T) {
 	f := newFixture(t, 0)
 	reqs := append(batchOf(3*readGroup, false).Requests, batchOf(5, true).Requests...)
 	answers := make(responses, len(reqs))
-	f.Submit(reqs, answers)
+	f.Submit(t.Context(), reqs, answers)
 	for range 5 {
 		(<-f.fake.writes)()
 	}

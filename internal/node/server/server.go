@@ -83,6 +83,9 @@ type Server struct {
 	epoch  time.Time
 	budget budget
 	pool   *memory.Pool
+	// self is the caller of what the node asks for itself.
+	callers callers
+	self    *caller
 	// decoded bounds the heavy batches in hand. The pool alone does not: it counts a dropped connection's
 	// bytes as free at once, and a client can reconnect faster than they are let go of.
 	decoded *semaphore.Weighted
@@ -115,6 +118,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
+	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())
@@ -124,6 +128,7 @@ func New(cfg Config) *Server {
 	go func() {
 		for sleep.For(s.closing, memory.ReviewEvery) {
 			s.pool.Review(time.Now())
+			s.callers.forget(time.Now())
 		}
 	}()
 	seampb.RegisterKVServer(s.rpc, s)

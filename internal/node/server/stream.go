@@ -40,6 +40,7 @@ type stream struct {
 	s       *Server
 	ctx     context.Context
 	grant   *certs.Grant
+	caller  *caller
 	account *memory.Account
 	wake    chan struct{} // for the sender
 	room    chan struct{} // for the reader
@@ -79,7 +80,8 @@ func (s *Server) Stream(conn seampb.KV_StreamServer) error { return s.serveStrea
 func (s *Server) serveStream(conn batches) error {
 	s.metrics.Streams.Add(1)
 	defer s.metrics.Streams.Add(-1)
-	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), account: memory.AccountOf(conn.Context()), wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), caller: s.callerIn(conn.Context()), account: memory.AccountOf(conn.Context())}
+	st.wake, st.room = make(chan struct{}, 1), make(chan struct{}, 1)
 	defer st.discard()
 	defer context.AfterFunc(s.presentEra(), func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
@@ -182,8 +184,8 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 	if len(reqs) == 0 {
 		return nil
 	}
-	n := int64(len(reqs))
-	out := &outlet{st: st, share: st.s.budget.share(reqs), writes: writes}
+	n, cost := int64(len(reqs)), st.s.budget.price(reqs)
+	out := &outlet{st: st, share: cost.all / n, writes: writes}
 	st.mu.Lock()
 	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2
 	st.inFlight += n * out.share
@@ -194,7 +196,7 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 		return nil
 	}
 	if !greedy {
-		if t := st.s.admit(len(reqs), out.share, writes, modest, out); t != nil {
+		if t := st.s.admit(st.caller, cost, writes, modest, out); t != nil {
 			return t
 		}
 	}

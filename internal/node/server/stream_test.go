@@ -374,7 +374,7 @@ func TestARequestInFlightIsChargedForItsParts(t *testing.T) {
 		"writes":     {Txn: &seampb.TxnCommand{Legs: []*seampb.Leg{{Writes: slices.Repeat([]*seampb.LegWrite{{}}, 1000)}}}},
 		"closes":     {Txn: &seampb.TxnCommand{Closed: slices.Repeat([]*seampb.Attempt{{}}, 1000)}},
 	} {
-		if cost := new(budget).share([]*seampb.Request{{Write: w}}); cost < 100_000 {
+		if cost := new(budget).price([]*seampb.Request{{Write: w}}).all; cost < 100_000 {
 			t.Errorf("1,000 %s cost %d bytes", name, cost)
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,48 +26,64 @@ type budget struct {
 	used  atomic.Int64
 }
 
-// share returns what each of some requests costs, on average.
-func (b *budget) share(reqs []*seampb.Request) int64 {
-	total := 0
+// A price is what n requests cost in all, and what the cheapest does.
+type price struct{ n, all, least int64 }
+
+func (b *budget) price(reqs []*seampb.Request) price {
+	p := price{n: int64(len(reqs)), least: math.MaxInt64}
 	for _, req := range reqs {
-		total += req.Footprint()
+		cost := int64(req.Footprint()) + b.limit/maxInFlight
+		p.all, p.least = p.all+cost, min(p.least, cost)
 	}
-	return int64(total/len(reqs)) + b.limit/maxInFlight
+	return p
 }
 
-// take reserves cost if the budget is not used up, so it is overdrawn by one at most.
-func (b *budget) take(cost int64, modest bool) bool {
+// take reserves cost if the budget is not used up, so it is overdrawn by one at most. Beyond that,
+// the callers have half as much again in equal parts, which none can take from another.
+func (b *budget) take(c *caller, callers, cost int64, modest bool) bool {
 	limit := b.limit
 	if modest {
 		limit *= memory.Overdraft
 	}
-	if b.used.Add(cost)-cost >= limit {
-		b.used.Add(-cost)
+	own := c.requests.Add(cost)
+	if b.used.Add(cost)-cost >= limit && own > b.limit/2/callers {
+		b.give(c, cost)
 		return false
 	}
 	return true
 }
 
+func (b *budget) give(c *caller, cost int64) {
+	b.used.Add(-cost)
+	c.requests.Add(-cost)
+}
+
 // ticket follows some requests of one kind through the store.
 type ticket struct {
 	s       *Server
+	caller  *caller
 	to      Responder
 	writes  bool
 	arrived time.Duration
-	// share is what each response gives back to the budget.
-	share int64
+	// A response does not tell which request it ends. So each gives back the least, and the last the rest.
+	price    price
+	answered atomic.Int64
 }
 
-// admit returns a ticket for n requests that cost share each, or nil.
-func (s *Server) admit(n int, share int64, writes, modest bool, to Responder) *ticket {
-	if !s.budget.take(int64(n)*share, modest) {
+// admit returns a ticket for some requests, or nil.
+func (s *Server) admit(c *caller, p price, writes, modest bool, to Responder) *ticket {
+	if !s.budget.take(c, s.callers.count.Load()+1, p.all, modest) { // the node itself is one more
 		return nil
 	}
-	return &ticket{s: s, to: to, writes: writes, arrived: time.Since(s.epoch), share: share}
+	return &ticket{s: s, caller: c, to: to, writes: writes, arrived: time.Since(s.epoch), price: p}
 }
 
 func (t *ticket) Respond(resp *seampb.Response) {
-	t.s.budget.used.Add(-t.share)
+	refund := t.price.least
+	if t.answered.Add(1) == t.price.n {
+		refund += t.price.all - t.price.n*t.price.least
+	}
+	t.s.budget.give(t.caller, refund)
 	latency := &t.s.metrics.Reads
 	if t.writes {
 		latency = &t.s.metrics.Writes
@@ -78,7 +95,13 @@ func (t *ticket) Respond(resp *seampb.Response) {
 	t.to.Respond(resp)
 }
 
-// Caller lets the store take turns among streams. The node's own client counts as one.
+// Certificate lets the store take turns among callers.
+func (t *ticket) Certificate() any { return t.caller }
+
+// Ration lets a caller take a few holds though they have used up their share of memory.
+func (t *ticket) Ration(bytes int) bool { return t.caller.holds.AllowN(time.Now(), bytes) }
+
+// Caller lets it take turns among one certificate's streams. The node's own client counts as one.
 func (t *ticket) Caller() any {
 	if o, ok := t.to.(*outlet); ok {
 		return o.st
@@ -120,7 +143,8 @@ type relayed struct {
 	read *seampb.Read
 }
 
-func (r relayed) Caller() any { return r.t.Caller() }
+func (r relayed) Certificate() any { return r.t.Certificate() }
+func (r relayed) Caller() any      { return r.t.Caller() }
 
 func (r relayed) Respond(resp *seampb.Response) {
 	go func() {
@@ -145,9 +169,9 @@ func (s *Server) refuseExcess(reqs []*seampb.Request, to Responder) {
 }
 
 // Submit starts requests from inside the process, and answers each exactly once. It
-// reorders the slice, and does not keep it.
-func (s *Server) Submit(reqs []*seampb.Request, to Responder) {
-	writes := 0
+// reorders the slice, and does not keep it. They are charged to the caller whose call ctx is part of.
+func (s *Server) Submit(ctx context.Context, reqs []*seampb.Request, to Responder) {
+	who, writes := s.callerIn(ctx), 0
 	for i, req := range reqs {
 		if req.Write != nil {
 			reqs[i], reqs[writes] = reqs[writes], req
@@ -158,7 +182,7 @@ func (s *Server) Submit(reqs []*seampb.Request, to Responder) {
 		if len(part) == 0 {
 			continue
 		}
-		if t := s.admit(len(part), s.budget.share(part), i == 0, false, to); t != nil {
+		if t := s.admit(who, s.budget.price(part), i == 0, false, to); t != nil {
 			t.submit(part)
 		} else {
 			s.refuseExcess(part, to)
@@ -179,8 +203,18 @@ func (s *Server) read() {
 	}
 }
 
+// An answer of up to fewRoutes is no report.
+const fewRoutes = 64
+
 // Routes reads the node's copy of the directory.
-func (s *Server) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	if req.Limit == 0 || req.Limit > fewRoutes {
+		done, err := s.awaitTurn(ctx, routesReport)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
 	members, err := s.cluster()
 	if err != nil {
 		return nil, err

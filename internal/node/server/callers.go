@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/net/rpc"
+)
+
+// A report is a response that describes the node or the cluster. It is tiny to ask for and large
+// to build, so a caller has reportsAtOnce of each kind under way, and the rest wait.
+type report int
+
+const (
+	statusReport report = iota
+	inspectReport
+	historyReport
+	routesReport
+	reports
+
+	reportsAtOnce = 4
+)
+
+// A caller is one certificate, over all of its connections and both APIs. Shares and turns
+// go by it, so more connections or streams buy none. Without certificates everyone is one caller.
+type caller struct {
+	// requests is its part of the budget.
+	requests atomic.Int64
+	shedder  rpc.Shedder
+	turns    [reports]chan struct{}
+	// holds is what it may still add to transactions' holds that have used up their share.
+	holds *rate.Limiter
+
+	// These belong to callers.mu.
+	connections int
+	leftAt      time.Time
+}
+
+func newCaller(plan memory.Plan) *caller {
+	c := &caller{holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
+	for i := range c.turns {
+		c.turns[i] = make(chan struct{}, reportsAtOnce)
+	}
+	return c
+}
+
+// rationTime is how long a caller's ration of holds must last it: as long as a hold is left to its coordinator.
+const rationTime = 5 * time.Second
+
+// callers knows those who are connected, or still owe something.
+type callers struct {
+	count atomic.Int64
+
+	mu       sync.Mutex
+	bySerial map[string]*caller
+}
+
+// enter counts a connection, until leave.
+func (cs *callers) enter(state *tls.ConnectionState, plan memory.Plan) *caller {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	serial := serialOf(state)
+	c := cs.bySerial[serial]
+	if c == nil {
+		c = newCaller(plan)
+		cs.bySerial[serial] = c
+		cs.count.Add(1)
+	}
+	c.connections++
+	return c
+}
+
+func (cs *callers) leave(c *caller, now time.Time) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c.connections, c.leftAt = c.connections-1, now
+}
+
+// forget drops only those who would gain nothing by connecting anew.
+func (cs *callers) forget(now time.Time) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	maps.DeleteFunc(cs.bySerial, func(_ string, c *caller) bool {
+		for _, turns := range c.turns {
+			if len(turns) > 0 {
+				return false
+			}
+		}
+		return c.connections == 0 && c.requests.Load() == 0 && now.Sub(c.leftAt) > rationTime
+	})
+	cs.count.Store(int64(len(cs.bySerial)))
+}
+
+func serialOf(state *tls.ConnectionState) string {
+	if state == nil {
+		return ""
+	}
+	return state.PeerCertificates[0].SerialNumber.String()
+}
+
+type callerKey struct{}
+
+// callerIn returns whom some work is for, which is the node itself unless a connection asked for it.
+func (s *Server) callerIn(ctx context.Context) *caller {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return c
+	}
+	return s.self
+}
+
+// awaitTurn waits until the caller may have a report built.
+func (s *Server) awaitTurn(ctx context.Context, r report) (done func(), _ error) {
+	turns := s.callerIn(ctx).turns[r]
+	select {
+	case turns <- struct{}{}:
+		return func() { <-turns }, nil
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}

@@ -1,0 +1,63 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"math/big"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+)
+
+// seat returns the context of a new connection under a certificate.
+func (f *fixture) seat(serial int64) (_ context.Context, leave func()) {
+	return f.Seat(&net.TCPAddr{}, &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{SerialNumber: big.NewInt(serial)}}})
+}
+
+func TestConnectingAnewBuysNoShareAndTakesNoneAway(t *testing.T) {
+	f := newFixture(t, 0)
+	write := []*seampb.Request{{Write: &seampb.Write{Key: make([]byte, 1<<10)}}}
+	admitted := func(serial int64) bool {
+		ctx, leave := f.seat(serial)
+		defer f.callers.forget(time.Now().Add(time.Hour))
+		defer leave()
+		return f.admit(f.callerIn(ctx), f.budget.price(write), true, true, make(responses, 1)) != nil
+	}
+	for admitted(1) {
+		if used := f.budget.used.Load(); used > (memory.Overdraft+1)*testBudget {
+			t.Fatalf("one certificate has %d bytes in flight", used)
+		}
+	}
+	if !admitted(2) {
+		t.Error("another certificate was refused")
+	}
+}
+
+func TestLargeRequestStaysChargedWhenItsFellowsAreAnswered(t *testing.T) {
+	f := newFixture(t, 0)
+	reqs := batchOf(100, true).Requests
+	reqs[0].Write.Key = make([]byte, 1<<20)
+	f.Submit(t.Context(), reqs, make(responses, len(reqs)))
+	answerLarge := <-f.fake.writes
+	for len(f.fake.writes) > 0 {
+		(<-f.fake.writes)()
+	}
+	if used := f.budget.used.Load(); used < 1<<20 {
+		t.Errorf("it is charged %d bytes", used)
+	}
+	answerLarge()
+	f.expectNothingHeld()
+}
+
+func TestFieldThatComesTwiceKeepsNoBuffer(t *testing.T) {
+	first, _ := (&seampb.Read{Key: make([]byte, 8<<10)}).MarshalVT()
+	second, _ := (&seampb.Read{Key: []byte("k")}).MarshalVT()
+	var read seampb.Read
+	if err := (codec{}).Decode(append(first, second...), &read); err != nil || string(read.Key) != "k" || cap(read.Key) > maxSurplus {
+		t.Errorf("the key is %q, in %d bytes: %v", read.Key, cap(read.Key), err)
+	}
+}
