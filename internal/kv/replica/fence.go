@@ -19,6 +19,11 @@ const (
 	restCredit    = 250 * time.Millisecond
 	maxRest       = time.Second
 
+	// That rest is only asked for. What writers are owed is enforced, once it comes to maxOwed: as long as they
+	// waited, and longFactor times the excess over longWait, beyond which transactions across ranges lose their holds.
+	maxOwed              = maxHold / 2
+	longWait, longFactor = 250 * time.Millisecond, 4
+
 	// Those figures are for a range whose commits take up to promptCommit.
 	promptCommit = 4 * time.Millisecond
 	// A fence must outlast the slowest commit in its scan's span, and then a round trip.
@@ -48,6 +53,12 @@ func (c commitTime) price(waited time.Duration) time.Duration {
 	return time.Duration(restFactor * excess / (slowness * slowness))
 }
 
+// owed is the time that writers are sure to get for a wait.
+func (c commitTime) owed(waited time.Duration) time.Duration {
+	waited = min(waited, maxHold)
+	return waited + longFactor*max(waited-c.hold(longWait), 0)
+}
+
 // fences keep a leader's writes out of its log while scans fix their timestamps. They
 // are not replicated, and no answer depends on them: one that lifts early, or is lost
 // with the leadership, costs its scan another attempt.
@@ -60,6 +71,8 @@ type fences struct {
 	// restUntil is when a scan may fence again, and paidUntil when the long waits are
 	// paid for. All scans wait for the same moment, and so share the next pause.
 	restUntil, paidUntil time.Duration
+	// evenAt is when the writers will have had what they are owed. No fence is taken before barredUntil.
+	evenAt, barredUntil time.Duration
 }
 
 type fence struct {
@@ -107,6 +120,9 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	waited := now - f.blockedAt
 	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
+	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + commits.owed(waited); f.evenAt-now >= maxOwed {
+		f.barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
+	}
 	f.list, f.blockedAt = f.list[:0], 0
 	return 0
 }

@@ -29,3 +29,21 @@ func TestRestIsInProportionToCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestFencesThatNeverRestAreBarredHalfTheTime(t *testing.T) {
+	for _, hold := range []time.Duration{3 * time.Millisecond, 90 * time.Millisecond, time.Hour} {
+		var f fences
+		blocked := time.Duration(0)
+		for now := time.Hour; now < time.Hour+time.Minute; now += time.Millisecond {
+			if now >= f.barredUntil && len(f.list) == 0 {
+				f.put(1, now, hold, now)
+			}
+			if f.holdUntil(now, 0) != 0 {
+				blocked += time.Millisecond
+			}
+		}
+		if blocked > time.Minute/2+maxHold {
+			t.Errorf("fences of %v kept writers waiting for %v of a minute", hold, blocked)
+		}
+	}
+}

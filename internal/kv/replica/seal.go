@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -53,14 +54,15 @@ func (q *requests) handleFence(c Call) {
 	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
+	case !r.clock.Due(r.leading.fences.barredUntil):
+		q.park(c, "its writers have waited long for other fences")
 	case !r.leading.fences.put(fix.Fence, c.since, hold, r.host.Now()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
 	case r.data.Holds.Holds() != nil && !r.clock.Due(c.since+min(hold, maxHold)/2):
 		for h := range r.data.Holds.Holds().All() {
-			// Its Commit may be behind another of the scan's fences. An older one that has already had to begin again goes first (R33).
-			if h.Since == h.Born || h.Since >= fix.Began {
+			if q.givesWay(h, c.Request.Read) { // its Commit may be behind another of the scan's fences
 				q.recoverHold(h)
 			}
 		}
@@ -70,6 +72,13 @@ func (q *requests) handleFence(c Call) {
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
+}
+
+// givesWay reports whether a fence may have a hold recovered. A transaction that has already had to begin again
+// does so only for an older scan of its own keys (R33). A scan's age is its caller's word, and so has a bound.
+func (q *requests) givesWay(h holds.Hold, scan *seampb.Read) bool {
+	began := max(scan.Fix.Began, q.replica.env.Peers.Now()-int64(maxPatience))
+	return h.Since == h.Born || h.Since >= began && h.Leg.Meets(legOf(scan))
 }
 
 // handleSeal lets the writes go at once, since they enter the log behind the seal. If

@@ -1,0 +1,137 @@
+//go:build system
+
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+// pester sends a node a request again and again until ctx ends, and ignores the answers.
+func pester(ctx context.Context, t *testing.T, addr string, config *tls.Config, every time.Duration, request func() *seampb.Request) {
+	stream, err := seampb.NewKVClient(dial(t, addr, credentials.NewTLS(config))).Stream(ctx)
+	must(t, err)
+	go func() {
+		for _, err := stream.Recv(); err == nil; _, err = stream.Recv() {
+		}
+	}()
+	go func() {
+		for stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{request()}}) == nil {
+			time.Sleep(every)
+		}
+	}()
+}
+
+// sendLateCalls sends the headers of 100 calls whose timeout is one nanosecond.
+func sendLateCalls(t *testing.T, addr string, config *tls.Config) {
+	config = config.Clone()
+	config.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", addr, config)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	go io.Copy(io.Discard, conn)
+	var block bytes.Buffer
+	io.WriteString(conn, http2.ClientPreface)
+	frames, headers := http2.NewFramer(conn, nil), hpack.NewEncoder(&block)
+	must(t, frames.WriteSettings())
+	for i := range uint32(100) {
+		block.Reset()
+		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", pb.KV_Range_FullMethodName}, {"content-type", "application/grpc"}, {"grpc-timeout", "1n"}} {
+			headers.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+	}
+}
+
+// Calls are shed by timeouts that their callers choose. A limited client keeps 1,500
+// reads of its own key waiting, which costs the node nothing, and sends calls that are late as they arrive.
+func TestLimitedClientCannotMakeAnIdleNodeShedOthersCalls(t *testing.T) {
+	s := startSecured(t)
+	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
+	_, guest := s.issue(certs.Client, []byte("guest/"))
+	_, err := root.Put(t.Context(), []byte("balance"), []byte("1"))
+	must(t, err)
+	eventually(t, "a leader to move", func() bool { return root.TransferLeader(briefly(t), []byte("guest/"), s.Node(0).StoreID()) == nil })
+	addr, key := s.Endpoints()[0], []byte("guest/k")
+	honest := pb.NewKVClient(dial(t, addr, credentials.NewTLS(s.TLS(certs.Client))))
+	refusedOf := func(calls int) (refused int, last error) {
+		for range calls {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			_, readErr := honest.Range(ctx, &pb.RangeRequest{Key: []byte("balance")})
+			_, statusErr := s.Admin(0).Status(ctx, &seampb.StatusRequest{})
+			if cancel(); readErr != nil || statusErr != nil {
+				refused, last = refused+1, errors.Join(readErr, statusErr)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return refused, last
+	}
+
+	busy, stop := context.WithTimeout(t.Context(), time.Hour)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	pester(busy, t, addr, guest, time.Second, func() *seampb.Request { // adds share their key, so one of these always holds it
+		add := []*seampb.Leg{{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD}}}}
+		prepare := &seampb.TxnCommand{Legs: add, Home: key, Since: 1, Patience: int64(5 * time.Second)}
+		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: rand.Uint64() | 1, Born: 1, Mutation: &seampb.Mutation{}, Txn: prepare}}
+	})
+	time.Sleep(200 * time.Millisecond)
+	etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))
+	for range 1500 {
+		running.Go(func() {
+			for busy.Err() == nil {
+				etcd.Range(busy, &pb.RangeRequest{Key: key})
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	if refused, err := refusedOf(5); refused > 0 {
+		t.Fatalf("the waiting reads alone failed %d of another client's 5 calls: %v", refused, err)
+	}
+
+	sendLateCalls(t, addr, guest)
+	if refused, err := refusedOf(20); refused > 0 {
+		t.Errorf("after a limited client's 100 empty calls, %d of 20 rounds of another's read and an admin's status failed: %v", refused, err)
+	}
+}
+
+// A reader asks each range for a fence of a second, again and again, and never lets it rest.
+func TestLimitedReaderCannotStopAnothersTransfers(t *testing.T) {
+	s, ctx := startSecured(t), t.Context()
+	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
+	_, guest := s.issue(certs.Reader, []byte("guest/"), []byte("visitor/"))
+	must(t, root.Split(ctx, []byte("m")))
+	for _, addr := range s.Endpoints() { // one of which leads
+		for _, key := range []string{"guest/", "visitor/"} {
+			pester(ctx, t, addr, guest, 10*time.Millisecond, func() *seampb.Request {
+				fix := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: 1, Hold: int64(time.Second)}
+				return &seampb.Request{Read: &seampb.Read{Key: []byte(key), End: []byte(key + "0"), Shape: seampb.Read_BOUNDS, Fix: fix}}
+			})
+		}
+	}
+	time.Sleep(100 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // fences may cost writers half of their time, and this asks for far less
+	defer cancel()
+	for done := range 10 {
+		if _, err := root.Commit(ctx, client.NewTxn().Transfer([]byte("account/alice"), []byte("savings/bob"), 1)); err != nil {
+			t.Fatalf("beside a reader of other keys, %d transfers were done in 20 s: %v", done, err)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+# F59: four ways for a limited reader to shut the others out
+
+## How it showed
+
+A reader that was limited to one prefix made other clients' scans, etcd calls and transfers fail for as long as it liked, and made an idle node refuse an admin's status.
+
+## The causes and the fixes
+
+A node now knows a caller by its certificate (`node/server/callers.go`), and the client behind the etcd API tells the node whom each request is for.
+
+| the way | the cause | the fix |
+| --- | --- | --- |
+| scans on 5,000 streams | Turns went by stream. | Certificates take turns, and then the streams of each. |
+| reads that wait, and use up the budget | Only a stream could overdraw it, so the etcd API stopped. | Every caller has a part beyond the budget that no other can take. |
+| calls with a timeout of 1 ns | One shedder believed every caller's timeouts. | Each certificate has its own. |
+| fences without end | A fence had every hold in its range recovered, and the rest between fences was only asked for. | A transaction that has had to begin again gives way only to a scan of its own keys, whose claimed age counts for five seconds at most. A leader takes no fence while its writers are owed half a second: as long as they waited, and four times the excess over 250 ms. With the first part alone, 4 transfers were done in 20 s. |
+
+Where all clients have one certificate or none, there is one shedder and streams take turns, as before.
+
+## The tests
+
+Under the tag `system`: `TestLimitedReaderCannotShutOutAnothersScans`, `TestLimitedReaderCannotShutOutTheEtcdAPI`, `TestLimitedClientCannotMakeAnIdleNodeShedOthersCalls` and
+`TestLimitedReaderCannotStopAnothersTransfers`. Quick ones: `TestMoreStreamsBuyNoMoreScans`, `TestConnectingAnewBuysNoShareAndTakesNoneAway` and `TestFencesThatNeverRestAreBarredHalfTheTime`.
+
+## What it cost
+
+Requests in flight may take a quarter more memory. A current scan waits for a repeated transaction on other keys of its ranges, for up to half of its fence's time.
+After a scan has stalled with its fences up, current scans of those busy ranges wait for up to four seconds, where it was one.
+
+## What is left
+
+A reader can still take half of the time of a range that it has keys in, and keep a write there waiting for a second. A writer's claim to be old is believed, on keys that it may write anyway.
+[Some queues](../docs/resilience.md#what-falls-short) are not divided by certificate, and an etcd call that is passed to another node counts there as its node's.
