@@ -93,6 +93,15 @@ type Local interface {
 	Submit(reqs []*seampb.Request, respond Responder)
 	// Witness answers questions as the KV service's stream does.
 	Witness([]*seampb.Question) []*seampb.Word
+	// Account returns that of the caller whose call a context is part of, or nil.
+	Account(context.Context) Account
+}
+
+// An Account is the memory that a [Local] node lets one of its callers take.
+type Account interface {
+	// TakeSpare counts bytes for work that can be done without, or reports that there is no room.
+	TakeSpare(bytes int64) bool
+	Release(bytes int64)
 }
 
 // Responder receives the responses to requests given to a [Local]. Respond

@@ -7,7 +7,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
@@ -58,7 +57,7 @@ type reply struct {
 }
 
 // await returns once the response has come, and leaves it to be charged by whoever takes it.
-func (r *reply) await(account *memory.Account) {
+func (r *reply) await(account Account) {
 	if <-r.ready; r.charged > 0 {
 		account.Release(r.charged)
 	}
@@ -71,7 +70,10 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 	defer cancel()
 	cut := cutter{c: w.c, rest: span, relayed: w.relayed}
 	var queue []*reply
-	account := memory.AccountOf(ctx)
+	var account Account
+	if local := w.c.config.Local; local != nil {
+		account = local.Account(ctx)
+	}
 	if account != nil {
 		defer func() {
 			for _, r := range queue {

@@ -27,7 +27,7 @@ Quick ones: `TestHoldsAreBoundedInAllRangesTogetherAndRationedBeyond`, `TestFiel
 ## What it cost
 
 Wide scans through the etcd API read less far ahead: all of them together about 10 ranges at 512 MiB, and 85 by default, while the answers are outstanding. Each batch is measured once more.
-Transactions are refused as overload when a node's holds come to a sixteenth of `node.memory`. The plan's parts add up to more, still within 1.25 times. `client.Responder` has a new method, `Context`.
+Transactions are refused as overload when a node's holds come to a sixteenth of `node.memory`. The plan's parts add up to more, still within 1.25 times. `client.Local` and `client.Responder`, which are for a node, have a new method each.
 
 ## What is left
 

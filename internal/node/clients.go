@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
@@ -20,6 +21,13 @@ type local struct{ *server.Server }
 
 func (l local) Submit(reqs []*seampb.Request, to client.Responder) {
 	l.Server.Submit(to.Context(), reqs, to)
+}
+
+func (local) Account(ctx context.Context) client.Account {
+	if account := memory.AccountOf(ctx); account != nil {
+		return account
+	}
+	return nil
 }
 
 func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
