@@ -10,9 +10,11 @@ and every range that was not yet refilled needed an operator (P11, X14).
 - It says that it is draining, so it hands over its leaderships and gets no new replicas. A sound replica then sends the snapshot that it could not.
 - It stops, and is set aside as before, once every range of its own has a majority of live voters without it.
 - It waits 3 s at least, and of two that drain the one with the lower ID goes first. So two that find damage at once do not both go.
-- If an entry needs the bad page, only that replica halts, [as for data that makes no sense](f41-senseless-version.md).
+- If an entry needs the bad page, the store cannot go on as it is, and is set aside at once. But if a range would then lose its majority for good, since another voter is dead or gone, only
+  that replica halts, [as for data that makes no sense](f41-senseless-version.md). A first version always halted it, and a storm with one bad disk rightly failed on that.
 
-**The tests.** `TestDamagedStoreVotesUntilItCanBeSpared` and `TestOnlyOneOfTwoDamagedStoresStops` fail without the fix. `TestTwoFlippedBitsLeaveEveryRangeItsMajority` is the
+**The tests.** `TestDamagedStoreVotesUntilItCanBeSpared` and `TestOnlyOneOfTwoDamagedStoresStops` fail without the fix, and
+`TestBadPageHaltsAReplicaOnlyToSaveAMajority` holds both sides of the last rule. `TestTwoFlippedBitsLeaveEveryRangeItsMajority` is the
 case on three nodes, behind the tag `system`.
 
 **The cost.** A damaged store is replaced 3 s later, or for as long as another node of its ranges is away. Status shows it as draining meanwhile, and its log says why. Compactions of the bad table

@@ -19,9 +19,8 @@ import (
 // Data that makes no sense may be found halfway through an entry, beside other ranges' changes.
 // So the store stops, which drops all that, and is opened again with that one replica halted.
 //
-// A bad page of a table fails only the reads that need it, or halts the replica whose entry does.
-// The store must be replaced, but it goes on voting while any range would lose its majority
-// without it (R21).
+// A bad page of a table fails only the reads that need it. The store must be replaced, but
+// it goes on voting while any range would lose its majority without it (R21).
 
 // damageNotice is how long a damaged store waits before it stops, so that two that are damaged at
 // once hear of each other. It is only a help: stopping deletes nothing.
@@ -39,9 +38,10 @@ func (e *ReplicaError) Unwrap() error { return e.Err }
 
 func senseless(err error) bool { return errors.Is(classify(err), ErrUndecodable) }
 
-// blame returns a ReplicaError if the store's other replicas should outlive an error of this one.
-func blame(r *replica.Replica, err error) error {
-	if err != nil && (senseless(err) || pebble.IsCorruptionError(err)) {
+// blame returns a ReplicaError if the store's other replicas should outlive an error of this
+// one. After damage they need to only if some range would otherwise lose its majority for good.
+func (s *Store) blame(r *replica.Replica, err error) error {
+	if err != nil && (senseless(err) || pebble.IsCorruptionError(err) && s.needed(s.mayReturn)) {
 		return &ReplicaError{r.RangeID(), err}
 	}
 	return err
@@ -73,7 +73,7 @@ func (s *Store) readFailed(err error) {
 
 func (s *Store) failCall(c replica.Call, err error) {
 	if r := s.index.holder(c.Request.Key()); r != nil && senseless(err) {
-		s.fail(blame(r, err))
+		s.fail(s.blame(r, err))
 	} else {
 		s.readFailed(err)
 	}
@@ -100,26 +100,31 @@ func (c *control) stopIfSpared() {
 	if c.damagedAt == 0 {
 		c.damagedAt = c.now
 	}
-	if !s.needed() && c.now >= c.damagedAt+damageNotice {
+	if !s.needed(s.canRelyOn) && c.now >= c.damagedAt+damageNotice {
 		s.fail(*damage)
 	}
 }
 
-// needed reports whether a range might have no majority without this store.
+// needed reports whether a range has no majority among the other stores that count.
 // A range that has no other member has no way to do without it, and does not count.
-func (s *Store) needed() bool {
+func (s *Store) needed(counts func(store uint64) bool) bool {
 	return slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool {
 		v := r.View()
 		if !v.State.HasData() || v.Halted != "" {
 			return false
 		}
 		desc := v.RangeState.GetRange()
-		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return s.canRelyOn(m.Store) })
+		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return m.Store != s.env.Store && counts(m.Store) })
 	})
 }
 
 // canRelyOn lets the lower of two damaged stores go first.
 func (s *Store) canRelyOn(id uint64) bool {
 	store, known := s.env.Cluster().Store(id)
-	return id != s.env.Store && s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store)
+	return s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store)
+}
+
+func (s *Store) mayReturn(id uint64) bool {
+	store, _ := s.env.Cluster().Store(id)
+	return store.Status < placement.Dead
 }

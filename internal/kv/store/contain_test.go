@@ -95,3 +95,21 @@ func TestOnlyOneOfTwoDamagedStoresStops(t *testing.T) {
 		t.Errorf("their failures are %v and %v", a.failure(), b.failure())
 	}
 }
+
+func TestBadPageHaltsAReplicaOnlyToSaveAMajority(t *testing.T) {
+	for third, halts := range map[placement.Status]bool{placement.Silent: false, placement.Gone: true} {
+		c := newStepped(t)
+		c.rot(1)
+		c.tell(func(s *placement.Store) {
+			if s.ID == c.stores[2].ID() {
+				s.Status = third
+			}
+		})
+		c.ask(put("m", "new"))
+		c.run(time.Second)
+		err := c.stores[1].failure()
+		if _, blamed := errors.AsType[*ReplicaError](err); blamed != halts || !errors.Is(err, ErrCorrupt) {
+			t.Errorf("with the third store's status at %d, the failure is %v", third, err)
+		}
+	}
+}
