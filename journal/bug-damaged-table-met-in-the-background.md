@@ -6,6 +6,7 @@
 several times, so it planted noise and not a twin. And if Pebble's goroutine for statistics met that noise before `mvcc.Open` did, `Open` returned Pebble's
 error without `ErrDamaged`. The store took it for damage all the same.
 
-**The fix.** `Open` marks every error of corruption, whoever met it. `TestUnreadableTableIsDamagedWhoeverFindsIt` fails without that. It cost nothing.
+**The fix.** `Open` marks every error of corruption, whoever met it. `TestUnreadableTableIsDamagedWhoeverFindsIt` showed that. Since [tables have seals](f07-stale-sectors.md), whose
+errors carry the mark from the start, it passes either way. It cost nothing.
 
 **Changed tests.** `TestTableInAnothersPlaceIsFound` copies its buffer, so that it plants what it means to. It expects what it did.
