@@ -204,6 +204,23 @@ func TestNamedTransactionThatReadsTooMuchToKeepChangesNothing(t *testing.T) {
 	}
 }
 
+// The repeat's Commit has all that the span now holds, and the long keys twice. It must still be small enough to send.
+func TestRepeatOfALargeTransactionIsAnsweredThoughItsSpanHasGrown(t *testing.T) {
+	c, key := books(t)
+	ctx, id := t.Context(), client.RequestID(string(key("a")))
+	txn := client.NewTxn().Put(key("b"), make([]byte, 1200<<10)).Scan(key("u"), key("z"))
+	for i := range 120 {
+		txn.Put(key(fmt.Sprintf("c%04000d", i)), nil)
+	}
+	first := must(c.Commit(ctx, txn, id))
+	for _, name := range []string{"v", "w"} {
+		must(c.Put(ctx, key(name), make([]byte, 1000<<10)))
+	}
+	if repeat, err := c.Commit(ctx, txn, id); err != nil || repeat.Timestamp != first.Timestamp {
+		t.Errorf("it was done at %d. The repeat says %d, and %v", first.Timestamp, repeat.Timestamp, err)
+	}
+}
+
 func TestDeleteSpanWithPreviousReturnsWhatItDeleted(t *testing.T) {
 	c, key := books(t)
 	must(c.Commit(t.Context(), client.NewTxn().Put(key("a"), []byte("x")).Put(key("m"), []byte("y"))))

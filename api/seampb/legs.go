@@ -186,13 +186,43 @@ func (c *TxnCommand) LatestNamed() int64 {
 
 func (c *TxnCommand) hasUnknownFields() bool {
 	unknown := len(c.unknownFields)
-	if c.Outcome != nil {
-		unknown += len(c.Outcome.unknownFields)
+	for _, a := range c.Closed {
+		unknown += len(a.unknownFields)
 	}
-	for _, l := range c.Legs {
-		unknown += len(l.unknownFields)
-		for _, w := range l.Writes {
-			unknown += len(w.unknownFields)
+	return unknown > 0 || c.Outcome != nil && c.Outcome.hasUnknownFields() ||
+		slices.ContainsFunc(c.Legs, (*Leg).hasUnknownFields) || slices.ContainsFunc(c.Held, (*Leg).hasUnknownFields)
+}
+
+func (l *Leg) hasUnknownFields() bool {
+	unknown := len(l.unknownFields)
+	if l.Name != nil {
+		unknown += len(l.Name.unknownFields)
+	}
+	for _, w := range l.Writes {
+		unknown += len(w.unknownFields)
+	}
+	for _, c := range l.Checks {
+		if unknown += len(c.unknownFields); c.Id != nil {
+			unknown += len(c.Id.unknownFields)
+		}
+		if c.Condition != nil {
+			unknown += len(c.Condition.unknownFields)
+		}
+	}
+	return unknown > 0
+}
+
+func (o *Outcome) hasUnknownFields() bool {
+	unknown := len(o.unknownFields)
+	for _, id := range o.Failed {
+		unknown += len(id.unknownFields)
+	}
+	for _, b := range o.Obstacles {
+		unknown += len(b.unknownFields)
+	}
+	for _, s := range o.Sightings {
+		if unknown += len(s.unknownFields); s.Item != nil {
+			unknown += len(s.Item.unknownFields)
 		}
 	}
 	return unknown > 0

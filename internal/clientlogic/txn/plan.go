@@ -24,7 +24,8 @@ const (
 
 // A plan is a transaction cut into legs.
 type plan struct {
-	txn  *seampb.Txn
+	txn *seampb.Txn
+	// size is that of the transaction and its scope.
 	size int
 	// legs are in the order of their keys. Their indexes are in the order in which they were named.
 	legs []*seampb.Leg
@@ -66,6 +67,9 @@ func (p *plan) make(t *seampb.Txn) error {
 	if p.detach(); named != nil {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
 		named.Name = &seampb.Name{Fingerprint: p.scope.Fingerprint(t.RequestId), Date: t.Date}
+		if p.size += p.scope.SizeVT(); p.size > maxBytes {
+			return invalid("the transaction has %d bytes, as its request ID makes its keys count twice, and the limit is %d", p.size, maxBytes)
+		}
 	}
 	slices.SortStableFunc(p.legs, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
 	return nil

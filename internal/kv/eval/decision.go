@@ -51,7 +51,7 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		decided.Merge(c.Outcome)
 		beside = a.holdsBeside()
 		held := slices.ContainsFunc(ballots, func(b ballot) bool { return b.held })
-		if held || writesTwice(appendLegs(slices.Clip(c.Legs), beside, math.MaxInt64), decided) { // no coordinator sends these (R26)
+		if held || forged(appendLegs(slices.Clip(c.Legs), beside, math.MaxInt64), decided) { // no coordinator sends these (R26)
 			reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
 		}
 	}
@@ -124,6 +124,7 @@ func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
 	id := holds.IDOf(a.w)
 	if d := a.s.Holds.Decision(id); d != nil {
 		reply.Outcome = d.Outcome
+		a.s.Handled += int64(d.SizeVT())
 		return true, nil
 	}
 	if id.Born > a.s.RecordsUntil {
@@ -133,6 +134,7 @@ func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
 	if !found || err != nil {
 		return false, err
 	}
+	a.s.Handled += int64(len(record))
 	if reply.Outcome, _, err = decodeOutcome(record); reply.Outcome.GetTimestamp() == 0 {
 		reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
@@ -183,3 +185,70 @@ func TestStepsAreNoLargerThanATransactionMakesThem(t *testing.T) {
 }
 
 func repeat[T any](n int, v T) []T { return slices.Repeat([]T{v}, n) }
+
+// The record of each would have the whole outcome, so one Resolve could ask every replica for gigabytes.
+func TestAttemptRecordsOneRequestIDAtMost(t *testing.T) {
+	const names, valueBytes = 100, 64 << 10
+	large := func(after int64) *seampb.Outcome {
+		return &seampb.Outcome{Timestamp: after + 1, Sightings: []*seampb.Sighting{{Item: &seampb.Item{Value: make([]byte, valueBytes)}}}}
+	}
+	for name, play := range map[string]func(steps, []*seampb.Leg){
+		"a Commit": func(s steps, legs []*seampb.Leg) { s.send(seampb.TxnCommand_COMMIT, large(0), legs...) },
+		"a Resolve": func(s steps, legs []*seampb.Leg) {
+			for _, l := range legs {
+				s.prepare(l)
+			}
+			s.send(seampb.TxnCommand_RESOLVE, large(s.Closed))
+		},
+		"a Commit around its holds": func(s steps, legs []*seampb.Leg) {
+			s.prepare(legs...)
+			s.send(seampb.TxnCommand_COMMIT, large(0), spanning(&seampb.Leg{Key: []byte("a")}))
+		},
+	} {
+		var legs []*seampb.Leg
+		for i := range names {
+			legs = append(legs, named(numbered(i)))
+		}
+		r := newReplica(t)
+		if play(steps{r, 1}, legs); r.StoredBytes > 3*valueBytes {
+			t.Errorf("%s with an outcome of %d bytes stored %d", name, valueBytes, r.StoredBytes)
+		}
+	}
+}
+
+// A copy of a Commit, or an Inquire, takes a few bytes in the log. It makes every replica decode
+// the outcome, and the leader keep that for its answer.
+func TestRecallingAnOutcomeCountsAsWork(t *testing.T) {
+	const valueBytes = 64 << 10
+	for _, held := range [][]*seampb.Leg{nil, {{Key: []byte("z")}}} {
+		r := newReplica(t)
+		r.do("a", put(string(make([]byte, valueBytes))))
+		c := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{{Key: []byte("a"), Report: seampb.Leg_WHOLE}}, Held: held}
+		r.apply(&seampb.Write{Key: []byte("a"), Nonce: 1, Born: 1, Mutation: new(seampb.Mutation), Txn: c})
+		for _, kind := range []seampb.TxnCommand_Kind{seampb.TxnCommand_COMMIT, seampb.TxnCommand_INQUIRE} {
+			r.Handled = 0
+			if reply := (steps{r, 1}).send(kind, nil); r.Handled < valueBytes {
+				t.Errorf("with %d legs held, a %v gets %d bytes and counts %d", len(held), kind, reply.SizeVT(), r.Handled)
+			}
+		}
+	}
+}
+
+// A leader that finishes an attempt sends its decision as any client would, in a request of under 4 MiB.
+// One that is larger would be kept for ever, and its holds too.
+func TestWhateverIsDecidedFitsInAResolve(t *testing.T) {
+	s := steps{newReplica(t), 1}
+	var reads []*seampb.Leg
+	for i := range 2 {
+		s.do(numbered(i), put(string(make([]byte, seampb.MaxSeen/2-1000))))
+		reads = append(reads, &seampb.Leg{Key: []byte(numbered(i)), Index: uint32(i), Report: seampb.Leg_WHOLE})
+	}
+	padded := &seampb.Sighting{}
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes([]byte{0xfa, 1}, make([]byte, seampb.MaxSeen+100<<10)))
+	c := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: reads, Outcome: &seampb.Outcome{Sightings: []*seampb.Sighting{padded}}}
+	if w := (&seampb.Write{Key: []byte("a"), Nonce: 1, Born: 1, Mutation: new(seampb.Mutation), Txn: c}); ValidateWrite(w) == nil {
+		if size := s.apply(w).Txn.Outcome.SizeVT(); size > 3<<20 {
+			t.Errorf("the decision has %d bytes", size)
+		}
+	}
+}

@@ -84,11 +84,11 @@ func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
 }
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).
-// An outcome that would write a key twice is no coordinator's, and counts as an abort (R26).
+// One that is forged counts as an abort. It cannot be refused, since a recovery would bring it again for ever.
 func (a *attempt) resolve(outcome *seampb.Outcome) error {
 	var few [4]holds.Hold
 	taken := a.s.Holds.Take(holds.IDOf(a.w), few[:0])
-	if outcome != nil && writesTwice(appendLegs(make([]*seampb.Leg, 0, 4), taken, outcome.Timestamp), outcome) {
+	if outcome != nil && forged(appendLegs(make([]*seampb.Leg, 0, 4), taken, outcome.Timestamp), outcome) {
 		outcome = nil
 	}
 	if len(taken) > 0 && outcome != nil {

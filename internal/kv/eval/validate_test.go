@@ -6,6 +6,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -91,6 +94,27 @@ func TestWriteWithUnknownFieldsIsRefused(t *testing.T) {
 			t.Errorf("part %d may have unknown fields", part)
 		}
 	}
+}
+
+// They would also go into holds and decisions, past every limit on the size of those.
+func TestStepWithUnknownFieldsInAnyPartIsRefused(t *testing.T) {
+	r := parseRequest(t, writeText(`key: "k" mutation {} txn {
+		kind: COMMIT closed {} held {key: "h"}
+		legs {key: "k" name {} checks {id {} condition {}} writes {kind: PUT}}
+		outcome {failed {} obstacles {} sightings {item {}}}
+	}`))
+	if err := Validate(r); err != nil {
+		t.Fatal(err)
+	}
+	check(t, protorange.Range(r.Write.Txn.ProtoReflect(), func(p protopath.Values) error {
+		if part, ok := p.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if part.SetUnknown([]byte{0xf8, 1, 0}); Validate(r) == nil {
+				t.Errorf("%v may have unknown fields", p.Path)
+			}
+			part.SetUnknown(nil)
+		}
+		return nil
+	}))
 }
 
 // Whatever passes validation can be evaluated, on every replica, without a crash.

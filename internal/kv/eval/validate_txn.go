@@ -14,8 +14,6 @@ const (
 	// maxParts bounds a transaction's checks, and likewise its steps. maxGuard is how deep they can be nested.
 	maxParts = 1024
 	maxGuard = 32 + 1
-	// maxVoteBytes is what all the legs can report, and ample room for the rest.
-	maxVoteBytes = seampb.MaxSeen + 512<<10
 )
 
 // validateTxn checks only what applying a step relies on. The coordinator has told
@@ -55,7 +53,7 @@ func validateTxn(w *seampb.Write) *seampb.Error {
 }
 
 // tooManyParts bounds the lists that applying a step searches again and again. A Commit's legs count
-// with its votes, so that whatever it decides can be sent in a Resolve.
+// with its votes, and no part has unknown fields, so that whatever it decides can be sent in a Resolve.
 func tooManyParts(c *seampb.TxnCommand) bool {
 	var checks, writes, guard int
 	for _, l := range c.Legs {
@@ -69,7 +67,7 @@ func tooManyParts(c *seampb.TxnCommand) bool {
 		guard = max(guard, len(b.Guard))
 	}
 	return max(checks+len(o.GetFailed()), writes+len(o.GetObstacles())) > maxParts || len(c.Legs)+len(o.GetOccupied()) > maxLegs ||
-		guard > maxGuard || c.Kind == seampb.TxnCommand_COMMIT && (o.Seen() > seampb.MaxSeen || o.SizeVT() > maxVoteBytes)
+		guard > maxGuard || o.Seen() > seampb.MaxSeen
 }
 
 func validateLeg(l *seampb.Leg) *seampb.Error {

@@ -154,6 +154,18 @@ func chosenWrite(l *seampb.Leg, decided *seampb.Outcome) *seampb.LegWrite {
 	return nil
 }
 
+// forged reports whether some legs and an outcome, which no coordinator would send, must not be applied (R26).
+// The record of a request ID has the whole outcome, so many would multiply that without bound.
+func forged(legs []*seampb.Leg, decided *seampb.Outcome) bool {
+	names := 0
+	for _, l := range legs {
+		if l.Name != nil {
+			names++
+		}
+	}
+	return names > 1 || writesTwice(legs, decided)
+}
+
 // writesTwice reports whether an outcome would have some legs give a key a value and delete a span
 // around it, at one timestamp (R26). No two of the legs are of the same single key.
 func writesTwice(legs []*seampb.Leg, decided *seampb.Outcome) bool {

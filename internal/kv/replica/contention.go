@@ -89,7 +89,8 @@ func (q *requests) admitStep(c Call) bool {
 	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
 		latest = max(latest, w.Born)
 	}
-	switch early := w.Born > limit && !step.Finishes(); {
+	// Only a Prepare or a Commit may be told to be born again. Any answer to the others is taken to mean that they are done.
+	switch early := w.Born > limit && step.Kind <= seampb.TxnCommand_COMMIT; {
 	case early && w.Replay: // which leaves the Commit in doubt
 		q.refuse(c, seampb.Error_BAD_BIRTH, "the transaction was born ahead of the clock")
 	case early:

@@ -18,6 +18,8 @@ const (
 	proposalTimeout = 5 * time.Second
 	// entryBytes is the size at which an entry takes no more writes.
 	entryBytes = 256 << 10
+	// maxScans is how many steps that read a span may be in the log and not yet applied.
+	maxScans = 8
 )
 
 // proposal is an entry of writes that this replica put in the log as leader.
@@ -74,7 +76,7 @@ func (q *requests) proposeWaitingWrites() {
 	if r.data.Holds != nil {
 		holdLast(calls)
 	}
-	for len(calls) > 0 {
+	for calls = q.rationScans(calls); len(calls) > 0; {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
@@ -99,6 +101,30 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		q.await(index, writes, batch)
 	}
+}
+
+// rationScans parks the steps that read a span, beyond a few, and returns the other calls. Each has an entry of its own,
+// which nothing cuts short, and may leave megabytes of what it read. The rest must be admitted again once that is known.
+func (q *requests) rationScans(calls []Call) []Call {
+	scans := func(c Call) bool { return eval.Scans(c.Request.Write) }
+	if !slices.ContainsFunc(calls, scans) {
+		return calls
+	}
+	room := maxScans
+	for _, p := range q.proposed {
+		if slices.ContainsFunc(p.writes.Writes, eval.Scans) {
+			room--
+		}
+	}
+	return slices.DeleteFunc(calls, func(c Call) bool {
+		if !scans(c) {
+			return false
+		}
+		if room--; room < 0 {
+			q.park(c, "too many transactions read spans")
+		}
+		return room < 0
+	})
 }
 
 func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // A touch is a few bytes in the log, and a copy of the value on every replica.
@@ -75,6 +76,29 @@ func TestConditionsOnAnEmptiedSpanLeaveOtherRangesServing(t *testing.T) {
 	}
 }
 
+// Each has an entry of its own, so no entry is cut short. Yet each leaves a decision with all that it read.
+func TestStepsThatListASpanCannotMultiplyItWithoutBound(t *testing.T) {
+	const valueBytes, callers = 1 << 20, 200
+	c, s := leaderWithKey(t)
+	large := put("key", "large")
+	if large.Write.Mutation.Value = make([]byte, valueBytes); !c.ask(large) {
+		t.Fatal("the large write failed")
+	}
+	var requests []*seampb.Request
+	for nonce := range uint64(callers) {
+		legs := []*seampb.Leg{{Key: []byte("key"), End: []byte("kez"), Report: seampb.Leg_WHOLE}}
+		step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: legs, Held: []*seampb.Leg{{Key: []byte("other")}}}
+		requests = append(requests, &seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: 1 + nonce, Born: s.Now(), Mutation: &seampb.Mutation{}, Txn: step}})
+	}
+	var answered, kept int64
+	s.Submit(requests, responder(func(r *seampb.Response) {
+		answered, kept = answered+1, kept+int64(r.Txn.SizeVT())
+	}))
+	if room := memory.Holds(s.env.Settings.NodeMemory); !c.runUntil(2*time.Second, func() bool { return answered == callers }) || kept > room+10*valueBytes {
+		t.Errorf("%d of %d were answered. Their decisions take %d bytes, where there is room for %d", answered, callers, kept, room)
+	}
+}
+
 // A bar is kept until the GC threshold has passed its birth, and no span delete removes it.
 func TestInquireFromTheFutureLeavesNothingForEver(t *testing.T) {
 	c, s := leaderWithKey(t)
@@ -85,6 +109,23 @@ func TestInquireFromTheFutureLeavesNothingForEver(t *testing.T) {
 	}
 	if far, near := inquire(math.MaxInt64/2), inquire(s.Now()+int64(time.Second)); far != 0 || near == 0 {
 		t.Errorf("an Inquire from the far future stored %d bytes, and one that is only a little early %d", far, near)
+	}
+}
+
+// The attempt of a repeat has the birth that one range would take, and that may be ahead of another's clock.
+// Its coordinator takes any answer to mean that the first call's write is resolved.
+func TestAwaitIsNotAnsweredWhileTheHoldIsThere(t *testing.T) {
+	c, s := leaderWithKey(t)
+	step := func(nonce uint64, born int64, step *seampb.TxnCommand) *seampb.Request {
+		step.Legs = []*seampb.Leg{{Key: []byte("key"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
+		return &seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: step}}
+	}
+	if !c.ask(step(1, s.Now(), &seampb.TxnCommand{Patience: int64(time.Minute)})) {
+		t.Fatal("the Prepare failed")
+	}
+	await := &seampb.TxnCommand{Kind: seampb.TxnCommand_AWAIT, Outcome: &seampb.Outcome{Timestamp: s.Now() + 1}}
+	if c.ask(step(2, s.Now()+int64(time.Second), await)) {
+		t.Error("the Await was answered")
 	}
 }
 
