@@ -20,3 +20,10 @@ forgery. Even a coordinator inside the node would not help, since the caller cou
 
 So a caller that forges its own Resolve has made a smaller transaction, on keys that it may write. Other callers' floors still hold, since a reserved add is admitted only if they survive
 whatever becomes of it. `TestArbitraryStepsLeaveUnlikeReplicasAlike` checks that nothing which could once be read changes afterwards.
+
+## A second reader
+
+The argument is sound. Whatever a range could ask of the home, the caller gets the same keys, values and timestamps from two honest attempts, or from a transaction that has only some of the legs. Only a request ID's record
+says more, namely that the whole was done, and a caller that is allowed all its keys can plant that or undo the writes anyway. So no check can take anything from such a caller.
+
+The promise as it is worded is still broken, so `TestCallerCannotHalveItsOwnTransaction` shows it, as an expected failure.

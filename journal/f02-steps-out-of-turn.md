@@ -43,3 +43,11 @@ of up to 32 keys looks each up once more.
 
 Two tests wrote versions out of order on purpose, and now use `Batch.Damage` for it: the simulator's `corrupt`, and `TestDirectReaderFindsANewerVersionInALowerLevel`.
 `TestBufferedEntriesAreFoundWithoutTheCache` wrote one version in each round, and now has a key for each. They expect what they did.
+
+## A second reader
+
+The generator was widened for one run of 12,000 seeds: outcomes up to 30 ticks old or 12 ahead, one to four nonces, attempts that last, three legs, open spans, the empty key, and five places to split.
+No replica differed, and nothing reached `ErrOutOfOrder`. Reading each path to `Batch.Put` found no way either. But steps could still
+[take memory without bound](bug-small-steps-with-large-outcomes.md), which is now mended.
+
+The three changed tests are as strict as they were. Each needs a version that the engine now refuses, or a key of its own, and expects the same.

@@ -22,3 +22,7 @@ The mutants are `keeps-reads` and `too-much-read`.
 **The cost.** A named transaction can read 2 MiB, or about 8,000 keys, where it had no limit. Its spans are read while their ranges' writes wait, as those
 of conditions are. What it read goes through the logs of its ranges, and counts towards `request.max-bytes`. The protocol has a new kind of report, and
 a scan's step now has `want_value`, which changes the fingerprint of such a transaction.
+
+## A second reader
+
+A repeat [could be too large to send](bug-repeat-too-large-to-send.md), and the larger outcomes [could be multiplied](bug-small-steps-with-large-outcomes.md). Both are mended. No repeat was found that gets other reads than the first call.

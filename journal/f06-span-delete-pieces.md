@@ -18,3 +18,7 @@ after `request.keep`: a later piece's record may outlive the first's, and must n
 
 `TestDeleteSpanTilesWhileRangesChange` required every piece to carry the caller's ID, which was the bug. It now requires the first piece
 to carry it, and each of the others to carry another.
+
+## A second reader
+
+A repeat finds the same pieces after any split or merge, since each record has the timestamp and the end from which the next is named. Nothing was found. The changed test asks more than it did.

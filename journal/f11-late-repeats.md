@@ -28,3 +28,8 @@ A range's progress record, the entry that raises its thresholds and a transactio
 ## What is left
 
 A hand-made write that leaves its birth 0 says nothing of its age, and is evaluated. The Go client always gives one.
+
+## A second reader
+
+Merges, splits, snapshots, the client's queue and the later pieces of a span delete were read. Each carries the threshold or the age of the call, and no way to pay twice was found, beyond a caller's clock that is ahead.
+`TestWriteIsBornAgainWhenItsRangeSays` only passes a new argument, and is as strict as it was.

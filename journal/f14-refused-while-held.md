@@ -7,3 +7,7 @@ The ID was looked up before the holds were. The leader looks at the holds before
 
 A step now waits for the holds first. Once none has the ID, a missing record does mean that no attempt has committed. `TestRepeatIsNotRefusedWhileTheFirstHoldsItsID` shows it.
 It costs nothing, since the leader made repeats wait already.
+
+## A second reader
+
+The other refusals that a repeat can meet were read. One was wrong in the same way: [it could be too large to send](bug-repeat-too-large-to-send.md).

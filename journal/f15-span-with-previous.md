@@ -10,3 +10,7 @@ items [come with the votes](f05-repeat-that-read.md).
 **The test** is `TestDeleteSpanWithPreviousReturnsWhatItDeleted` in `client`, and the mutant is `span-previous`.
 
 **The cost.** Such a delete now takes a scan, as was meant.
+
+## A second reader
+
+The paths with and without a request ID were read, and nothing was found.

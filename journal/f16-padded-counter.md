@@ -9,3 +9,7 @@
 **The test** is `TestTotalOfAPaddedCounter` in `client`, and the mutant is `whole-counter`.
 
 **The cost.** A transaction is declined with `ErrReadsTooLarge` if the counters whose totals it wants are padded to over 2 MiB in all.
+
+## A second reader
+
+A counter that shares its leg with another step was read too: the leg asks for the most that any step needs. Nothing was found.

@@ -76,3 +76,11 @@ fails unless it is a commit. That changed no transcript. The oracle already trea
 The second script of `txn_waiting` gave a Resolve and then a read 5 ms in all. The simulated client sends one request in twenty to a random node, and with the new order of events that fell on this
 Resolve. The trace shows the read served at 4.6 ms, ahead of the younger add, and its answer on the way. The script now waits for X's answer, which marks the Resolve, and gives the read 3 ms
 from there. A read that is overtaken waits 50 ms for the add to be recovered, so it fails as before.
+
+## A second reader of the Await, and of `txn_waiting`
+
+An Await changes nothing and looks only at replicated holds, so it cannot make replicas differ; the arbitrary steps include it. Its legs are checked against a certificate like any others. But one that was
+[born early was answered without waiting](bug-await-born-early.md), which is now mended.
+
+`txn_waiting` had begun to fail before this change, and no replica was at fault. A trace of that commit shows the simulated client sending the Resolve to a follower, which cost 1.2 ms. The read was answered
+after 5.3 ms of the 5 that it had, and without the younger add. The edit takes the Resolve's route out of the measure, and is as strict about the order: the mutant `queue` is still caught.

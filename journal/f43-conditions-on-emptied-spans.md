@@ -11,4 +11,8 @@ Other ranges now wait for one such step at a time. `TestConditionsOnAnEmptiedSpa
 
 ## What it cost
 
-Each step that checks or lists a span takes an entry and a round of its own, however small the span is. The 500 transactions take as long as they did, and their own range's other writes wait behind them.
+Each step that checks or lists a span takes an entry and a round of its own, however small the span is. The 500 transactions take as long as they did.
+
+## A second reader
+
+The fix holds, but an entry of one write is never cut short, so [what such steps leave had no bound](bug-small-steps-with-large-outcomes.md). A leader now has only a few in its log, and the range's other writes wait behind no more than those.

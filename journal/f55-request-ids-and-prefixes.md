@@ -30,3 +30,8 @@ A transaction with a request ID sends its keys once more, and takes one more has
 A span delete's record also speaks for other keys than the one that it is kept under. Its fingerprint was an xxHash, which is easy to invert. So a client that could write the span's first key, and knew
 the request ID beforehand, could leave a record with the same fingerprint. The span delete was then acknowledged, and deleted nothing. `TestNoOtherWriteLeavesASpanDeletesRecord` has such a collision.
 The fingerprint of a span delete is now from the SHA-256 of its end, and has a first bit that no other write's has.
+
+## A second reader
+
+No way was found to match or plant the record of another scope: the encoding is unambiguous, and a Resolve records only the name that its Prepare was allowed. The scope
+[was not counted in the size of a Commit](bug-repeat-too-large-to-send.md), which is now mended.

@@ -27,3 +27,9 @@ The hash does not depend on the certificate. If it did, replacing one between a 
 ## What it cost
 
 One hash of 16 bytes for each step. An admin can no longer resolve a hold by hand; no command did. Without certificates nothing has changed, since anyone may then write anything.
+
+## A second reader
+
+Both APIs were read for another way to name an attempt, and none was found. Framed and gRPC streams pass the same check. The client in a node hashes nothing, whether it goes to its own store,
+to another, or through a tunnel, and an etcd caller cannot choose a nonce. A limited client's Prepare may leave out its home, and its recovery then leaves a bar at the empty key.
+That was left: the key can hold no value, the bar goes with the history, and it gives no power over any other attempt.

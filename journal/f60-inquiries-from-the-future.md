@@ -10,3 +10,7 @@ that of an Inquire was not. So any writer could store bars for a century, even o
 `TestInquireFromTheFutureLeavesNothingForEver` and `TestOnlyANodeMayInquire` show it. Nothing honest is slower.
 
 A full disk still takes deletes, and transactions that only read or delete. Each leaves a record, which goes with the history.
+
+## A second reader
+
+No other step stores anything under a birth that was not checked. An Await stores nothing at all.
