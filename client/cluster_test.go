@@ -120,7 +120,8 @@ func TestSpanDeleteIsNotTakenForAPieceOfAnother(t *testing.T) {
 	c, key := books(t)
 	ctx, id := t.Context(), client.RequestID("archive")
 	must(c.Put(ctx, key("t"), nil, id))
-	first := must(c.DeleteSpan(ctx, key("a"), key("z"), id))
+	first, err := c.DeleteSpan(ctx, key("a"), key("z"), id)
+	check(t, err)
 	must(c.Put(ctx, key("p"), nil))
 	if again := must(c.DeleteSpan(ctx, key("a"), key("z"), id)); again != first || !must(c.Get(ctx, key("p"))).Found {
 		t.Errorf("the delete at %d ran again, at %d", first, again)

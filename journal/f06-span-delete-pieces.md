@@ -22,3 +22,4 @@ to carry it, and each of the others to carry another.
 ## A second reader
 
 A repeat finds the same pieces after any split or merge, since each record has the timestamp and the end from which the next is named. Nothing was found. The changed test asks more than it did.
+The new one ended its process under the mutant, which the tool does not count as a catch. It now fails instead.
