@@ -6,8 +6,9 @@
 
 **The fix.** A tenure no longer names an incarnation that no peer can have heard of, so such restarts wear out nothing, however many there are. A process saves that it may be heard of before it answers a vetting.
 The list holds 64, and one that is full is not taken for a copy by what it was reminded of.
+The first version still named that incarnation's process, so a copy that was made just after a reboot passed for the heir of all that its original did later. The simulator found it as a range that waited for good.
 
-**The tests.** `TestClusterReformsAfterRestartsWithoutANetwork`, `TestRestartsThatNobodyHearsOfWearOutNoEvidence` and `TestTenureThatHasLapsedIsNotTakenForACopy`.
+**The tests.** `TestCopyFromBeforeAnIncarnationWasHeardOfIsNotItsHeir`, `TestClusterReformsAfterRestartsWithoutANetwork`, `TestRestartsThatNobodyHearsOfWearOutNoEvidence` and `TestTenureThatHasLapsedIsNotTakenForACopy`.
 
 **What it cost.** `PEERS` has two new fields, and is written once or twice more after a reboot. A hello can be 1 KiB longer.
 

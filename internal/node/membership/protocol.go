@@ -98,7 +98,7 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		}
 		if last != nil && s.saved.records.Unheard && last.Incarnation != s.self.Incarnation {
 			last = last.CloneVT()
-			last.Incarnation = 0 // nobody will ask what became of it
+			last.Incarnation, last.Boot = 0, 0 // if a peer does know of it, this disk is a copy, and must be told
 		}
 		s.tenure.descend(last, s.self.Syncs)
 		for _, r := range s.saved.recordsFor(s.self.Store) {

@@ -276,3 +276,15 @@ func TestRestoredDiskIsNoRivalOfATenureThatItOvertakes(t *testing.T) {
 		t.Errorf("got %v, knowing %v", got, peer.record(1))
 	}
 }
+
+func TestCopyFromBeforeAnIncarnationWasHeardOfIsNotItsHeir(t *testing.T) {
+	peer, original := started(2, 2), rebooted(started(1, 1), 100)
+	copied := rebooted(original, 100)
+	call(original, peer)
+	if peer.record(1).leadsTo(copied.tenure) {
+		t.Errorf("%v passes for the heir of %v", copied.tenure, original.tenure)
+	}
+	if !call(copied, peer) || peer.Descent(1, copied.self.Incarnation, original.self.Incarnation) != quorum.Forgetful {
+		t.Errorf("the peer knows %v", peer.record(1))
+	}
+}
