@@ -20,3 +20,11 @@ reads of the past with no majority (P19). A node that is unsure sends 0 for the 
 ## What it cost
 
 A client that has met only unsure nodes goes by its own machine's clock, as one that has met none does. `RoutesResponse` has a new field for the guess.
+
+## Found in review
+
+- A new store's clock shows 0 until its first vote. Its node's own client gave that birth to the steps of etcd's transactions, which were refused as invalid, for good.
+  It now gets the earliest valid one (`TestNodeThatHasNeverKnownTheTimeGivesItsOwnClientABirth`).
+- A recovery took the later of two survivors' guesses, so one clock that was ahead moved the time. It now takes the earlier, or the command's clock if that is later
+  (`TestOneWrongClockNeitherRevivesThePastNorLeapsAhead`). A lone survivor's clock that is ahead is still believed: it cannot be told from a command's that is behind,
+  going by which would reuse timestamps, and the survivor then serves by its own clock in any case.

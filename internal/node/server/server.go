@@ -192,9 +192,10 @@ func (s *Server) Stop(ctx context.Context) {
 }
 
 // Now returns the cluster's clock. While the node is unsure of the time, it may be behind by any amount.
+// It is never 0, which is no valid birth. A range that finds a birth too early says when to be born again.
 func (s *Server) Now() (now int64) {
 	s.withStore(func(st Store) { now, _ = st.Time() })
-	return now
+	return max(now, 1)
 }
 
 // sureTime is the cluster's clock as clients are told it: 0 if the node is unsure.

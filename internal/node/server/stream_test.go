@@ -394,3 +394,10 @@ func TestNodeThatIsUnsureOfTheTimeTellsClientsNone(t *testing.T) {
 		}
 	}
 }
+
+// A step that is born at 0 is invalid, which its caller does not retry.
+func TestNodeThatHasNeverKnownTheTimeGivesItsOwnClientABirth(t *testing.T) {
+	if now := New(Config{Directory: directory.New(), Logger: slog.New(slog.DiscardHandler)}).Now(); now <= 0 {
+		t.Errorf("it is born at %d", now)
+	}
+}

@@ -271,7 +271,7 @@ func Present(stores []int64, own int64) (int64, error) {
 		return 0, fmt.Errorf("this machine's clock is %v ahead of the surviving nodes', which are too few to tell who is right: "+
 			"set the wrong one, and restart its node", ahead.Round(time.Second))
 	}
-	return max(now, own), nil
+	return max(stores[0], own), nil
 }
 
 // Copies returns the requests that must all succeed before any from Next is sent. A replica that

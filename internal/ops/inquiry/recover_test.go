@@ -83,6 +83,8 @@ func TestOneWrongClockNeitherRevivesThePastNorLeapsAhead(t *testing.T) {
 		"a lone survivor is a little behind": {[]int64{now - little}, now, now},
 		"it is far behind":                   {[]int64{now - much}, now, refused},
 		"two go by the one that is behind":   {[]int64{now - little, now - little}, now, now},
+		"one of two is ahead":                {[]int64{now + much, now}, now, now},
+		"one of two is behind":               {[]int64{now - much, now}, now, now},
 		"the caller is behind":               {[]int64{now}, now - much, now},
 		"three outvote the caller":           {[]int64{now, now, now}, now + much, now},
 		"three outvote one that is ahead":    {[]int64{now + much, now, now}, now, now},
