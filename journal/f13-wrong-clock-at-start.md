@@ -28,3 +28,6 @@ A client that has met only unsure nodes goes by its own machine's clock, as one 
 - A recovery took the later of two survivors' guesses, so one clock that was ahead moved the time. It now takes the earlier, or the command's clock if that is later
   (`TestOneWrongClockNeitherRevivesThePastNorLeapsAhead`). A lone survivor's clock that is ahead is still believed: it cannot be told from a command's that is behind,
   going by which would reuse timestamps, and the survivor then serves by its own clock in any case.
+- A recovery restarts a survivor as the only voter of the ranges that it rebuilds. It led, and went by its own clock, before it had heard the other survivors, so a clock that was 20 s ahead moved the time.
+  In a cluster of several machines a store now gives them 3 s to be heard first (`TestSoleVoterThatStartsWaitsForOtherMachinesClocks`). That costs such a store up to 3 s of writes if they are all down.
+  A sole voter that stays cut off for longer is still believed.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Stores that share no range exchange no heartbeats, and must still read at each other's time.
@@ -16,6 +17,20 @@ func TestGossipKeepsTheClockUpWithDistantRanges(t *testing.T) {
 	for _, s := range c.stores {
 		if s.Now() < ahead || s.ClockFloor() != s.Now() {
 			t.Errorf("a clock shows %d and passes on %d, after hearing of %d", s.Now(), s.ClockFloor(), ahead)
+		}
+	}
+}
+
+// A store that a recovery has restarted is the only voter of the ranges that it rebuilt, and leads before it has heard a peer.
+func TestSoleVoterThatStartsWaitsForOtherMachinesClocks(t *testing.T) {
+	c := bootstrapStepped(t)
+	sole := c.stores[0]
+	c.tap = func(b *wire.Batch) { b.To = 0 }
+	c.gossip.cluster.Store(placement.NewCluster([]placement.Store{{ID: sole.ID(), Machine: "here"}, {ID: 99, Machine: "there", Status: placement.Silent}}))
+	for _, want := range []bool{false, true} {
+		c.run(meetWithin * 2 / 3)
+		if _, sure := sole.Time(); sure != want {
+			t.Errorf("at %v, it is sure of the time: %v", c.now, sure)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -9,8 +10,14 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 
+// meetWithin is how long a store that starts gives other machines to be heard, before it goes by its own clocks.
+const meetWithin = 3 * time.Second
+
 // site is the store's peers.Site. It takes no lock.
-type site struct{ *Store }
+type site struct {
+	*Store
+	opened time.Duration
+}
 
 func (s site) Machine() string {
 	own, _ := s.env.Cluster().Store(s.env.Store)
@@ -18,6 +25,15 @@ func (s site) Machine() string {
 }
 
 func (s site) Suffice(stores []uint64) bool {
+	cluster := s.env.Cluster()
+	own, known := cluster.Store(s.env.Store)
+	only := known && !slices.ContainsFunc(cluster.IDs(), func(id uint64) bool {
+		other, _ := cluster.Store(id)
+		return other.Status != placement.Gone && other.Machine != own.Machine
+	})
+	if !only && s.runtime.Mono() < s.opened+meetWithin {
+		return false
+	}
 	among := func(m *seampb.Member) bool { return slices.Contains(stores, m.Store) }
 	for held := range s.index.holders.Load().Overlapping(keys.Span{}) {
 		if held.Value == nil {
@@ -28,17 +44,13 @@ func (s site) Suffice(stores []uint64) bool {
 			return true
 		}
 	}
-	cluster, machine := s.env.Cluster(), s.Machine()
-	return len(stores) > 1 && !slices.ContainsFunc(cluster.IDs(), func(id uint64) bool {
-		other, _ := cluster.Store(id)
-		return other.Status != placement.Gone && other.Machine != machine
-	})
+	return only && len(stores) > 1
 }
 
 // watchClocks keeps in touch with a store on each of a few other machines.
 func (c *control) watchClocks() {
 	env := &c.store.env
-	machines, missed := []string{site{c.store}.Machine()}, env.Peers.Missed()
+	machines, missed := []string{site{Store: c.store}.Machine()}, env.Peers.Missed()
 	wanted := c.watchLive(peers.ClockPeers, func(s placement.Store) bool {
 		if slices.Contains(missed, s.ID) || slices.Contains(machines, s.Machine) {
 			return false

@@ -185,7 +185,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
 	s.env.Peers.AvoidWhenSlower(s.env.Settings.NodeSlowFactor)
 	s.index.init()
-	s.env.Peers.Place(site{s})
+	s.env.Peers.Place(site{s, s.runtime.Mono()})
 	for i := range max(cfg.Workers, 1) {
 		s.workers = append(s.workers, newWorker(s, i, random.Uint64()))
 	}
