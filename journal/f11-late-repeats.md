@@ -33,3 +33,6 @@ A hand-made write that leaves its birth 0 says nothing of its age, and is evalua
 
 Merges, splits, snapshots, the client's queue and the later pieces of a span delete were read. Each carries the threshold or the age of the call, and no way to pay twice was found, beyond a caller's clock that is ahead.
 `TestWriteIsBornAgainWhenItsRangeSays` only passes a new argument, and is as strict as it was.
+
+The mutant `request-overrun` had been widened to take out the grace too, and by the end of the day it survived even so. Since then time counts only if two machines have seen it pass, and the marks have the grace as well.
+With the margin alone taken out, and small leaps on one node or two, no ID was seen to go before `request.keep` and the grace. So the mutant is as narrow as it was, and is listed as a spare guard. Its test is unchanged.
