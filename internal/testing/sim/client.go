@@ -238,7 +238,7 @@ func (call *Call) submit(to *Node, request *seampb.Request, reply func(*seampb.R
 	}
 	p.offer(otherWork, func() {
 		p.unanswered++
-		p.store.Submit([]*seampb.Request{request}, &responder{call: call, from: p, reply: reply})
+		p.store.Submit([]*seampb.Request{request}, &responder{call: call, from: p, reply: reply, witnessed: request.Read.GetWitnessed()})
 	})
 }
 
@@ -249,6 +249,8 @@ type responder struct {
 	from     *process
 	reply    func(*seampb.Response)
 	answered bool
+	// witnessed is that of this attempt. A later one may have given up on witnesses.
+	witnessed bool
 }
 
 func (r *responder) Respond(response *seampb.Response) {
@@ -267,7 +269,7 @@ func (r *responder) Respond(response *seampb.Response) {
 	if c.logsMessages() {
 		c.logMessage(c.Named(node + " answered" + fields(call.Request) + " with" + fields(response)))
 	}
-	if response.Claim == nil || !call.Request.Read.GetWitnessed() {
+	if response.Claim == nil || !r.witnessed {
 		call.mustBeRight(response, node)
 	}
 	if c.audit != nil {
