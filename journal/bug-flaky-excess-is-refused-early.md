@@ -12,3 +12,7 @@ Its fixture had a pool of 16 MiB, half of any real node's, and a pool drops its 
 ## Changed tests
 
 The node did what it is meant to, and the test is about the budget for requests. It now has the pool of the smallest real node. Its budget, its requests and all its checks are as they were.
+
+## A second reader
+
+Only the pool has changed, and to the size that the smallest real node has. Every check of the budget is as it was, so the test is as strict. It passed 15 runs of 15.

@@ -50,3 +50,10 @@ field, the sender's boot.
 One case of the script `recover_from_a_survivor` keeps the news of a merge's commit from the survivor. Its pattern named notices and
 heartbeats, but that news travels in an append with no entries, and the case passed only because the crash came first. The pattern now
 names such appends too. What the case expects has not changed.
+
+## A second reader
+
+Every kind of message was read against what it relies on, with snapshots, surveys, witnesses, reports of a freeze and relayed batches. Nothing was found, nor in 400 mixed storms, and the mutants of R34 and R35 are caught.
+The changed `hold` in `recover_from_a_survivor` keeps back more than it did, for the same expected output, and the reworded mutants remove the same guards.
+
+One of 600 seeds of `TestLastingFaultsStraightAfterAStorm` reported a stale read, and that was the simulator's mistake: see [the journal of it](bug-claim-judged-without-its-witness.md).

@@ -38,3 +38,13 @@ and `TestDigestCoversAllThatCanBeAskedForAndNothingElse`. The simulator's storms
 A check costs one entry in the log, and reads a range's history and records as well as its values. The log has new kinds of entry. A disputed range is unavailable until somebody acts.
 
 A replica that has gone wrong still serves until a check finds it. The answer to a plain put or delete in a disputed range names the version that it replaced, and that is only the leader's word.
+
+## A second reader
+
+No way to a false alarm was found, by reading what goes into a digest against garbage, span deletes, late resolves, restarts, snapshots, merges, recoveries and unknown fields, or in 400 mixed storms.
+There were two more ways to a wrong answer: [a damaged entry](bug-damaged-entry-outvotes.md) and [a store that was set aside](bug-set-aside-ends-a-dispute.md). And [a dispute outlasted its cure](bug-dispute-outlasts-its-cure.md). All three are fixed.
+
+The changed tests are as strict as they were. Two mutants survived their tests. `R22 dispute-outlasts-a-store` did because a wiped store is not gone, so it now has `TestRemovingOneOfTwoWrongReplicasEndsNoDispute`.
+`operator disputed-leaver-keeps-a-copy` did because a dismissed party keeps a copy anyway, as a diverged one, so it now names `TestOpinionOutlastsItsReplica`.
+
+Two suspicions were not reproduced. The leader of a disputed range goes on sending its decisions to other ranges. And if only its followers have a hold on a key, it acknowledges a plain put that they pass over.

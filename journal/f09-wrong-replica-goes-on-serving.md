@@ -24,3 +24,7 @@ A verdict closes the gate as it is applied, and has the engine synced at once. T
 ## What it cost
 
 One sync of the engine for each verdict.
+
+## A second reader
+
+The gate was read against every kind of read, and against the verdict's being made durable. Nothing was found, and the mutants are caught.

@@ -31,3 +31,7 @@ Behind that was a second timer. The log was held for two seconds after an instal
 
 A sender now waits 20 s for a receiver whose disk has hung, and not 5 s. A follower whose install takes over five minutes, while the logs
 are over `log.max-bytes`, still needs another snapshot.
+
+## A second reader
+
+The holds on the log were read, and their mutants are caught. Nothing was found.

@@ -39,3 +39,13 @@ gives an attempt 10 s. The caller is told that the outcome is unknown.
 
 One seed in 400 of `TestLastingFaultsStraightAfterAStorm` ran out of time, with a node dead and every other disk taking 0.8 s over each step. Nothing
 had stopped: a snapshot that its range could not commit without waited its turn for a minute, behind those of other voters, in a budget that held one at a time.
+
+## A second reader
+
+A snapshot without which its range cannot commit now has slots of its own, and goes before those of other voters. Its header says so, which is a change of protocol.
+`TestSnapshotThatItsRangeNeedsGoesBeforeOtherVoters` and `TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt` show that.
+
+It does not help if every snapshot is needed, as when one node of three is dead. Two seeds in 600 still run out of time so, with disks that take 0.7 or 0.8 s over each step and a budget that is full.
+Nothing has stopped in them: snapshots are installed throughout, in one of them only every 20 s or more.
+
+The write that commits unacknowledged is still open, and `TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds` is expected to fail. A more patient leader would gain little, as a client gives an attempt 10 s, and by default a call 15 s.

@@ -26,3 +26,7 @@ covers scans, snapshots and compactions alike. The simulator leaves the watch ou
 ## What it cost
 
 Two atomic additions for each read of a table that may wait for the disk.
+
+## A second reader
+
+The rules for giving up on a sick leader were read, and the mutant `empty-voter` is caught. Nothing was found. The watch on reads was not examined.

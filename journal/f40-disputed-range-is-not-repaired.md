@@ -20,3 +20,7 @@ the log records that it has kept a copy, and that party's opinion goes on standi
 ## What is left
 
 A party that disagrees with the leader, and falls behind the log, stays behind: a snapshot would silence it. The range is unavailable anyway until the dispute is settled.
+
+## A second reader
+
+Repair gave a dispute a new way to end without an operator: see [that bug](bug-set-aside-ends-a-dispute.md), which is fixed.

@@ -22,3 +22,7 @@ own snapshot then finds another replica in the way, that one asks in turn.
 ## What it cost
 
 The neighbor's catching up uses the full disk's reserve as well. A poke can now carry the flag `pressing`.
+
+## A second reader
+
+Pressing at a neighbor's request was read, and its mutant is caught. Nothing was found.

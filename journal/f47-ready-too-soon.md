@@ -28,3 +28,8 @@ replica that was removed counts until its tombstone is.
 A restarted node is ready only once it has the whole directory, and has been filled with every range that names it. After a reboot its
 follower reads begin one sync later. If the whole cluster restarts while all three replicas of some range are away, no node can tell that
 it is not one of that range's voters, and none is ready until one of them returns or the range is recovered. They serve all the same.
+
+## A second reader
+
+The mutants are caught. That no node is ready while a range is away is still open, and `TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway` is expected to fail.
+It must not be cured by a timer in `Store.Unrecorded`, since a store's high-water mark and the vetting of its disk rest on that count too. For the same reason no store is sure of its mark meanwhile.

@@ -1,8 +1,10 @@
 package raftgroup
 
 import (
+	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -80,7 +82,20 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 		return nil
 	}
 	f.hold, f.heldSince, f.holdUntil = g.applied.Index, g.clock.Now(), g.clock.Now()+holdInFlight
-	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed}
+	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
+}
+
+// Needs reports whether a leader can commit nothing until a store's replica has had a snapshot.
+func (g *Group) Needs(store uint64) bool {
+	f := g.followerOn(store)
+	if f == nil || !g.isVoter(f.replica) {
+		return false
+	}
+	able := slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool {
+		other := g.leader.follower(w.Replica)
+		return other == f || other != nil && (other.neededAt != 0 || other.stuck != 0)
+	})
+	return f.pressed || g.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
 }
 
 // SnapshotEnded must be called after every OfferSnapshot. Whatever the outcome, a heartbeat

@@ -250,9 +250,9 @@ func (c *control) Send(store uint64, t *wire.Transfer) {
 }
 
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
-	c := w.store.control
+	c, member := w.store.control, r.View().RangeState.Range.OnStore(store)
 	offer := transfer.Offer{
-		To: store, Priority: transfer.PriorityOf(r.View().RangeState.Range.OnStore(store)), Bytes: r.View().StoredBytes,
+		To: store, Priority: transfer.PriorityOf(member, r.Raft().Needs(store)), Bytes: r.View().StoredBytes,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},

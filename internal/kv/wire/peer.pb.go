@@ -1520,7 +1520,9 @@ type SnapshotHeader struct {
 	// As in Message.
 	Pressing bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`
 	// The sender's boot, which the acknowledgement is for (R35).
-	FromBoot      uint64 `protobuf:"fixed64,7,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
+	FromBoot uint64 `protobuf:"fixed64,7,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
+	// A range commits nothing until this is installed.
+	Needed        bool `protobuf:"varint,8,opt,name=needed,proto3" json:"needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1618,13 @@ func (x *SnapshotHeader) GetFromBoot() uint64 {
 		return x.FromBoot
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
 }
 
 // IDGrant gives one boot of a store the range IDs from first up to limit.
@@ -1844,7 +1853,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
 	"\aREFUSED\x10\x05\x12\b\n" +
-	"\x04WAIT\x10\x06\"\xaa\x02\n" +
+	"\x04WAIT\x10\x06\"\xc2\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1857,7 +1866,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"attachment\x12\x18\n" +
 	"\asources\x18< \x03(\x04R\asources\x12\x1a\n" +
 	"\bpressing\x18F \x01(\bR\bpressing\x12\x1b\n" +
-	"\tfrom_boot\x18\a \x01(\x06R\bfromBoot\"I\n" +
+	"\tfrom_boot\x18\a \x01(\x06R\bfromBoot\x12\x16\n" +
+	"\x06needed\x18\b \x01(\bR\x06needed\"I\n" +
 	"\aIDGrant\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +

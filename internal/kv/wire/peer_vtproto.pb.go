@@ -375,6 +375,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.Progress = m.Progress.CloneVT()
 	r.Pressing = m.Pressing
 	r.FromBoot = m.FromBoot
+	r.Needed = m.Needed
 	if rhs := m.Attachment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -990,6 +991,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if this.FromBoot != that.FromBoot {
+		return false
+	}
+	if this.Needed != that.Needed {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -2397,6 +2401,16 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Needed {
+		i--
+		if m.Needed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FromBoot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FromBoot))
@@ -3024,6 +3038,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.FromBoot != 0 {
 		n += 9
+	}
+	if m.Needed {
+		n += 2
 	}
 	if len(m.Sources) > 0 {
 		l = 0
@@ -6455,6 +6472,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FromBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Needed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Needed = bool(v != 0)
 		case 60:
 			if wireType == 0 {
 				var v uint64
@@ -10064,6 +10101,26 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FromBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Needed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Needed = bool(v != 0)
 		case 60:
 			if wireType == 0 {
 				var v uint64

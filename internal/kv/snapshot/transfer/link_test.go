@@ -118,7 +118,7 @@ func (l *link) offer(id uint64, kib int, p Priority, then func(again func())) {
 	again = func() {
 		l.senders[id%2].Offer(Offer{To: receiverStore, Priority: p, Bytes: b.Grown(), Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			pinned(&wire.SnapshotHeader{
-				To: 2, Progress: &wire.Progress{Index: 1, Term: 1, StoredBytes: b.Grown()},
+				To: 2, Needed: p == ForMajority, Progress: &wire.Progress{Index: 1, Term: 1, StoredBytes: b.Grown()},
 				RangeState: &wire.RangeState{Incarnations: &wire.Incarnations{}, Range: &seampb.Descriptor{Id: id, Start: span.Start, End: span.End, NextReplica: 3, Members: members}},
 			}, must(l.from.Pin(span, mvcc.Tombstones{})))
 		}, Ended: func(installed bool) {
@@ -187,6 +187,22 @@ func TestVotersGoBeforeLearners(t *testing.T) {
 	}
 }
 
+func TestSnapshotThatItsRangeNeedsGoesBeforeOtherVoters(t *testing.T) {
+	l := newLink(t, 256<<10, 256<<10) // room for one at a time
+	for id := range uint64(60) {
+		l.offer(id+1, 200, ForVoter, nil)
+	}
+	for id := range uint64(4) {
+		l.run(2*time.Second, func() bool { return false })
+		if l.offer(100+id, 200, ForMajority, nil); !l.run(2*time.Second, l.has(100+id)) {
+			t.Fatalf("it and the one under way need 1.6 s of the link, and it waits behind %v", l.installed)
+		}
+	}
+	if !l.run(2*time.Minute, func() bool { return len(l.installed) == 64 }) {
+		t.Errorf("only %v were installed", l.installed)
+	}
+}
+
 func TestSmallSnapshotsDoNotStarveALargeOne(t *testing.T) {
 	for _, large := range []Priority{ForVoter, ForLearner} {
 		t.Run(fmt.Sprint(large), func(t *testing.T) {
@@ -196,7 +212,7 @@ func TestSmallSnapshotsDoNotStarveALargeOne(t *testing.T) {
 			}
 			l.run(time.Second, l.has(100))
 			l.offer(100, 400, large, nil)
-			if !l.run(time.Duration(large)*learnerYields+3*time.Second, l.has(100)) || l.peak > 410<<10 {
+			if !l.run(time.Duration(large-ForVoter)*yieldsFor+3*time.Second, l.has(100)) || l.peak > 410<<10 {
 				t.Errorf("%d others were installed, and up to %d bytes staged", len(l.installed), l.peak)
 			}
 		})

@@ -55,7 +55,7 @@ type incoming struct {
 	priority Priority
 	// bytes is the most that it holds, and received how much has come.
 	bytes, received int64
-	// turn is when it was offered, and later for a learner. The earliest goes first.
+	// turn is when it was offered, and later for a lower priority. The earliest goes first.
 	turn time.Duration
 	// asked is the size of the chunk that is owed, or 0.
 	asked           int64
@@ -66,8 +66,8 @@ type incoming struct {
 func (t *incoming) inLine() bool { return !t.lent && t.staged == nil }
 
 const (
-	// learnerYields is how long a learner's snapshot lets those of voters pass it.
-	learnerYields = 30 * time.Second
+	// yieldsFor is how long a snapshot lets those of the next higher priority pass it.
+	yieldsFor     = 30 * time.Second
 	leastPatience = 15 * time.Second
 	maxOverdue    = 64
 	never         = time.Duration(math.MaxInt64)
@@ -113,13 +113,13 @@ func (r *Receiver) consider(t *incoming) {
 		r.verdict(t, errMalformed)
 		return
 	}
-	t.priority = PriorityOf(h.RangeState.Range.Replica(h.To))
+	t.priority = PriorityOf(h.RangeState.Range.Replica(h.To), h.Needed)
 	if !r.slots[t.priority].take(t.bytes, 2) {
 		r.verdict(t, errNoSlot)
 		return
 	}
 	now := r.host.Now()
-	t.toldAt, t.lentAt, t.turn = now, now, now+time.Duration(t.priority)*learnerYields
+	t.toldAt, t.lentAt, t.turn = now, now, now+time.Duration(t.priority)*yieldsFor
 	r.active, t.lent = append(r.active, t), true
 	slices.SortStableFunc(r.active, func(a, b *incoming) int { return cmp.Compare(a.turn, b.turn) })
 	r.installer.Check(h, func(err error) {
@@ -152,7 +152,7 @@ func (t *incoming) shareOfReserve() float64 {
 	switch {
 	case t.header.Pressing: // its range commits nothing until then
 		return 3.0 / 4
-	case t.priority == ForVoter:
+	case t.priority <= ForVoter:
 		return 1.0 / 3
 	}
 	return 0

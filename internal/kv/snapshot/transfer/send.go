@@ -10,8 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// learnerPause comes before each chunk for a learner, while the store is sending to a voter.
-const learnerPause = 200 * time.Millisecond
+// yieldPause comes before each chunk, while the store is sending something more urgent.
+const yieldPause = 200 * time.Millisecond
 
 // Offer is a leader's wish to send a snapshot.
 type Offer struct {
@@ -146,13 +146,13 @@ func (s *Sender) turn(t *outgoing) (at time.Duration) {
 		at = s.paidUntil[t.Priority]
 	}
 	if slices.ContainsFunc(s.active, func(o *outgoing) bool { return o.Priority < t.Priority && o.chunkBytes > 0 }) {
-		at = max(at, s.host.Now()+learnerPause)
+		at = max(at, s.host.Now()+yieldPause)
 	}
 	return min(at, s.host.Now()+stallTimeout/2) // the rate gives way rather than have the receiver give up
 }
 
-// pay counts bytes that were sent against the rate. Learners get what voters leave
-// of it, and are not charged for what they could not have used.
+// pay counts bytes that were sent against the rate. Each priority gets what the more urgent leave
+// of it, and is not charged for what it could not have used.
 func (s *Sender) pay(p Priority, bytes int) {
 	now, cost := s.host.Now(), time.Duration(bytes)*time.Second/time.Duration(s.options.BytesPerSecond)
 	for lower := p; lower < priorities; lower++ {

@@ -8,8 +8,8 @@
 //	CHUNK(n, last) --------->  installs
 //	               <---------  INSTALLED, or at any point REFUSED
 //
-// The receiver decides whose chunk comes next, and how large it is: voters first,
-// since a range may be unable to commit until one has caught up, and then the oldest.
+// The receiver decides whose chunk comes next, and how large it is: first the voters without which
+// a range cannot commit, then other voters, then learners, and among each the oldest.
 // It sends WAIT to those whom it keeps waiting, also while it stages and installs, or
 // whose chunk is still on its way. A sender that gave up would let go of the log that
 // the snapshot needs next.
@@ -48,15 +48,20 @@ type Priority int
 
 // The priorities, the more urgent first.
 const (
-	ForVoter Priority = iota
+	ForMajority Priority = iota
+	ForVoter
 	ForLearner
 	priorities
 )
 
-// PriorityOf returns that of a snapshot for a member. One that is unknown counts as a learner.
-func PriorityOf(m *seampb.Member) Priority {
-	if m == nil || m.Learner {
+// PriorityOf returns that of a snapshot for a member, which its range may need in order to commit.
+// One that is unknown counts as a learner.
+func PriorityOf(m *seampb.Member, needed bool) Priority {
+	switch {
+	case m == nil || m.Learner:
 		return ForLearner
+	case needed:
+		return ForMajority
 	}
 	return ForVoter
 }

@@ -3,11 +3,13 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -153,5 +155,22 @@ func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
 		run 10s`)
 	if got, err := s.Run("delete m"); err != nil || got != "" {
 		t.Fatalf("A and C are up, and the range takes no delete: %s%v\n%s", got, err, s.Status())
+	}
+}
+
+func TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt(t *testing.T) {
+	for third, want := range map[string]bool{"run 1s": false, "crash B kill": true} {
+		config := Config()
+		config.Settings.LogMaxEntries = 4
+		s := start(t, config)
+		do(t, s, "transfer a A", "crash C kill", "fill a c 10", "run 5s", third, "run 5s")
+		var offered *wire.SnapshotHeader
+		s.Hold(func(p sim.Packet) bool {
+			offered = cmp.Or(offered, p.Batch.Transfer.GetHeader())
+			return false
+		})
+		if do(t, s, "start C", "run 10s"); offered == nil || offered.Needed != want {
+			t.Errorf("after %q, C is offered %v", third, offered)
+		}
 	}
 }

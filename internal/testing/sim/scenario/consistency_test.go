@@ -51,6 +51,13 @@ func TestReplacedDiskLeavesADisputeItsRightReplica(t *testing.T) {
 	expectUndecided(t, s)
 }
 
+func TestRemovingOneOfTwoWrongReplicasEndsNoDispute(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "run 10s", "crash C kill", "run 5s", "force C A", "run 20s")
+	expectUndecided(t, s)
+}
+
 func TestDisputedRangeIsRepairedWhenANodeDies(t *testing.T) {
 	t.Parallel()
 	s := startDisputed(t)
