@@ -39,3 +39,11 @@ With one or two survivors, an operator's clock that is ahead can move the cluste
 
 The first report damaged a second store while the question stood, and waited for it to be gone. Since [F21](f21-damaged-store-without-its-successors.md) such a store is not gone without an operator, so that set-up never ends; it passed with this fix before then.
 `TestRecoveryStopsIfItsPlanChangesAfterItAsks` takes its place on real processes, and restores the survivor's disk instead. `TestRecoveryRebuildsOnlyWhatItShowed` keeps the first case, a span that is lost after an empty plan, without the prompt.
+
+## A second reader
+
+The first report stopped in its set-up, where it waits for a dry run to show a loss. Since F21 the dry run only refused, as the damaged store was neither gone nor named. That refusal is right, but it left the operator to name a store
+without seeing the cost. A dry run now also prints the plan as it would be with such stores named, and still fails. The first report passes again unchanged, and is here as `TestRecoveryGivesUpNoDamagedStoreUnnamed`.
+
+It passes by that refusal, though, and no longer tests this fix. Of the two tests that do, neither is as strict as it was, and together they are. One has the new span without the command, and the other the command without a new span.
+`TestRecoveryStopsIfItsPlanChangesAfterItAsks` fails if the command passes on no plan, which was tried by hand. It now also demands that nothing was changed.

@@ -149,24 +149,67 @@ func TestRecoveryStopsIfItsPlanChangesAfterItAsks(t *testing.T) {
 	}
 	eventually(t, "there was a plan", planned)
 
-	cmd := s.command(args...)
-	cmd.Stdin = nil
-	answer, err := cmd.StdinPipe()
-	must(t, err)
-	stdout, err := cmd.StdoutPipe()
-	must(t, err)
-	cmd.Stderr = cmd.Stdout
-	must(t, cmd.Start())
-	output := bufio.NewReader(stdout)
-	question, err := output.ReadString('"')
-	must(t, err)
-
+	question, agree := s.startRecovery(args...)
 	survivor.Kill()
 	must(t, errors.Join(os.RemoveAll(survivor.Dir), os.CopyFS(survivor.Dir, os.DirFS(backup)), survivor.Start(t.Context())))
 	eventually(t, "there was another plan", planned)
-	_, err = io.WriteString(answer, "recover\n")
-	must(t, errors.Join(err, answer.Close()))
-	if rest, _ := io.ReadAll(output); cmd.Wait() == nil || !strings.Contains(string(rest), "the plan has changed") {
+	if rest, err := agree(); err == nil || !strings.Contains(rest, "nothing was changed: the plan has changed") {
 		t.Errorf("the command's output was:\n%s%s", question, rest)
+	}
+}
+
+// The plan rebuilds nothing, and a second node sets its store aside while the question stands.
+func TestRecoveryGivesUpNoDamagedStoreUnnamed(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("put", "k", "kept")
+	s.check()
+	dead, damaged := c.Node(0), c.Node(1)
+	args := []string{"range", "recover", dead.Addr}
+	shows := func(text string) func() bool {
+		return func() bool {
+			out, _, _ := s.run(append(args, "--dry-run")...)
+			return strings.Contains(out, text)
+		}
+	}
+	dead.Kill()
+	eventually(t, "the plan was empty", shows("none is rebuilt"))
+	question, agree := s.startRecovery(args...)
+
+	damaged.Kill()
+	manifests, err := filepath.Glob(filepath.Join(damaged.Dir, "store", "state", "MANIFEST-*"))
+	must(t, err)
+	for _, path := range manifests {
+		must(t, os.WriteFile(path, []byte(strings.Repeat("damage", 20)), 0o600))
+	}
+	must(t, damaged.Start(t.Context()))
+	eventually(t, "a dry run showed the cost of giving it up", shows("WRITES MAY BE LOST AFTER"))
+	if rest, err := agree(); err == nil {
+		t.Fatalf("the command's output was:\n%s%s", question, rest)
+	}
+	s.fails(1, "name it as lost too", append(args, "--dry-run")...)
+	s.fails(1, "name it as lost too", append(args, "--yes")...)
+	s.mentions("Every range serves", append(args, damaged.Addr, "--yes")...)
+	s.prints("kept\n", "get", "k")
+}
+
+// startRecovery runs the command up to its question. agree answers that, and waits for the rest.
+func (s shell) startRecovery(args ...string) (question string, agree func() (string, error)) {
+	cmd := s.command(args...)
+	cmd.Stdin = nil
+	answer, err := cmd.StdinPipe()
+	must(s.T, err)
+	stdout, err := cmd.StdoutPipe()
+	must(s.T, err)
+	cmd.Stderr = cmd.Stdout
+	must(s.T, cmd.Start())
+	output := bufio.NewReader(stdout)
+	question, err = output.ReadString('"')
+	must(s.T, err)
+	return question, func() (string, error) {
+		_, err := io.WriteString(answer, "recover\n")
+		must(s.T, errors.Join(err, answer.Close()))
+		rest, _ := io.ReadAll(output)
+		return string(rest), cmd.Wait()
 	}
 }

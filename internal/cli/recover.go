@@ -36,6 +36,9 @@ showed, and run it again. See "Two disks are lost" in docs/operations.md.`,
 		}
 		plan, status, err := s.admin.PlanRecovery(ctx, lost)
 		if err != nil {
+			if dryRun && !s.json {
+				s.previewWithReplaced(ctx, lost)
+			}
 			return err
 		}
 		report := describeRecovery(plan, status, lost)
@@ -79,6 +82,29 @@ func (s *session) findLost(ctx context.Context, names []string) (stores []uint64
 	}
 	slices.Sort(stores)
 	return slices.Compact(stores), nil
+}
+
+// previewWithReplaced shows the plan as it would be if the stores that were wiped or set aside were named too.
+// Only an operator can give those up, and should first see what that would cost.
+func (s *session) previewWithReplaced(ctx context.Context, lost []uint64) {
+	status, err := s.admin.Status(ctx)
+	if err != nil {
+		return
+	}
+	var replaced []uint64
+	for _, n := range slices.Concat(status.Nodes, status.Departed) {
+		if n.Displaced && !slices.Contains(lost, n.Store) {
+			replaced = append(replaced, n.Store)
+		}
+	}
+	if len(replaced) == 0 {
+		return
+	}
+	lost = slices.Concat(lost, replaced)
+	if plan, status, err := s.admin.PlanRecovery(ctx, lost); err == nil {
+		fmt.Fprintf(s.out, "New stores have taken the places of %v. If you name those too, this is the plan.\n", replaced)
+		describeRecovery(plan, status, lost).write(s.out)
+	}
 }
 
 func (s *session) agrees(in io.Reader) bool {
