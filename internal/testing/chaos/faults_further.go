@@ -143,12 +143,16 @@ func (s strike) loseTwoAndRecover() error {
 		await(s.ctx, 10*time.Second, func(ctx context.Context) error { return s.seam(ctx, nil, "node", "remove", "--force", id) })
 	}
 	s.lost = nil
+	var status struct{ Missing []string } // such as a damaged store, if its node restarted before it was replaced
+	if err := s.seam(s.ctx, &status, "status"); err != nil {
+		return err
+	}
 	s.kill(a)
 	sleep(s.ctx, 3*time.Second)
 	s.kill(b)
 	var shown struct{ Spans []struct{ Warning string } }
 	err := await(s.ctx, settleLimit, func(ctx context.Context) error {
-		return s.seam(ctx, &shown, "range", "recover", "--yes", first, second)
+		return s.seam(ctx, &shown, append([]string{"range", "recover", "--yes", first, second}, status.Missing...)...)
 	})
 	if err != nil {
 		return err // with both disks intact, so that everything can still be read back
