@@ -170,7 +170,8 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 // RequestID names a write. Made again with the same name and key, by any
 // client, it changes nothing and returns the first result. Names are kept for
 // the cluster's request.keep setting; using one for a different write to the
-// same key is [ErrInvalid]. An empty id names nothing.
+// same key is [ErrInvalid]. An empty id names nothing. A transaction that
+// "seam range recover" may have undone in part gets [ErrUnknownOutcome] for good.
 //
 // A key that holds request.max-bytes of names, by default over two million, answers
 // new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].

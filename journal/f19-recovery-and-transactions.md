@@ -42,8 +42,7 @@ computed from it since. Only logging every leg in every range that a transaction
 **A hold whose home is lost cannot be decided.** L holds a credit for a transfer whose debit is at its home R. In one history R commits it. In the
 other R declines it, for want of funds. Neither entry reaches C, and the caller dies. What is left is the same, so the hold is dropped and shown.
 
-One case is shown but not prevented. A caller that is paused between its Commit and its Resolves for the whole of a recovery, or that repeats afterwards, finds the holds gone. It
-cannot tell that they were dropped, and may report success for a transaction that the command listed as in doubt.
+At first a caller that was paused through a recovery, or repeated afterwards, could be told of success for a transaction that had been dropped. [That is mended](bug-repeat-after-a-recovery.md).
 
 ## Tests
 
@@ -84,3 +83,13 @@ An Await changes nothing and looks only at replicated holds, so it cannot make r
 
 `txn_waiting` had begun to fail before this change, and no replica was at fault. A trace of that commit shows the simulated client sending the Resolve to a follower, which cost 1.2 ms. The read was answered
 after 5.3 ms of the 5 that it had, and without the younger add. The edit takes the Resolve's route out of the measure, and is as strict about the order: the mutant `queue` is still caught.
+
+## A second reader of the recovery
+
+The lists of spans, holds and attempts were read against splits, merges, logs' tails, reserved adds and a Commit that is sent again to a rebuilt home, and no loss was found that is not shown.
+Transfers on real processes lost nothing that was not shown either. Their repeats were [answered wrongly](bug-repeat-after-a-recovery.md).
+
+**X7.** The two pairs of histories hold, and prove less than "impossible". They show that no procedure can keep every transaction whole from what this protocol stores, without losing acknowledged
+writes from ranges that have their majority. Another protocol could do better: a Prepare that carried every leg would let a living range redo a lost one, for as long as it kept that. It would have to keep it for as
+long as any replica may lag, and a transaction could still have read a lost write. So some loss of consistency must remain, and half transactions are a choice of cost. "A request ID can apply again" and "writes that were never
+acknowledged may appear" are truly unavoidable: the survivor has the same disk whether or not the lost stores committed what it lacks, or what it has only logged.

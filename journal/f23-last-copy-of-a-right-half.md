@@ -34,3 +34,8 @@ The script `last_copy_of_a_right_half` has the snapshot, the collection, and the
 - A remnant has the live keys as they were applied. It lacks request IDs, holds, decisions, and what the replica had only logged.
 - If the other voters are lost after the keys were cleared, and before this store has the right half's snapshot, nothing is left. The range then had two copies, and lost both.
 - The copies in `store/diverged` have three more fields for each key, and `Inspect` and `Rebuild` have fields for remnants.
+
+## A second reader
+
+It was read against holds, reserved adds, a replica that goes on applying after it was saved, and a damaged file, and nothing was found. A remnant's time allows for its holds. Any replica is preferred to a remnant, even an older one,
+which can lose more than need be, but shows its own time. The second script was reworked soon after it was written, and still has the collection, the file and the value.

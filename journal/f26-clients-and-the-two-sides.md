@@ -31,3 +31,14 @@ the likely cause; the failure's output was not kept. With the fix such a client 
 - A client that reaches only the lost nodes still reads their old data (X6). They have the same disks, and it gets the same answers, as when the third node is merely down, and P40 requires them to serve then.
   For the same reason a survivor that is too slow to answer a new client counts as down.
 - A client that is connected to the lost nodes as they wake, and has no reason to ask the survivor, is in that position too. So is any etcd client.
+
+## A second reader, on what is left of X6
+
+Nodes A, B and C hold a range, and a client reads a key from A. No message from C reaches A, B or the client. In one history C is down. In the other C is cut off, an operator has recovered it with A and B named as lost,
+and another client has overwritten the key there. A, B and the client have the same disks and get the same messages in both. The first needs an answer, by P40, and the second a refusal.
+
+The argument does not depend on the client's kind, or on when it connected. It covers one that could reach C too, since it may not wait for C in the first history, and C's answer can be late in the second. Polling C would only shorten the
+time. An etcd client cannot even do that, and takes an answer from any endpoint. A lease would not help, as A and B renew it between them, and nor would a wait in the command. Only the operator can make the histories differ, by stopping A and B,
+which the runbook demands. So no test is marked as expected to fail: none could pass.
+
+No other way across the two sides was found, by reading. The likeliest cost is a power cut that takes two disks. The survivor has then rebooted with nobody to speak for it, so every running client must be restarted.

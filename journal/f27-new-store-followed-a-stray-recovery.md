@@ -17,3 +17,7 @@ Removing the exception altogether was tried. Two nodes whose damaged stores are 
 ## Test, and cost
 
 `TestNewStoreFollowsNoRecoveryUninvited`. A node that joins during a recovery must be emptied if it restarts before it has followed, or if it first meets a survivor that has rebooted meanwhile.
+
+## A second reader
+
+It was read, and not attacked with a new test. No other way in was found.

@@ -18,3 +18,7 @@ If a store that is not gone answers from another lineage, the command stops and 
 
 `TestRemovalIsNotConfirmedByAnotherLineage` and `TestRecoveryRefusesToNameARunningSurvivorAsLost`. `RemoveRequest` has two new fields, and a round of confirmations begins with a ping.
 A stray recovered copy at a member's address must be stopped before any node can be removed.
+
+## A second reader
+
+It was read, and not attacked with a new test. No other way in was found.

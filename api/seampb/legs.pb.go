@@ -165,20 +165,27 @@ const (
 	TxnReply_NAMES_FULL TxnReply_Status = 7
 	// An add cannot be reserved, so its key had better be the home.
 	TxnReply_TIGHT TxnReply_Status = 8
+	// The last two answer only a RESOLVE or an AWAIT of an attempt that has committed, and mean DONE too.
+	// The range was rebuilt, and may lack writes of the outcome's time.
+	TxnReply_LOST TxnReply_Status = 9
+	// The attempt's holds were gone already.
+	TxnReply_UNHELD TxnReply_Status = 10
 )
 
 // Enum value maps for TxnReply_Status.
 var (
 	TxnReply_Status_name = map[int32]string{
-		0: "DONE",
-		1: "BARRED",
-		2: "MOVED",
-		3: "BAD_BIRTH",
-		4: "REPLAY",
-		5: "REUSED",
-		6: "FORGOTTEN",
-		7: "NAMES_FULL",
-		8: "TIGHT",
+		0:  "DONE",
+		1:  "BARRED",
+		2:  "MOVED",
+		3:  "BAD_BIRTH",
+		4:  "REPLAY",
+		5:  "REUSED",
+		6:  "FORGOTTEN",
+		7:  "NAMES_FULL",
+		8:  "TIGHT",
+		9:  "LOST",
+		10: "UNHELD",
 	}
 	TxnReply_Status_value = map[string]int32{
 		"DONE":       0,
@@ -190,6 +197,8 @@ var (
 		"FORGOTTEN":  6,
 		"NAMES_FULL": 7,
 		"TIGHT":      8,
+		"LOST":       9,
+		"UNHELD":     10,
 	}
 )
 
@@ -1431,11 +1440,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xf6\x01\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\x8d\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
-	"\x03leg\x18\x03 \x01(\rR\x03leg\"z\n" +
+	"\x03leg\x18\x03 \x01(\rR\x03leg\"\x90\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1449,7 +1458,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\tFORGOTTEN\x10\x06\x12\x0e\n" +
 	"\n" +
 	"NAMES_FULL\x10\a\x12\t\n" +
-	"\x05TIGHT\x10\b\"\xae\x02\n" +
+	"\x05TIGHT\x10\b\x12\b\n" +
+	"\x04LOST\x10\t\x12\n" +
+	"\n" +
+	"\x06UNHELD\x10\n" +
+	"\"\xae\x02\n" +
 	"\x04Hold\x12&\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x12.seam.v1.Hold.ModeR\x04mode\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +

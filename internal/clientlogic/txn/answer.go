@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,11 @@ import (
 
 // Until a hold is resolved, only the home knows that its write has committed, and the write would be
 // lost with the home's majority. So a caller is answered only once each write is in its own range (R30).
+//
+// A hold that is gone was either resolved by someone else, or dropped on the word of a home that a recovery has rebuilt.
+// The home can tell which, but only if it is asked afterwards.
+
+var errLost = errors.New("a recovery may have undone some of it")
 
 // committed takes the attempt's own decision.
 func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
@@ -32,30 +38,59 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 	r := &round{co: co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: a.caller}
 	r.start(held, func(err error) {
 		closeIf(err == nil) // or else the leaders will finish it
-		a.answer(result, err)
+		if err = r.verdict(err); err == nil && r.unheld.Load() {
+			a.await(result, []*seampb.Leg{{Key: a.home}}, a.answerWith(result))
+		} else {
+			a.answerWith(result)(err)
+		}
 	})
 }
 
-// replayed takes the decision of an earlier call, whose legs may not all be resolved yet.
+// replayed takes the decision of an earlier call, whose legs may not all be resolved yet. Any of them may have been its home.
 func (a *attempt) replayed(outcome *seampb.Outcome) {
-	var written []*seampb.Leg
-	for _, l := range a.legs {
-		if len(l.Writes) > 0 && outcome.Declined() == nil {
-			written = append(written, &seampb.Leg{Key: l.Key, End: l.End, Index: l.Index})
-		}
-	}
-	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: &seampb.Outcome{Timestamp: outcome.Timestamp}, caller: a.caller}
 	result := a.resultOf(outcome, true)
-	r.start(written, func(err error) { a.answer(result, err) })
+	written := slices.DeleteFunc(slices.Clone(a.legs), func(l *seampb.Leg) bool { return len(l.Writes) == 0 })
+	if len(written) == 0 || outcome.Declined() != nil {
+		a.done(result, nil)
+		return
+	}
+	a.await(result, written, func(err error) {
+		if err != nil {
+			a.answerWith(result)(err)
+		} else {
+			a.await(result, a.legs, a.answerWith(result))
+		}
+	})
+}
+
+// await gives then nil once nothing that voted before a result holds some legs, and none of their ranges has lost writes of that time.
+func (a *attempt) await(result *seampb.TxnResult, legs []*seampb.Leg, then func(error)) {
+	places := make([]*seampb.Leg, len(legs))
+	for i, l := range legs {
+		places[i] = &seampb.Leg{Key: l.Key, End: l.End, Index: l.Index}
+	}
+	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: &seampb.Outcome{Timestamp: result.Timestamp}, caller: a.caller}
+	r.start(places, func(err error) { then(r.verdict(err)) })
+}
+
+// verdict adds what the ranges have said to how a round has ended.
+func (r *round) verdict(err error) error {
+	if r.lost.Load() {
+		return errLost
+	}
+	return err
 }
 
 // leavesMark reports whether resolving a leg may store anything.
 func leavesMark(l *seampb.Leg) bool { return len(l.Writes) > 0 || l.Name != nil }
 
-func (a *attempt) answer(result *seampb.TxnResult, err error) {
-	if err != nil { // which is not wrapped, since its kind would say that nothing has changed
-		a.done(nil, fmt.Errorf("%w: it was decided at %d, but not every range has confirmed its part: %v", ErrUnknownOutcome, result.Timestamp, err))
-	} else {
-		a.done(result, nil)
+// answerWith returns a function that gives the caller a result, unless it is given an error.
+func (a *attempt) answerWith(result *seampb.TxnResult) func(error) {
+	return func(err error) {
+		if err != nil { // which is not wrapped, since its kind would say that nothing has changed
+			a.done(nil, fmt.Errorf("%w: it was decided, but not every range has confirmed its part: %v", ErrUnknownOutcome, err))
+		} else {
+			a.done(result, nil)
+		}
 	}
 }

@@ -54,6 +54,8 @@ type round struct {
 	caller  Caller
 	awaited atomic.Int32
 	failure atomic.Pointer[error]
+	// These are set once some range has answered so.
+	lost, unheld atomic.Bool
 	// then is given nil if every range has answered.
 	then func(error)
 }
@@ -87,6 +89,12 @@ func (r *round) send(legs []*seampb.Leg) {
 		answered := func(resp *seampb.Response, err error) {
 			if err != nil {
 				r.failure.Store(new(err))
+			}
+			switch resp.GetTxn().GetStatus() {
+			case seampb.TxnReply_LOST:
+				r.lost.Store(true)
+			case seampb.TxnReply_UNHELD:
+				r.unheld.Store(true)
 			}
 			r.send(beyond(part, resp.GetResume()))
 		}

@@ -27,7 +27,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
-	s.CallThreshold = max(s.CallThreshold, o.CallThreshold)
+	s.CallThreshold, s.Lost = max(s.CallThreshold, o.CallThreshold), s.Lost.Join(o.Lost)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -29,6 +29,8 @@ type State struct {
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
+	// Lost covers the times whose writes a recovery may have lost here.
+	Lost Gap
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -58,10 +60,27 @@ type State struct {
 	VacantAt int64
 }
 
+// Gap is a stretch of time. The zero Gap is empty.
+type Gap struct{ After, Until int64 }
+
+// Contains reports whether a timestamp is in the gap.
+func (g Gap) Contains(ts int64) bool { return g.After < ts && ts <= g.Until }
+
+// Join returns the least gap that covers both.
+func (g Gap) Join(o Gap) Gap {
+	switch {
+	case g == Gap{}:
+		return o
+	case o == Gap{}:
+		return g
+	}
+	return Gap{min(g.After, o.After), max(g.Until, o.Until)}
+}
+
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
 	h := hasher{s.Holds.Digest()}
-	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil)
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Lost.After, s.Lost.Until)
 	return h.sum
 }
 

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -27,11 +29,12 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 	case seampb.TxnCommand_COMMIT:
 		blocked, err = a.commit(&reply, out)
 	case seampb.TxnCommand_RESOLVE:
-		err = a.resolve(a.w.Txn.Outcome)
+		err = a.resolve(a.w.Txn.Outcome, &reply)
 	case seampb.TxnCommand_INQUIRE:
 		err = a.inquire(&reply)
 	case seampb.TxnCommand_AWAIT:
 		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
+		a.admitLoss(a.w.Txn.Outcome, &reply)
 	}
 	if !blocked {
 		a.close()
@@ -85,7 +88,7 @@ func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).
 // One that is forged counts as an abort. It cannot be refused, since a recovery would bring it again for ever.
-func (a *attempt) resolve(outcome *seampb.Outcome) error {
+func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error {
 	var few [4]holds.Hold
 	taken := a.s.Holds.Take(holds.IDOf(a.w), few[:0])
 	if outcome != nil && forged(appendLegs(make([]*seampb.Leg, 0, 4), taken, outcome.Timestamp), outcome) {
@@ -95,7 +98,18 @@ func (a *attempt) resolve(outcome *seampb.Outcome) error {
 		// Even a leg that only read must keep later writes from landing beneath the transaction.
 		a.s.Closed = max(a.s.Closed+1, outcome.Timestamp)
 	}
+	if outcome != nil && !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp }) {
+		reply.Status = seampb.TxnReply_UNHELD
+	}
+	a.admitLoss(outcome, reply)
 	return a.release(taken, outcome)
+}
+
+// admitLoss says so if a recovery may have taken this range's part of a transaction, or its decision (R30).
+func (a *attempt) admitLoss(outcome *seampb.Outcome, reply *seampb.TxnReply) {
+	if a.s.Lost.Contains(outcome.GetTimestamp()) {
+		reply.Status = seampb.TxnReply_LOST
+	}
 }
 
 // appendLegs appends the legs of the holds that voted before a timestamp.

@@ -87,3 +87,15 @@ func TestRepeatIsNotRefusedWhileTheFirstHoldsItsID(t *testing.T) {
 		t.Errorf("after the Resolve, the repeat is answered %v", reply)
 	}
 }
+
+func TestMergedRangeLacksWhatEitherHalfDid(t *testing.T) {
+	var merged State
+	for _, lost := range []Gap{{20, 30}, {}, {5, 10}} {
+		merged.Join(&State{Lost: lost})
+	}
+	for ts, want := range map[int64]bool{0: false, 5: false, 6: true, 30: true, 31: false} {
+		if merged.Lost.Contains(ts) != want {
+			t.Errorf("%v has %d: %v", merged.Lost, ts, !want)
+		}
+	}
+}

@@ -74,7 +74,7 @@ func (r *Replica) progress() wire.Progress {
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
-		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
+		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(), LostAfter: d.Lost.After, LostUntil: d.Lost.Until,
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
 }
@@ -86,6 +86,7 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
+		Lost: eval.Gap{After: p.LostAfter, Until: p.LostUntil},
 	}
 }
 

@@ -585,6 +585,8 @@ type Progress struct {
 	RecordsUntil     int64                  `protobuf:"fixed64,6,opt,name=records_until,json=recordsUntil,proto3" json:"records_until,omitempty"`
 	DatedThreshold   int64                  `protobuf:"fixed64,50,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
+	LostAfter        int64                  `protobuf:"fixed64,61,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	LostUntil        int64                  `protobuf:"fixed64,62,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -684,6 +686,20 @@ func (x *Progress) GetDatedThreshold() int64 {
 func (x *Progress) GetCallThreshold() int64 {
 	if x != nil {
 		return x.CallThreshold
+	}
+	return 0
+}
+
+func (x *Progress) GetLostAfter() int64 {
+	if x != nil {
+		return x.LostAfter
+	}
+	return 0
+}
+
+func (x *Progress) GetLostUntil() int64 {
+	if x != nil {
+		return x.LostUntil
 	}
 	return 0
 }
@@ -1797,7 +1813,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc7\x05\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x85\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1807,6 +1823,10 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12'\n" +
 	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12%\n" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x1d\n" +
+	"\n" +
+	"lost_after\x18= \x01(\x10R\tlostAfter\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18> \x01(\x10R\tlostUntil\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +

@@ -209,6 +209,8 @@ func (m *Progress) CloneVT() *Progress {
 	r.RecordsUntil = m.RecordsUntil
 	r.DatedThreshold = m.DatedThreshold
 	r.CallThreshold = m.CallThreshold
+	r.LostAfter = m.LostAfter
+	r.LostUntil = m.LostUntil
 	r.LiveBytes = m.LiveBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.GarbageSince = m.GarbageSince
@@ -882,6 +884,12 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.CallThreshold != that.CallThreshold {
+		return false
+	}
+	if this.LostAfter != that.LostAfter {
+		return false
+	}
+	if this.LostUntil != that.LostUntil {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1826,6 +1834,22 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostUntil))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.LostAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostAfter))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.CallThreshold != 0 {
 		i -= 8
@@ -3172,6 +3196,12 @@ func (m *Progress) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedBytes))
 	}
 	if m.CallThreshold != 0 {
+		n += 10
+	}
+	if m.LostAfter != 0 {
+		n += 10
+	}
+	if m.LostUntil != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -4904,6 +4934,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CallThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAfter", wireType)
+			}
+			m.LostAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostAfter = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntil", wireType)
+			}
+			m.LostUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -8447,6 +8497,26 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CallThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAfter", wireType)
+			}
+			m.LostAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostAfter = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntil", wireType)
+			}
+			m.LostUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

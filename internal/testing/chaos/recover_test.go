@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,15 +30,27 @@ func succeed(t *testing.T, errs ...error) {
 	}
 }
 
-// Two nodes of five die under transactions, with their coordinators, some seconds after a third was cut off.
-// Every acknowledged write must then be there, unless "seam range recover" rebuilt its key, and showed an earlier time.
-func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
+type shownSpan struct {
+	Start, End string
+	Rebuilt    bool
+	Until      int64 `json:"until,string"`
+}
+
+// mayLose reports whether a write is in a span that was rebuilt, and later than the time that was shown.
+func mayLose(shown []shownSpan, key string, at int64) bool {
+	return slices.ContainsFunc(shown, func(s shownSpan) bool {
+		return s.Rebuilt && s.Start <= key && (s.End == "" || key < s.End) && s.Until < at
+	})
+}
+
+// recoverUnder has two nodes of five die under a load, some seconds after a third was cut off, and recovers.
+func recoverUnder(t *testing.T, load func(r *run, victims []*local.Node) (killed func())) (*run, []shownSpan) {
 	if !canPartition() {
 		t.Skip("the proxies cannot tell nodes apart on this system")
 	}
 	r := &run{cfg: Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Log: t.Output(), Rate: 100}, ctx: t.Context(), prefix: "k/"}
 	r.log, r.playing = t.Output(), t.Context()
-	defer r.close()
+	t.Cleanup(r.close)
 	succeed(t, r.connect(Script{nodes: 5, settings: []string{neverMerge}}))
 	r.began = time.Now()
 	c := r.goClients[0]
@@ -53,7 +66,7 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	}))
 	victims, lagging := trio[:2], trio[2:]
 
-	stop := r.putInThrees(victims)
+	killed := load(r, victims)
 	time.Sleep(2 * time.Second)
 	r.isolate(lagging[0])
 	time.Sleep(4 * time.Second)
@@ -61,39 +74,103 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	r.setLinks(link{cut: true}, func(from, to int) bool { return across(lagging)(from, to) || across(victims)(from, to) })
 	time.Sleep(100 * time.Millisecond)
 	r.kill(victims...)
-	acknowledged := stop()
+	killed()
 	r.network.sever()
 	r.network.set(nil)
 
-	type span struct {
-		Start, End string
-		Rebuilt    bool
-		Until      int64 `json:"until,string"`
-	}
-	var shown struct{ Spans []span }
+	var shown struct{ Spans []shownSpan }
 	time.Sleep(3 * time.Second)
 	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
 		return r.seam(ctx, &shown, "range", "recover", "--yes", victims[0].Addr, victims[1].Addr)
 	}))
-	missing := acknowledged
+	return r, shown.Spans
+}
+
+// written returns the time of each key that the loads have put.
+func (r *run) written(t *testing.T) map[string]int64 {
+	times := map[string]int64{}
 	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
-		page, err := c.Scan(ctx, []byte("k/"), nil)
+		page, err := r.goClients[0].Scan(ctx, []byte("k/"), nil)
 		for _, item := range page.Items {
-			delete(missing, string(item.Key))
+			times[string(item.Key)] = item.Modified
 		}
 		return err
 	}))
-	for key, at := range missing {
-		if !slices.ContainsFunc(shown.Spans, func(s span) bool {
-			return s.Rebuilt && s.Start <= key && (s.End == "" || key < s.End) && s.Until < at
-		}) {
+	return times
+}
+
+// The coordinators die too. Every acknowledged write must be there, unless "seam range recover" rebuilt its key, and showed an earlier time.
+func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
+	var acknowledged map[string]int64
+	r, shown := recoverUnder(t, func(r *run, victims []*local.Node) func() {
+		stop := r.putInThrees(victims)
+		return func() { acknowledged = stop() }
+	})
+	written := r.written(t)
+	for key, at := range acknowledged {
+		if written[key] == 0 && !mayLose(shown, key, at) {
 			t.Errorf("%s was acknowledged at %d, and is lost", key, at)
 		}
 	}
 	succeed(t, r.awaitWhole())
-	if left, err := c.Holds(r.ctx, nil, nil); len(left) != 0 {
+	if left, err := r.goClients[0].Holds(r.ctx, nil, nil); len(left) != 0 {
 		t.Errorf("%d holds are left: %v", len(left), err)
 	}
+	succeed(t, r.cluster.Crashes())
+}
+
+// The coordinators live through the recovery, and then repeat every transfer. None that is said to be done may lack a part.
+func TestTransferThatARecoveryDividedIsNotConfirmed(t *testing.T) {
+	type transfer struct {
+		*client.Txn
+		receipts []string
+		at       int64 // if it was acknowledged
+	}
+	var (
+		wg   sync.WaitGroup
+		stop atomic.Bool
+		made [32][]*transfer
+	)
+	commit := func(r *run, x *transfer) (client.TxnResult, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
+		defer cancel()
+		return r.goClients[0].Commit(ctx, x.Txn, client.RequestID(x.receipts[0]))
+	}
+	r, shown := recoverUnder(t, func(r *run, _ []*local.Node) func() {
+		for caller := range made {
+			wg.Go(func() {
+				for n := 0; !stop.Load() && sleep(r.ctx, 10*time.Millisecond) == nil; n++ {
+					x := &transfer{Txn: new(client.Txn)}
+					for i, lane := range rand.Perm(recoveryLanes)[:3] {
+						x.receipts = append(x.receipts, fmt.Sprintf("k/%02d/%02d-%06d", lane, caller, n))
+						x.Put([]byte(x.receipts[i]), nil).Add(fmt.Appendf(nil, "k/%02d/account", lane), int64(i-1))
+					}
+					result, _ := commit(r, x)
+					x.at, made[caller] = result.Timestamp, append(made[caller], x)
+				}
+			})
+		}
+		return func() { stop.Store(true) }
+	})
+	wg.Wait()
+	written := r.written(t)
+	for _, transfers := range made {
+		wg.Go(func() {
+			for _, x := range transfers {
+				lost := slices.DeleteFunc(slices.Clone(x.receipts), func(key string) bool { return written[key] != 0 })
+				if x.at != 0 && slices.ContainsFunc(lost, func(key string) bool { return !mayLose(shown, key, x.at) }) {
+					t.Errorf("%v was acknowledged at %d, and %v is lost", x.receipts, x.at, lost)
+				}
+				switch result, err := commit(r, x); {
+				case result.Replayed && len(lost) > 0:
+					t.Errorf("a repeat of %v is said to be done, and %v is lost", x.receipts, lost)
+				case err != nil && x.at != 0 && !slices.ContainsFunc(x.receipts, func(key string) bool { return mayLose(shown, key, x.at) }):
+					t.Errorf("a repeat of %v, which the recovery left alone: %v", x.receipts, err)
+				}
+			}
+		})
+	}
+	wg.Wait()
 	succeed(t, r.cluster.Crashes())
 }
 
