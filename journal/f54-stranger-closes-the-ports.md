@@ -23,3 +23,9 @@ stranger's 90 P-521 keys before it found that none led to the authority. The str
 ## What it cost
 
 A client whose certificate is refused is told "bad certificate", where it used to be told whether the authority was unknown or the certificate had expired.
+
+## A second reader
+
+No way was found for a bad certificate to get a role. `crypto/tls` checks that the caller has the key whenever it shows a certificate, no session is resumed, and both ports verify before they read a role.
+`TestCertificateThatIsNotGoodNowGetsNoRoleAtAnyVersion` now tries expired, self-signed, wrong-purpose and node-issued ones at TLS 1.2 and 1.3. A stranger could still choose the cost of its
+turn [by the curve](bug-costly-curve.md). The changed mutants take out the same guards as before.

@@ -20,3 +20,8 @@ Both ports seat a caller by one function, `Server.Seat`. So they share one limit
 ## What it cost
 
 `seam_client_connections` now counts the HTTP connections that show a certificate.
+
+## A second reader
+
+The main port had [a gap of the same kind](bug-silent-reader-at-the-main-port.md). The fix also took away the check of the certificate at each HTTP request, so one that expires
+now keeps the HTTP connections that it has open, as it always kept those at the main port. Revoking it ends them.

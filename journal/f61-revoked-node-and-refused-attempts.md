@@ -20,3 +20,7 @@ The client calls its TLS configuration's `VerifyConnection` for each open connec
 ## What it cost
 
 A program's own `VerifyConnection` is now called more than once for a connection. A program that builds its TLS configuration by hand must read the list of revocations there itself.
+
+## A second reader
+
+By reading, nothing was found against either fix. A client reads its own certificate and the revocations again, but its authorities only when its configuration is made. The guide now says so.

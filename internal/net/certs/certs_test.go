@@ -191,3 +191,56 @@ func TestChainsAreVerifiedInAnyOrderUpToALength(t *testing.T) {
 		}
 	}
 }
+
+// A hello is free to repeat, and the server computes with the curve that it names before it knows who sent it.
+func TestStrangerCannotChooseACostlyCurve(t *testing.T) {
+	dir, node := generated(t)
+	for curve, accepted := range map[tls.CurveID]bool{
+		tls.X25519MLKEM768: true, tls.X25519: true, tls.CurveP256: true, tls.CurveP384: false, tls.SecP384r1MLKEM1024: false, tls.CurveP521: false,
+	} {
+		client, err := ClientTLS(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.CurvePreferences = []tls.CurveID{curve}
+		if _, err := handshake(t, node, client, "localhost"); (err == nil) != accepted {
+			t.Errorf("%v: %v", curve, err)
+		}
+	}
+}
+
+func TestCertificateThatIsNotGoodNowGetsNoRoleAtAnyVersion(t *testing.T) {
+	dir, node := generated(t)
+	ca, err := ensureAuthority(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, spoil := range map[string]func(*x509.Certificate) (by *tls.Certificate){
+		"good":        func(*x509.Certificate) *tls.Certificate { return ca },
+		"self-signed": func(*x509.Certificate) *tls.Certificate { return nil },
+		"expired":     func(c *x509.Certificate) *tls.Certificate { c.NotAfter = time.Now().Add(-time.Minute); return ca },
+		"a server's": func(c *x509.Certificate) *tls.Certificate {
+			c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+			return ca
+		},
+		"a node's issue": func(*x509.Certificate) *tls.Certificate { return node.cert },
+	} {
+		template := templateOf(Grant{Role: Admin})
+		by := spoil(template)
+		err := issue(dir, "shown", template, by)
+		shown, loadErr := tls.LoadX509KeyPair(certPath(dir, "shown"), keyPath(dir, "shown"))
+		if err != nil || loadErr != nil {
+			t.Fatal(err, loadErr)
+		}
+		shown.Certificate = append(shown.Certificate, node.cert.Certificate...)
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			client := &tls.Config{
+				MaxVersion: version, InsecureSkipVerify: true,
+				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &shown, nil },
+			}
+			if _, err := handshake(t, node, client, "localhost"); (err == nil) != (name == "good") {
+				t.Errorf("%s, at %s: %v", name, tls.VersionName(version), err)
+			}
+		}
+	}
+}

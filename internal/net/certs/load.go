@@ -109,6 +109,9 @@ func (s *Source) Names(host string) bool {
 	return cert.Leaf.VerifyHostname(host) == nil
 }
 
+// cheapCurves leaves out P-384 and P-521, with which a stranger's hello costs 4 and 15 times as much.
+var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.SecP256r1MLKEM768, tls.X25519, tls.CurveP256}
+
 // Server returns the configuration of a port that offers the given protocols. A caller's certificate
 // is always verified, and with tls.VerifyClientCertIfGiven a caller need not show one.
 func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Config {
@@ -121,7 +124,7 @@ func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Confi
 		cert, t := s.current()
 		return &tls.Config{
 			Certificates: []tls.Certificate{*cert}, ClientCAs: t.roots, ClientAuth: ask,
-			NextProtos: protocols, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true,
+			NextProtos: protocols, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true, CurvePreferences: cheapCurves,
 			VerifyConnection: func(state tls.ConnectionState) error {
 				if len(state.PeerCertificates) == 0 {
 					return nil

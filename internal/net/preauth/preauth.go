@@ -193,7 +193,7 @@ func (c *Conn) Close() error {
 }
 
 // Handshake is the server's side of TLS, and ends by the deadline, which the connection keeps.
-// It admits a client whose certificate the configuration accepts.
+// It keeps its place too, whatever certificate it shows, until the caller has another bound for it.
 func (c *Conn) Handshake(config *tls.Config, deadline time.Time) (*tls.Conn, error) {
 	ctx, cancel := context.WithDeadline(c.listener.ctx, deadline)
 	defer cancel()
@@ -203,9 +203,6 @@ func (c *Conn) Handshake(config *tls.Config, deadline time.Time) (*tls.Conn, err
 	err := secure.Handshake()
 	c.endTurn()
 	c.handshake = nil
-	if err == nil && len(secure.ConnectionState().PeerCertificates) > 0 {
-		c.Admit()
-	}
 	return secure, err
 }
 

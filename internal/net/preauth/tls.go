@@ -44,6 +44,9 @@ func (s secured) offer(c *Conn, config *tls.Config, timeout time.Duration) {
 	c.SetDeadline(time.Time{})
 	select {
 	case s.ready <- secure:
+		if len(secure.ConnectionState().PeerCertificates) > 0 {
+			c.Admit()
+		}
 	case <-s.ctx.Done():
 		c.Close()
 	}

@@ -20,6 +20,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -191,9 +192,7 @@ func keepAlive(t *testing.T, addr string, config *tls.Config) (get func() error,
 }
 
 func TestReaderCannotTakeEveryDescriptorAtTheHTTPPort(t *testing.T) {
-	c := startSecured(t, local.Config{Nodes: 1, Prepare: func(_ *local.Node, cmd *exec.Cmd) {
-		cmd.Args, cmd.Path = append([]string{"sh", "-c", `ulimit -n 2048 && exec "$@"`, "sh"}, cmd.Args...), "/bin/sh"
-	}})
+	c := startSecured(t, local.Config{Nodes: 1, Prepare: withOpenFiles(2048)})
 	_, err := c.root.Put(t.Context(), []byte("k"), nil)
 	must(t, err)
 	guest, opened := c.issue(certs.Reader, []byte("guest/")), 0
@@ -228,4 +227,39 @@ func TestRevocationClosesConnectionsToTheHTTPPort(t *testing.T) {
 		}
 	}
 	t.Error("10 s after its certificate was revoked, a connection to the HTTP port is open, and can be kept so")
+}
+
+// A connection that has shown a certificate is in no pool until its first bytes say what it is.
+func TestSilentReaderCannotTakeEveryDescriptor(t *testing.T) {
+	const files = 512
+	c := startSecured(t, local.Config{Nodes: 1, Prepare: withOpenFiles(files)})
+	guest, began := c.issue(certs.Reader, []byte("guest/")), time.Now()
+	var dialers sync.WaitGroup
+	var open, most atomic.Int64
+	for range 8 {
+		dialers.Go(func() {
+			for time.Since(began) < 4*time.Second {
+				conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Second}, "tcp", c.Node(0).Listen, guest)
+				if err != nil {
+					continue
+				}
+				most.Store(max(most.Load(), open.Add(1)))
+				go func() {
+					io.Copy(io.Discard, conn)
+					conn.Close()
+					open.Add(-1)
+				}()
+			}
+		})
+	}
+	if dialers.Wait(); most.Load() > files/2 {
+		t.Errorf("a limited reader had %d silent connections to a node that may open %d files", most.Load(), files)
+	}
+	c.Node(0).Kill()
+}
+
+func withOpenFiles(limit int) func(*local.Node, *exec.Cmd) {
+	return func(_ *local.Node, cmd *exec.Cmd) {
+		cmd.Args, cmd.Path = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, cmd.Args...), "/bin/sh"
+	}
 }
