@@ -147,8 +147,11 @@ func (s *Protocol) hear(r *Record) urgency {
 	was := s.record(r.Store)
 	change := s.roster.merge(r)
 	now := s.record(r.Store)
-	if now.gone() != was.gone() || len(now.Tenure.GetEnded()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
+	if now.gone() != was.gone() {
 		s.vital = s.roster.position
+	}
+	if len(now.Tenure.GetEnded()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
+		s.vital, s.roster.entries[r.Store].succeededAt = s.roster.position, s.roster.position
 	}
 	switch holder := now.Tenure; {
 	case r.Store != s.self.Store || s.fenced != nil:
@@ -279,11 +282,15 @@ func (s *Protocol) Check(p Peer) error {
 	return nil
 }
 
-// Shuns reports whether a process is known to have no part any more. It is for one that
-// speaks through a third, which has checked its credentials.
+// Shuns is Check for a process that speaks through a third, which has checked its credentials. It counts only
+// once the roster has it as its store's holder, and the end of the incarnation before it is on disk.
 func (s *Protocol) Shuns(store, incarnation, boot uint64) bool {
-	known := s.record(store)
-	return known.gone() || known.Tenure.ends(&Tenure{Boot: boot, Incarnation: incarnation})
+	known := s.roster.entries[store]
+	if known == nil || known.gone() || s.fenced != nil {
+		return true
+	}
+	holds := known.Tenure.GetBoot() == boot && known.Tenure.GetIncarnation() == incarnation
+	return !holds || known.succeededAt > s.roster.saved
 }
 
 // ProvedOldCopy returns the identity to bind the folder to, if a peer proves it to be an old

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,44 @@ func TestOneOfTwoCopiesCountsForGood(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A relay has admitted the sender by what it knows, which may be more or less than the receiver does.
+func TestRelayedProcessCountsOnlyOnceItsTenureIsKnownAndSaved(t *testing.T) {
+	shuns := func(s, sender *Protocol) bool {
+		return s.Shuns(sender.self.Store, sender.self.Incarnation, sender.self.Boot)
+	}
+	save := func(s *Protocol) {
+		_, saved := s.Unsaved()
+		saved()
+	}
+	t.Run("a rival", func(t *testing.T) {
+		receiver, relay, twins := started(2, 2), started(3, 3), []*Protocol{started(1, 100), started(1, 101)}
+		if twins[1].tenure.supersedes(twins[0].tenure) {
+			slices.Reverse(twins)
+		}
+		if receiver.Admit(twins[0].Peer()) != nil || relay.Admit(twins[1].Peer()) != nil || receiver.Admit(twins[1].Peer()) == nil {
+			t.Fatal("the two did not each take one of the twins")
+		}
+		if save(receiver); shuns(receiver, twins[0]) || !shuns(receiver, twins[1]) {
+			t.Error("the one that is refused directly is heard through a relay, or the other is not")
+		}
+	})
+	t.Run("a successor", func(t *testing.T) {
+		receiver, relay, original, clone := started(2, 2), started(3, 3), started(1, 100), started(1, 101)
+		if !call(original, receiver) || !call(original, relay) || !call(clone, relay) {
+			t.Fatal("the relay did not take the clone")
+		}
+		if save(receiver); !shuns(receiver, clone) {
+			t.Error("it is heard beside the process that it follows")
+		}
+		if receiver.Hear(relay.Records()...); !shuns(receiver, clone) {
+			t.Error("it is heard while a restart would forget that the original has ended")
+		}
+		if save(receiver); shuns(receiver, clone) || !shuns(receiver, original) {
+			t.Error("it has not taken the original's place")
+		}
+	})
 }
 
 func TestEndedIncarnationStaysOutHoweverOftenItRestarts(t *testing.T) {

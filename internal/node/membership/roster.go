@@ -39,8 +39,9 @@ type place struct {
 type entry struct {
 	*Record
 	position uint64
-	// goneAt is the position at which the store was heard to be gone.
-	goneAt uint64
+	// goneAt is the position at which the store was heard to be gone, and
+	// succeededAt the last at which one of its incarnations was heard to have ended.
+	goneAt, succeededAt uint64
 	// silentSince is zero while the store is live, and not missed.
 	silentSince time.Time
 	// rumored is set for its first moments of silence, while only the failure detector says so.
