@@ -11,3 +11,7 @@ call unknown what is known, and 0 would leave a script with no total. `--if-valu
 **The tests** are `TestAppliedWriteDoesNotExitAsAFailure` and `TestDataCommands/keys` in `cmd/seam`. The mutant is `applied-is-no-failure`.
 
 **The cost.** One more exit code.
+
+## A second reader
+
+If the output was a pipe that nobody read, the command still died of `SIGPIPE` after its write, without a word. It now exits with 5 there too, and the test tries both.

@@ -160,12 +160,20 @@ func TestAppliedWriteDoesNotExitAsAFailure(t *testing.T) {
 		t.Skip(err)
 	}
 	defer full.Close()
+	reader, unread, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader.Close()
+	defer unread.Close()
 	_, s := startCluster(t, local.Config{Nodes: 1})
-	for _, line := range []string{"put a 1", "add a 70", "transfer a b 70", "del a", "del-range a c"} {
-		cmd := s.command(strings.Fields(line)...)
-		cmd.Stdout = full
-		if err := cmd.Run(); cmd.ProcessState.ExitCode() != 5 {
-			t.Errorf("seam %s: %v", line, err)
+	for _, out := range []*os.File{full, unread} {
+		for _, line := range []string{"put a 1", "add a 70", "transfer a b 70", "del a", "del-range a c"} {
+			cmd := s.command(strings.Fields(line)...)
+			cmd.Stdout = out
+			if err := cmd.Run(); cmd.ProcessState.ExitCode() != 5 {
+				t.Errorf("seam %s > %s: %v", line, out.Name(), err)
+			}
 		}
 	}
 }

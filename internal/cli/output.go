@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -25,6 +27,7 @@ func (s *session) print(v any, format string, args ...any) error {
 
 // printApplied is print after a write. Its failure must not pass for the write's, which a script would repeat.
 func (s *session) printApplied(v any, format string, args ...any) error {
+	signal.Ignore(syscall.SIGPIPE) // or a pipe that nobody reads would end the process
 	if err := s.print(v, format, args...); err != nil {
 		return exitError{exitUnreported, fmt.Errorf("the write was applied, but: %w", err)}
 	}
