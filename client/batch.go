@@ -20,7 +20,10 @@ func (c *Client) NewBatch() *Batch { return &Batch{c: c} }
 // Go starts an operation. done may run inside the local node, so it must not start another.
 func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 	k := b.c.newAsyncCall(ctx, &op, done)
-	if k != nil && k.admit() {
+	if k == nil {
+		return
+	}
+	if k.batch = b; k.admit() {
 		b.attempt(k)
 	}
 }

@@ -47,6 +47,8 @@ type callState struct {
 	target   target
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	covering bool
+	// batch is the one that started it, if any.
+	batch *Batch
 
 	finished bool
 	inFlight bool

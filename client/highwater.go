@@ -14,9 +14,9 @@ import (
 // below the high-water marks of a majority of its range's stores. So the client asks the stores for their marks until it
 // has heard from half of every range's voters, and reads no earlier than the highest. That trusts no clock.
 //
-// If a range's majority does not answer, it may still be acknowledging writes, and no answer can show how far they have
-// got. To refuse would stop the reads of every other range. The read is then made at a time that no range can have
-// reached, unless the nodes' clocks differ by more than clockSkew.
+// If a range's majority does not answer in two rounds, it may still be acknowledging writes, and no answer can show
+// how far they have got. To refuse would stop the reads of every other range. The read is then made at a time that
+// no range can have reached, unless the nodes' clocks differ by more than clockSkew.
 const (
 	// marksWithin is how long a store that is not known to be down is waited for.
 	marksWithin = time.Second
@@ -34,6 +34,8 @@ type markRounds struct {
 	running bool
 	// known is whom the next round begins by asking. It is owned by whoever set running.
 	known *seampb.VoterSets
+	// within takes the place of marksWithin in tests.
+	within time.Duration
 }
 
 // join takes over a call, and attempts it once it has a timestamp to read at.
@@ -57,36 +59,62 @@ func (m *markRounds) next() (calls []*call) {
 func (m *markRounds) run(c *Client) {
 	for calls := m.next(); len(calls) > 0; calls = m.next() {
 		round := markRound{c: c, known: m.known}
-		mark, ok := round.run()
-		if m.known = nil; round.covered() { // or the stores may have other addresses, which come with a new list
+		covered := round.run(func() {
+			m.mu.Lock()
+			m.waiting = endExpired(m.waiting)
+			m.mu.Unlock()
+			calls = endExpired(calls)
+		})
+		if m.known = nil; covered { // or the stores may have other addresses, which come with a new list
 			m.known = round.latest
 		}
-		if ok {
-			go c.attemptFrom(mark, calls)
-		} else {
-			time.AfterFunc(maxBackoff, func() { m.rejoin(calls) })
+		var ready, again []*call
+		for _, k := range calls {
+			switch read := k.req.Read; {
+			case covered:
+				read.NotBefore, ready = round.mark, append(ready, k)
+			case read.NotBefore != 0:
+				read.NotBefore, ready = max(read.NotBefore, round.mark), append(ready, k)
+			default: // it would wait for the clock anyway, so there is time for another round
+				read.NotBefore, again = round.byTheClock(), append(again, k)
+			}
+		}
+		go c.attemptAll(ready)
+		if len(again) > 0 {
+			time.AfterFunc(redialAfter, func() { m.rejoin(again) })
 		}
 	}
 }
 
 func (m *markRounds) rejoin(calls []*call) {
-	for _, k := range calls {
-		k.mu.Lock()
-		k.last = errNoMarks
-		k.mu.Unlock()
-		if k.expired(k.c.mono()) != nil {
-			k.attempt() // which gives up
-		} else {
-			m.join(k)
-		}
+	for _, k := range endExpired(calls) {
+		m.join(k)
 	}
 }
 
-// attemptFrom attempts reads that must be no earlier than a mark.
-func (c *Client) attemptFrom(mark int64, calls []*call) {
+// endExpired returns the calls that may go on waiting.
+func endExpired(calls []*call) []*call {
+	return slices.DeleteFunc(calls, func(k *call) bool {
+		if k.expired(k.c.mono()) == nil {
+			return false
+		}
+		k.mu.Lock()
+		k.last = errNoMarks
+		k.mu.Unlock()
+		go k.attempt() // which gives up
+		return true
+	})
+}
+
+// attemptAll submits together only the calls that were started together, since the local node charges a batch to one caller.
+func (c *Client) attemptAll(calls []*call) {
 	b := c.NewBatch()
+	var from *Batch
 	for _, k := range calls {
-		k.req.Read.NotBefore = mark
+		if k.batch == nil || k.batch != from {
+			b.Flush()
+		}
+		from = k.batch
 		b.attempt(k)
 	}
 	b.Flush()
@@ -109,9 +137,10 @@ type markRound struct {
 	mark, now int64
 }
 
-// run returns a timestamp that is no earlier than any write that was acknowledged before it began.
-func (r *markRound) run() (_ int64, ok bool) {
-	ctx, cancel := context.WithTimeout(r.c.lifetime, marksWithin)
+// run reports whether its mark is no earlier than any write that was acknowledged before it began.
+// It calls meanwhile now and then.
+func (r *markRound) run(meanwhile func()) (covered bool) {
+	ctx, cancel := context.WithTimeout(r.c.lifetime, cmp.Or(r.c.marks.within, marksWithin))
 	defer cancel()
 	r.asked, r.heard, r.answers = map[*node]bool{}, map[uint64]bool{}, make(chan *seampb.RoutesResponse)
 	if local := r.c.config.Local; local != nil {
@@ -122,16 +151,29 @@ func (r *markRound) run() (_ int64, ok bool) {
 			r.ask(ctx, n)
 		}
 	}
-	for ; r.awaited > 0 && ctx.Err() == nil; r.awaited-- {
+	tick := time.NewTicker(maxBackoff)
+	defer tick.Stop()
+	for r.awaited > 0 && ctx.Err() == nil {
 		select {
+		case <-tick.C:
+			meanwhile()
 		case resp := <-r.answers:
+			r.awaited--
 			if r.take(ctx, resp); r.covered() {
-				return r.mark, true
+				return true
 			}
 		case <-ctx.Done():
 		}
 	}
-	return max(r.mark, r.now+int64(clockSkew+clockMargin)), r.now != 0
+	return false
+}
+
+// byTheClock stands in for the marks that the round did not get. It is 0 if no node was sure of the time.
+func (r *markRound) byTheClock() int64 {
+	if r.now == 0 {
+		return 0
+	}
+	return max(r.mark, r.now+int64(clockSkew+clockMargin))
 }
 
 func (r *markRound) askVoters(ctx context.Context, sets *seampb.VoterSets) {

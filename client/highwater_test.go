@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,6 +57,38 @@ func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
 	}
 }
 
+// A client notices that a node is back only when it next has a use for it.
+func TestCoveringReadAsksNodesThatWereDownBeforeItGoesByTheClock(t *testing.T) {
+	const ahead = fakeEpoch + int64(time.Hour)
+	f := newFake(t, 3)
+	c := f.warm(Config{})
+	voters := &seampb.VoterSets{Digest: 1, Sets: []*seampb.VoterSet{{Stores: []uint64{1, 2, 3}}}}
+	setDown := func(down bool) {
+		for _, n := range f.nodes[1:] {
+			c.nodes.at(n.addr).dialed.Store(int64(time.Hour)) // so that it comes up only when the test says
+			c.nodes.at(n.addr).down.Store(down)
+		}
+	}
+	setDown(true)
+	f.locked(func() {
+		asked := 0
+		f.nodes[0].highWater = func() *seampb.HighWater {
+			asked++
+			setDown(asked == 1)
+			return &seampb.HighWater{Store: 1, Voters: voters}
+		}
+		for _, n := range f.nodes[1:] {
+			n.highWater = func() *seampb.HighWater { return &seampb.HighWater{Store: n.store, Mark: ahead, Voters: voters} }
+		}
+	})
+	if _, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil {
+		t.Fatal(err)
+	}
+	if got := f.sightings()[0].req.Read.NotBefore; got != ahead {
+		t.Errorf("it read from %v before the marks", time.Duration(ahead-got))
+	}
+}
+
 func TestCoveringReadJoinsNoRoundThatHasBegun(t *testing.T) {
 	f := newFake(t, 1)
 	c, ctx := f.warm(Config{}), testContext(t)
@@ -75,4 +109,78 @@ func TestCoveringReadJoinsNoRoundThatHasBegun(t *testing.T) {
 			t.Error("a read relied on a mark from before it began")
 		}
 	}
+}
+
+func TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn(t *testing.T) {
+	f := newFake(t, 1)
+	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
+	defer close(node.started)
+	c, ctx, ended := f.client(Config{Local: node}), testContext(t), make(chan error, 2)
+	c.marks.within = time.Hour
+	for range 2 { // the second waits for the next round
+		c.Go(briefly(t, 20*time.Millisecond), OpGet([]byte("k"), Covering()), func(_ Result, err error) { ended <- err })
+		time.Sleep(time.Millisecond)
+	}
+	for range 2 {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			t.Fatal("a read waits for the round")
+		}
+	}
+}
+
+// A chargingNode is a Local that checks whom each read is charged to. The context of a read names its key.
+type chargingNode struct {
+	Local
+	*fakeNode
+	// started is closed once the test has started all its reads.
+	started chan struct{}
+}
+
+type chargedKey struct{}
+
+func (n chargingNode) Addr() string { return n.addr }
+
+func (n chargingNode) Routes(_ context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	<-n.started
+	data, err := req.MarshalVT()
+	return n.routes(data), err
+}
+
+func (n chargingNode) Submit(reqs []*seampb.Request, to Responder) {
+	payer := to.Context().Value(chargedKey{})
+	for _, req := range reqs {
+		if payer != string(req.Key()) {
+			n.f.t.Errorf("a read of %s's is charged to %s", req.Key(), payer)
+		}
+		to.Respond(&seampb.Response{Tag: req.Tag, Timestamp: 1})
+	}
+}
+
+func TestReadsThatShareARoundAreChargedToTheirOwnCallers(t *testing.T) {
+	f := newFake(t, 1)
+	f.nodes[0].highWater = func() *seampb.HighWater {
+		return &seampb.HighWater{Store: 1, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
+	}
+	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
+	c := f.client(Config{Local: node})
+	c.routes.Learn(f.ranges[0].route)
+	c.nodes.learn([]*seampb.Address{{Store: 1, Addr: node.addr}})
+	var reads sync.WaitGroup
+	for caller, start := range map[string]func(context.Context, Op, func(Result, error)){
+		"a": c.NewBatch().Go, "b": c.NewBatch().Go, "c": c.Go, "d": c.Go,
+	} {
+		for range 2 {
+			reads.Add(1)
+			start(context.WithValue(testContext(t), chargedKey{}, caller), OpGet([]byte(caller), Covering()), func(_ Result, err error) {
+				defer reads.Done()
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	close(node.started)
+	reads.Wait()
 }

@@ -42,3 +42,28 @@ The read is made beyond any time that a range may have reached by a clock that i
 another key at that revision can miss an acknowledged write only if such a partition comes together with clocks that differ by more, and only if it is
 made on the other side, or after the partition has healed.
 `TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks` shows that, under the tag `knownbugs`.
+
+## A second reader
+
+Three things were found, and fixed.
+
+- [An STM's second attempt still missed acknowledged writes](bug-revision-of-a-failed-txn.md).
+- A read went by the clock with no partition at all. A client notices that a node is back only when it next has a use for it, so after two nodes had restarted
+  in turn, one round took both to be down. The clock now decides only after a second round, a tenth of a second later, which fits in the wait for the clock
+  (`TestCoveringReadAsksNodesThatWereDownBeforeItGoesByTheClock`, mutant `marks-twice`). If a majority is silent and not yet known to be down, a read waits for both rounds.
+- The reads of one round went to the local node as one batch, which was charged to the first one's certificate. One caller could thus have others refused (P45).
+  Only calls that came together now go together (`TestReadsThatShareARoundAreChargedToTheirOwnCallers`).
+
+Held keys, scans, counts, `RangeStream`, restarts and a directory with gaps were read through, and nothing was found. A store vouches only once it knows the range of every key.
+
+**No choice of revision closes what is left.** Take two sides that cannot hear each other, each with a range's majority, and let each serve a read and then a write.
+Neither can tell which side went first, unless by a clock. If A did, B's read must cover A's write, and B's write comes after that read, so it is the later write.
+If B did, A's write must be the later. Both sides give the same answers either way, so one order is answered wrongly.
+
+**Nor does making the later read wait.** The write that it misses already has its timestamp. The read could only be refused, and its range cannot tell it from
+any other read at that timestamp, which must be served (P18): the revision is a bare number, and may be used on the side that never heard of it. A pattern in
+its low bits could tell. But every write would have to avoid that pattern, a current read would have to be answered at just such a timestamp, and while any range was lost, paging and STMs
+would fail on every key that had since changed (P40). That was not built.
+
+One machine whose monotonic clock runs fast can be a second ahead of the others, so one wrong clock is enough, together with the partition.
+The round uses the nodes' directories, which show a move only once it is applied. A range that moves on twice before the old voters that answer have applied either move could be missed. That was not reproduced.

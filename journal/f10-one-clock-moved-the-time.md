@@ -58,3 +58,11 @@ All are in `peers/clock_test.go`.
   and that it has the exact time a second after it hears its peer again.
 - `TestNoMonotonicClockMovesTheClustersTime` passed over the wrong store while that was cut off. Now no store may ever be ahead. One that hears no peer may be behind, but only if it says that it is unsure.
 - `TestEarliestOfThreeNewClocksThatDisagreeWins` called a function that is gone. It gives the same three clocks to three stores.
+
+## A second reader
+
+Clusters of one to four nodes were tried, on one machine, on one each, and on two. Each node was killed in turn, and then all but one, which was also restarted alone.
+Wherever a majority was up, every node served writes, transactions, and current and recent reads through the etcd API. A node that was alone served the past (P19), and refused
+the rest with errors that can be retried. Those runs had right clocks. Reading the vote showed no further way for one wrong clock to move the time or to expire a request ID.
+
+The changed tests are as strict as they were, but for a store that is alone, whose clock may now be behind if it says so. That is the fix.

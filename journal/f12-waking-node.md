@@ -33,3 +33,9 @@ A machine whose monotonic clock stops with it, as in a suspend, cannot know that
 
 In the script `bug_recent_read_ahead_of_the_clock`, three refusals by a node that is cut off are still `UNAVAILABLE`, but now say that it is unsure of the time. That hides the guard that
 the script is for, so each case is played a second time on a node that hears its peers but not the range, where the old message is required.
+
+## A second reader
+
+A store goes by its own clock if that is within 200 ms of the vote. So one could raise a range to its limit, and give out a timestamp that another called the future until it had word of it.
+Covering reads run at that limit while some range has no majority. The future now begins 200 ms later (`TestNoStoreCallsTheFutureWhatAnotherMayHaveReached`, mutant `tolerated-future`).
+A read that falls in between waits for the clock, or gets `UNAVAILABLE`. The changed script is as strict as it was, since each case is played again with the old message.

@@ -19,3 +19,8 @@ others. A `serializable` `Txn` whose reads are all at revisions makes no other r
 The first reproducer of the read at a revision found its replica to be lagging by waiting for a `serializable` `Txn` to fail, which is the other half of this bug.
 `TestReadsInTxnPassALaggingReplica` waits instead until a plain `serializable` `Range` has been refused three times, which still asks only that replica.
 It fails, and is not skipped, if that does not happen. Without the fix both of its reads fail.
+
+## A second reader
+
+The replacement is as strict as the first reproducer. It has the same fault, and makes the same read at the latest revision through the same node. It also tries a recent read, and fails where the
+other skipped. Nothing else was found.

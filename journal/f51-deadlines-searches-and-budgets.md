@@ -13,3 +13,8 @@ charged them to an account that it had already released. `DeleteSpan` now waits 
 `TestNoPieceIsReportedAfterDeleteSpanHasReturned` in `client`.
 
 **The cost.** A span delete that fails returns only once its `EachPiece` callbacks have.
+
+## A second reader
+
+The three changes were read, and nothing was found in them. But a covering read that was started with `Go` noticed its deadline only when a round of questions ended, which can
+take a second (P28). The round now looks its calls over as it waits (`TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn`).

@@ -206,10 +206,11 @@ func (t *Table) Latest() int64 {
 	return now + r.dispute
 }
 
-// Future reports whether a timestamp is surely more than Margin ahead of the true time.
+// Future reports whether a timestamp is surely more than Margin ahead of the true time, and
+// of any store that goes by its own clock, which may just have given that timestamp out.
 func (t *Table) Future(timestamp int64) bool {
 	r, now, sure := t.clock.read()
-	return sure && timestamp > now+r.dispute+r.delay+Margin
+	return sure && timestamp > now+r.dispute+r.delay+tolerance+Margin
 }
 
 // Committed tells the clock of a timestamp that a range has reached, and returns Now.

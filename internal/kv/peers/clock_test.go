@@ -407,3 +407,15 @@ func TestClockThatIsAheadOfASettledOneIsNotTheLatest(t *testing.T) {
 		}
 	}
 }
+
+// A read may come to one store at a timestamp that another has just given out, ahead of any word of it.
+func TestNoStoreCallsTheFutureWhatAnotherMayHaveReached(t *testing.T) {
+	w := newWorld(-150*time.Millisecond, 0, 150*time.Millisecond)
+	for _, s := range w.stores {
+		for _, other := range w.stores {
+			if s.Future(other.Limit()) {
+				t.Errorf("store %d has the limit of store %d in its future", s.self, other.self)
+			}
+		}
+	}
+}

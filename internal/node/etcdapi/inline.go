@@ -71,6 +71,9 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
 			break
 		}
+		if t.writes && t.ranges > 0 { // it may have to run twice
+			break
+		}
 		if st, err := in.s.txnStep(t, r); err == nil && st.bytes <= inlineBytes {
 			st.start(call, in.Batch)
 			return true

@@ -139,3 +139,30 @@ func TestMajorityVouchesForAWriteEvenAfterARestart(t *testing.T) {
 		t.Errorf("after a restart, %d nodes know of the write", recalling)
 	}
 }
+
+// The STM's next attempt reads other keys at the revision of the Txn whose compare failed.
+func TestSTMSeesAcknowledgedWritesAfterAConflict(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), t.Context()
+	split(t, cluster, "b", "z")
+	c := dial(t, cluster.Endpoints()...)
+	for name, output := range map[string]string{"one key": "account", "several": "books"} {
+		account := "z/" + name
+		_, err := c.Delete(ctx, "account")
+		check(t, err)
+		_, err = concurrency.NewSTM(c, func(s concurrency.STM) error {
+			if s.Get("account") == "" { // meanwhile, somebody fills an account, and then names it
+				putAhead(t, c, account)
+				_, err := c.Put(ctx, "account", account)
+				check(t, err)
+			} else if s.Get(account) == "" {
+				return errors.New("the account is empty")
+			}
+			s.Put(output, "done")
+			return nil
+		}, concurrency.WithAbortContext(ctx))
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

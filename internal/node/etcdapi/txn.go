@@ -64,6 +64,49 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if t.key == nil || t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
+	resp, err := s.runTxn(ctx, t, r)
+	if err != nil || !t.writes {
+		return resp, err
+	}
+	key, wrote := readKey(r, resp)
+	if wrote || key == nil {
+		return resp, nil
+	}
+	// It only read after all, and etcd's STM goes on to read other keys at its revision. Nothing
+	// has changed, so it can run again, once one of its ranges is past every acknowledged write.
+	if _, err := s.c.CoveringInstant(ctx, spanOf(key, nil)); err != nil {
+		return nil, statusOf(ctx, err)
+	}
+	return s.runTxn(ctx, t, r)
+}
+
+// readKey returns a key that a Txn has read as of its own revision, if any, and whether it came to a write.
+func readKey(r *pb.TxnRequest, resp *pb.TxnResponse) (key []byte, wrote bool) {
+	branch := r.GetFailure()
+	if resp.Succeeded {
+		branch = r.GetSuccess()
+	}
+	for i, op := range branch {
+		switch op := op.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			if _, empty := stepEnd(op.RequestRange.Key, op.RequestRange.RangeEnd); !empty && op.RequestRange.Revision <= 0 {
+				key = op.RequestRange.Key
+			}
+		case *pb.RequestOp_RequestTxn:
+			if inner, wrote := readKey(op.RequestTxn, resp.Responses[i].GetResponseTxn()); wrote {
+				return nil, true
+			} else if inner != nil {
+				key = inner
+			}
+		default:
+			return nil, true
+		}
+	}
+	return key, false
+}
+
+// runTxn runs a Txn that names one key, or that may write.
+func (s *kvServer) runTxn(ctx context.Context, t txn, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	held := claimFor(ctx)
 	defer held.release()
 	var latest int64
