@@ -8,4 +8,14 @@
 
 **The test.** `TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill`.
 
-**What it cost.** Nothing. If the power fails in the moment between logging a promotion and committing it, the command still refuses, and it takes `seam range recover`.
+**What it cost.** Nothing.
+
+## A second reader
+
+**The look at the log could be wrong.** A replica showed a logged change of members only once something else made it publish, and a range that commits nothing may never do so. So the command could allow a removal that the promotion
+then made fatal. A replica now shows the change as soon as it is durable.
+
+**A promotion that was logged and not committed** still had the command refuse. A replica now also says whom the change takes out (`ReplicaInfo.logged_outgoing`, a new field). If that store is written off anyway, the change costs no voter, and the command goes on.
+
+`TestForcedRemovalsEndTheWaitAfterAPowerCutDuringAPromotion` fails without either fix (mutants `logged-promotion-is-shown` and `replacement-costs-no-voter`), and `TestDecisions` holds the refusal that must stay.
+The first test has now been seen to fail without its fix too (`waiting-range-stands-still`).

@@ -1974,6 +1974,8 @@ type ReplicaInfo struct {
 	LastIndex uint64 `protobuf:"varint,62,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The changes of members that are in the replica's log, and that route does not show yet.
 	LoggedMemberChanges uint32 `protobuf:"varint,63,opt,name=logged_member_changes,json=loggedMemberChanges,proto3" json:"logged_member_changes,omitempty"`
+	// The store that the last of them takes out of the voters, or 0.
+	LoggedOutgoing uint64 `protobuf:"varint,70,opt,name=logged_outgoing,json=loggedOutgoing,proto3" json:"logged_outgoing,omitempty"`
 	// The replica has every write up to this. It is before closed while a transaction that may write holds a key.
 	Complete      int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2146,6 +2148,13 @@ func (x *ReplicaInfo) GetLastIndex() uint64 {
 func (x *ReplicaInfo) GetLoggedMemberChanges() uint32 {
 	if x != nil {
 		return x.LoggedMemberChanges
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetLoggedOutgoing() uint64 {
+	if x != nil {
+		return x.LoggedOutgoing
 	}
 	return 0
 }
@@ -2835,7 +2844,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xfa\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa3\x05\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2860,7 +2869,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tlast_term\x18= \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
-	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12\x1a\n" +
+	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12'\n" +
+	"\x0flogged_outgoing\x18F \x01(\x04R\x0eloggedOutgoing\x12\x1a\n" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\"\xc4\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

@@ -511,6 +511,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LoggedMemberChanges = m.LoggedMemberChanges
+	r.LoggedOutgoing = m.LoggedOutgoing
 	r.Complete = m.Complete
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1493,6 +1494,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.Complete != that.Complete {
+		return false
+	}
+	if this.LoggedOutgoing != that.LoggedOutgoing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3184,6 +3188,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoggedOutgoing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedOutgoing))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Complete != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
@@ -4465,6 +4476,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.Complete != 0 {
 		n += 10
+	}
+	if m.LoggedOutgoing != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedOutgoing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8672,6 +8686,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutgoing", wireType)
+			}
+			m.LoggedOutgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedOutgoing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13832,6 +13865,25 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutgoing", wireType)
+			}
+			m.LoggedOutgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedOutgoing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

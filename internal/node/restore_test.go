@@ -18,6 +18,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/transport"
 )
 
@@ -213,13 +214,22 @@ func TestDamagedStoreIsNotGoneWithoutItsSuccessors(t *testing.T) {
 	s.expectOnly("new", electionsWait, c)
 }
 
+// removeByForce declares stores gone, in order.
+func (s *site) removeByForce(stores []uint64, endpoints ...*machine) {
+	operator := s.operator(endpoints...)
+	for _, store := range stores {
+		eventually(s.t, "a forced removal", func() bool { return operator.DeclareGone(s.t.Context(), &seampb.NodeStatus{Store: store}) == nil })
+	}
+}
+
 // One machine has lost its disk, and is being refilled when the power fails, which empties its disk again.
 func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.settings.SnapshotRate = 256 << 10
 	all := s.found(3)
-	bad, sound, kv := all[0], all[1:], s.client(all...)
+	bad, sound := all[0], all[1:]
+	kv := s.client(all...)
 	for i := range 32 {
 		value := bytes.Repeat([]byte{0}, 256<<10)
 		rand.Read(value)
@@ -235,11 +245,38 @@ func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
 	s.powerOff(sound...)
 	bad.replaceDisk("")
 	s.start(all...)
+	s.removeByForce(lost, sound...)
+	s.expect("old", sound...)
+}
 
+// This time the refill is over, and only the leader has logged the promotion.
+func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringAPromotion(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	bad, sound := all[0], all[1:]
+	lost := storesOf(bad)
+	bad.replaceDisk("")
+	s.isolate(bad)
+	s.start(bad)
+	lost = append(lost, bad.node.StoreID())
+	promotion, err := (&wire.MemberChange{Kind: wire.MemberChange_ENTER_JOINT, Store: lost[1]}).MarshalVT()
+	must(t, err)
+	s.withheld.Store(&promotion)
+	s.isolate()
 	operator := s.operator(sound...)
-	for _, store := range lost {
-		eventually(t, "a forced removal", func() bool { return operator.DeclareGone(t.Context(), &seampb.NodeStatus{Store: store}) == nil })
-	}
+	eventually(t, "the promotion to be logged", func() bool {
+		return slices.ContainsFunc(sound, func(m *machine) bool {
+			answer, _ := operator.Inspect(t.Context(), m.addr, new(seampb.InspectRequest))
+			return slices.ContainsFunc(answer.GetReplicas(), func(r *seampb.ReplicaInfo) bool { return r.LoggedOutgoing == lost[0] })
+		})
+	})
+	s.powerOff(sound...)
+	bad.replaceDisk("")
+	s.withheld.Store(nil)
+	s.start(all...)
+	s.removeByForce(lost, sound...)
 	s.expect("old", sound...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type site struct {
 	settings settings.Settings
 	// gated puts a gate before each machine that is added, so that links between nodes can be cut. Clients reach them all.
 	gated bool
+	// withheld, if set, are bytes that no gate lets through. It closes the connection.
+	withheld atomic.Pointer[[]byte]
 
 	mu       sync.Mutex
 	machines []*machine
@@ -214,6 +217,19 @@ func (m *machine) mayPass(hello *transport.Hello, end func() error) bool {
 	return !isCut()
 }
 
+// A censor fails a write that has the site's withheld bytes in it.
+type censor struct {
+	to   io.Writer
+	site *site
+}
+
+func (c censor) Write(data []byte) (int, error) {
+	if withheld := c.site.withheld.Load(); withheld != nil && bytes.Contains(data, *withheld) {
+		return 0, io.ErrClosedPipe
+	}
+	return c.to.Write(data)
+}
+
 func (m *machine) openGate() {
 	t := m.site.t
 	listener, err := net.Listen("tcp", m.addr)
@@ -237,8 +253,8 @@ func (m *machine) openGate() {
 			return
 		}
 		defer far.Close()
-		go func() { io.Copy(near, far); near.Close() }()
-		io.Copy(far, in)
+		go func() { io.Copy(censor{near, m.site}, far); near.Close() }()
+		io.Copy(censor{far, m.site}, in)
 	}
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {

@@ -127,13 +127,14 @@ func (g *Group) LoggedChanges() iter.Seq[*wire.Change] {
 func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
 
 // LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
-func (g *Group) LoggedMemberChanges() (n uint32) {
+// It also returns the store that the last takes out of the voters, or 0.
+func (g *Group) LoggedMemberChanges() (n uint32, outgoing uint64) {
 	for _, c := range g.changes {
 		if c.GetMembers() != nil {
-			n++
+			n, outgoing = n+1, c.Members.Outgoing
 		}
 	}
-	return n
+	return n, outgoing
 }
 
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It

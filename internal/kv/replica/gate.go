@@ -45,6 +45,8 @@ type View struct {
 	Unrecorded bool
 	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
 	LoggedMemberChanges uint32
+	// LoggedOutgoing is the store that the last of them takes out of the voters, or 0.
+	LoggedOutgoing uint64
 	// Halted says why the replica has stopped, if it has.
 	Halted string
 	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
@@ -135,7 +137,8 @@ func (r *Replica) newView() *View {
 		v.fresh = min(v.Closed, now)
 	}
 	v.Members, v.Halted = r.raft.Members(), r.raft.Halted()
-	v.Unrecorded, v.LoggedMemberChanges = r.raft.Unrecorded(), r.raft.LoggedMemberChanges()
+	v.Unrecorded = r.raft.Unrecorded()
+	v.LoggedMemberChanges, v.LoggedOutgoing = r.raft.LoggedMemberChanges()
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
 		v.trusted = r.raft.Recorded() && !r.diverged()

@@ -212,7 +212,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted,
 	}
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
-	info.LoggedMemberChanges = v.LoggedMemberChanges
+	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
 	info.Complete = cmp.Or(v.Holds.Doubt(holds.Everything), v.Closed) // R28
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)

@@ -118,7 +118,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
 			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
-		case d.OnStore(store) != nil && promotionCouldCost(d, off) && !c.standsStill(d):
+		case d.OnStore(store) != nil && promotionCouldCost(d, off) && !c.standsStill(d, off):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
 		}
 	}
@@ -135,13 +135,14 @@ func promotionCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
 	return voter && learner
 }
 
-// standsStill reports whether a range waits for stores that do not answer, and no replica that answers has another
-// change of members in its log. Most voters have answered, so no promotion is committed, and none can be during the wait.
-func (c *Canvass) standsStill(d *seampb.Descriptor) (waits bool) {
+// standsStill reports whether a range waits for stores that do not answer, and no replica that answers has a change of
+// members in its log that could cost it a voter. Most voters have answered, so no such change is committed, and none
+// can be during the wait. A learner that takes the place of a store which is written off costs nothing.
+func (c *Canvass) standsStill(d *seampb.Descriptor, off map[uint64]bool) (waits bool) {
 	for _, m := range d.Members {
 		for _, info := range c.Answers[m.Store].GetReplicas() {
 			if own := info.Route.GetRange(); own.GetId() == d.Id {
-				if own.Generation == d.Generation && info.LoggedMemberChanges > 0 || outrun(info) {
+				if own.Generation == d.Generation && info.LoggedMemberChanges > 0 && !off[info.LoggedOutgoing] || outrun(info) {
 					return false
 				}
 				waits = waits || len(info.WaitingFor) > 0

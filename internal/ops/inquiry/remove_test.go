@@ -80,6 +80,15 @@ func logs(changes uint32) func(*seampb.InspectResponse) {
 	return func(r *seampb.InspectResponse) { r.Replicas[0].LoggedMemberChanges = changes }
 }
 
+// waitsToReplace has a replica wait for A, with its learner's promotion in its log if outgoing is not 0. D is written off.
+func waitsToReplace(outgoing uint64) func(*seampb.InspectResponse) {
+	return func(r *seampb.InspectResponse) {
+		info := r.Replicas[0]
+		info.WaitingFor, info.LoggedMemberChanges, info.LoggedOutgoing = []uint64{'A'}, uint32(min(outgoing, 1)), outgoing
+		r.WrittenOff = []uint64{'D'}
+	}
+}
+
 func TestDecisions(t *testing.T) {
 	drains, leaves := func(r *seampb.InspectResponse) { r.Draining = true }, func(r *seampb.InspectResponse) { r.Leaving = true }
 	whole := confirmed(0, "-m 2 ABC", "m- 2 BCD")
@@ -119,6 +128,9 @@ func TestDecisions(t *testing.T) {
 		"force past a move":           {MayDeclareGone('D', canvass("ABC").hold('C', "- 1 ABC")), "may have moved to D"},
 		"force amid a split":          {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC")), ""},
 		"force before a promotion":    {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', writesOff('D'))), "changing its members"},
+		"force with no promotion":     {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace(0))), ""},
+		"force as d replaces it":      {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace('A'))), ""},
+		"force as d replaces C":       {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace('C'))), "changing its members"},
 		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
 		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
 		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},
