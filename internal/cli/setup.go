@@ -21,8 +21,8 @@ func newInit() *cobra.Command {
 		Use:   "init",
 		Short: "Found a cluster, once",
 		Long: `Found a cluster of the nodes that have joined each other, and return when it
-accepts writes. It waits for a node that is still starting. It fails harmlessly
-on a node that is in a cluster or can see one.
+accepts writes. It waits for nodes that are still starting, for most of --timeout.
+It fails harmlessly on a node that is in a cluster or can see one.
 
 A node in --join that does not answer may be a stopped or cut-off member of a
 cluster. So all must answer that they are in none, or of a longer list most, and

@@ -27,7 +27,7 @@ import (
 // cluster. Of a longer list most must, and no fewer than a range has replicas.
 const (
 	// seedTimeout is how long a founder waits for seeds that it can do without,
-	// and silentTimeout for those that it cannot.
+	// and silentTimeout the least that it waits for those that it cannot.
 	seedTimeout   = 3 * time.Second
 	silentTimeout = 8 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
@@ -127,6 +127,10 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 		present:  map[uint64]string{m.self.store: m.self.addr},
 		answered: map[string]uint64{m.self.addr: m.self.store},
 	}
+	patience := silentTimeout
+	if deadline, set := ctx.Deadline(); set { // they may be starting; a last round must end in time to name them
+		patience = max(patience, time.Until(deadline)-greetingTimeout)
+	}
 	for began := time.Now(); m.identity.Load() == nil; {
 		m.mu.Lock()
 		addrs := m.protocol.contacts(time.Now())
@@ -138,7 +142,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 		timeout := seedTimeout
 		if !force {
 			if doubt = p.doubt(); doubt != nil {
-				timeout = silentTimeout
+				timeout = patience
 			}
 		}
 		waiting := len(p.missing()) > 0 && time.Since(began) < timeout

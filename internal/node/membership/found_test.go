@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -62,6 +63,24 @@ func TestFoundingWithMissingSeeds(t *testing.T) {
 	}
 	for range cases {
 		<-done
+	}
+}
+
+func TestFounderWaitsForASeedForAsLongAsItsCallerWill(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	hosts[0].start(hosts...)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	founded := make(chan error, 1)
+	go func() {
+		_, err := hosts[0].Found(ctx, false)
+		founded <- err
+	}()
+	time.Sleep(silentTimeout + 2*time.Second)
+	hosts[1].start(hosts...)
+	if err := <-founded; err != nil {
+		t.Error(err)
 	}
 }
 

@@ -304,6 +304,28 @@ func TestTenureThatHasLapsedIsNotTakenForACopy(t *testing.T) {
 	}
 }
 
+// An old disk is still known for one after its store has filled its list of incarnations, or lost it.
+func TestOldDiskIsKnownWhateverItsStoreHasBeenThrough(t *testing.T) {
+	for name, c := range map[string]struct {
+		first   uint64
+		reboots int
+	}{"many reboots": {1, maxEndedIncarnations + 1}, "a lost list of peers": {50, 1}} {
+		for syncs, want := range map[uint64]quorum.Descent{100: quorum.Unproven, 99: quorum.Forgetful} {
+			peer, s := started(2, 2), started(1, c.first)
+			for range c.reboots {
+				s = rebooted(s, 10)
+				s.Introduce()
+				call(s, peer)
+			}
+			recorded := s.self.Incarnation
+			peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: recorded, Usage: &Usage{Syncs: 100}}})
+			if s = rebooted(s, syncs); !call(s, peer) || peer.Descent(1, s.self.Incarnation, recorded) != want {
+				t.Errorf("after %s, a disk with %d syncs of 100 is misjudged", name, syncs)
+			}
+		}
+	}
+}
+
 // Its tenure reaches a peer through a third, and outranks the one that only the peer knew.
 func TestRestoredDiskIsNoRivalOfATenureThatItOvertakes(t *testing.T) {
 	peer, backup := started(2, 2), started(1, 1)

@@ -115,12 +115,17 @@ func (t *Tenure) shortOf(a, b *Record) (lost []*Ended) {
 }
 
 // Descent says what is known of how one incarnation of a store follows another, which a range has recorded.
-// Only a tenure whose own disk goes back to the store's first incarnation shows anything: any other has lost its list.
+// A count of syncs that falls short is proof in any tenure. What one leaves out, or had to be told, shows something
+// only if its own disk goes back to the store's first incarnation: any other has lost its list, or filled it.
 func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
 	r := s.record(store)
 	t := r.Tenure
 	switch left := t.ended(recorded); {
-	case t.GetIncarnation() != incarnation, incarnation == recorded, t.lapsed(), incarnation != store && t.ended(store).GetSyncs() == 0:
+	case t.GetIncarnation() != incarnation, incarnation == recorded:
+		return quorum.Unproven
+	case left.GetSyncs() > 0 && left.Syncs < r.reached(recorded):
+		return quorum.Forgetful
+	case t.lapsed(), incarnation != store && t.ended(store).GetSyncs() == 0:
 		return quorum.Unproven
 	case left != nil && left.Syncs == 0, noteOf(recorded, r.Lost) != nil:
 		return quorum.Forgetful
