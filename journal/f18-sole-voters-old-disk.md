@@ -28,3 +28,12 @@ are the same. Refusing both would break P11, since a lone node would need an ope
 `TestHistoryOfAFounderThatServedAloneReplacesNothing` needs a founder's copy to serve by itself, which it no longer does unasked. It now gives the copy `init --force` first, and requires the same as before.
 
 `TestCopyRestoreAndWipe`, which tests the tool that runs local clusters, restores a lone node and expects its old value. It now gives that word too.
+
+## A second reader
+
+On real processes a lone node was killed, rebooted, moved with `cp -a`, and grown to two and to three. The founder was then restored from its lone days, and wiped. All of it came back with no new flag.
+A moved node that reboots within its first moments, before it has saved that its ranges know it, asks for the word. That errs on the safe side.
+
+The two histories above hold: nothing in the folder, the command line or the messages differs. `TestFoundersDiskImageDoesNotServeAloneAfterAReboot` shows the second, as an expected failure.
+
+Both changed tests are **as strict**. Each adds the operator's word to its set-up, and asserts what it did. `TestSoleVoterThatWasToldOfOthersWaitsToFindOne` only follows a renamed field.

@@ -15,3 +15,10 @@ A record now keeps any incarnation that its tenure overtakes, and the disk count
 **What it cost.** Such a range waits, and `seam status` names the original. Words that count in full are not looked at.
 
 **What is left.** A tenure that has lost its list with `PEERS`, or whose list is full, shows nothing, and counts as before.
+
+## A second reader
+
+Reading `Descent` for false verdicts found none, and no honest range waited in some forty kills, reboots, restores and wipes of real processes.
+
+What is left is open, and could be closed by keeping a store's whole line of incarnations. It lasts for the rest of a store's life once that has rebooted 64 times or lost `PEERS`.
+`TestOustedOriginalIsARivalThoughItHasOftenRebooted` shows it, as an expected failure.

@@ -12,3 +12,11 @@ This is decided in each range, and not at admission, so a second restore need wa
 **What it cost.** The range waits until an operator stops one of the two and removes it by force. Records have a new field.
 
 **What is left.** Two disks that were restored to after the third last heard of them have the same contents, and send the same messages, as after a power cut. And the evidence is gossip: a restored disk whose log is as long as the third's could win an election before it has heard it.
+
+## A second reader
+
+A store that had ever rebooted 64 times, or lost `PEERS`, was never again known for an old disk, though its count of syncs fell short. Such a count is now proof in any tenure
+(`TestOldDiskIsKnownWhateverItsStoreHasBeenThrough`, and the mutant `old-disk-outlasts-the-list`).
+
+The race with gossip is real. `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` holds the news back and reads an old value, as an expected failure.
+[The rest of X1 and X5](undecidable-disks.md) is sorted there.

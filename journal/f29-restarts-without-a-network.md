@@ -15,3 +15,8 @@ The first version still named that incarnation's process, so a copy that was mad
 **What is left.** Copies that reboot 64 times in each other's company pass for rebooted nodes.
 
 The simulator's band of mistakes has a new fault, in which a node reboots 70 times with no network.
+
+## A second reader
+
+What is left is open, and could be closed by keeping a store's whole line of incarnations. `TestCopiesAreKeptOutThoughTheyHaveOftenRebooted` shows it, as an expected failure.
+The new fault changes the story of every seed in its band, and no check of the simulator was loosened.

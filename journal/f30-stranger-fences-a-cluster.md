@@ -10,3 +10,7 @@ Saving the two files in the other order would not have covered a `PEERS` that is
 **The test.** `TestNodeKilledAsItJoinsABackupStopsNoCluster`.
 
 **What it cost.** A node that really was left behind learns so only from a peer that has its records.
+
+## A second reader
+
+The guard was read against the other ways into `Vet`, and nothing was found. It only withholds belief, so it can cost no data. No existing test was changed.

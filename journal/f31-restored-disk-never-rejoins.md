@@ -16,3 +16,13 @@ A real node that was off while its copy ran among other copies is shown the same
 **What is left.** A node whose own disk is current, and that was off while one peer was restored and another removed, still takes them for copies. Its log says to start it with an empty folder.
 
 Two seeds of the simulator failed beside this (F53). One was a copy that believed no peer. In the other, the simulator's operator named a node whose folder held no store, and panicked; it now passes over such a node.
+
+## A second reader
+
+On real processes a disk was restored twice, after a peer was wiped, after both were, and after its own store had been replaced. It rejoined each time.
+By reading, a real node that reboots and meets copies before its own peers takes their side. It sees just what a restored disk sees, so [that cannot be decided](undecidable-disks.md#x12-what-a-node-has-not-heard).
+
+What is left is open. It needs a cluster of four or more in which no peer that the node knew is still on its own disk. `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins` shows it, as an expected failure.
+
+`TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
+The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.

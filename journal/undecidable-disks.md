@@ -1,0 +1,50 @@
+# Which exceptions about disks can be removed
+
+[The list of promises](../docs/promise-list.md#exceptions-to-be-removed) has exceptions for restored and copied disks. Each part of them is fixed, or impossible, or open.
+It is **impossible** if two histories need different answers, and every node has the same disk and the same messages in both. A part that is **open** has a test that is expected to fail.
+
+A, B and C are a range's voters.
+
+## X1: two restored disks
+
+**Fixed** where a peer heard both get further ([F25](f25-two-doubtful-disks.md)).
+
+**Impossible** otherwise, across a reboot. C is cut off. In one history A and B then lose power. In the other they are imaged, acknowledge a write, and have the images put back. To refuse both would
+need an operator after every power cut, against P11.
+
+**Open** if neither machine rebooted. Each sync counter then shows its disk to be old, but only a sole voter acts on that (`TestTwoDisksThatTheirSyncCountersShowToBeOldGiveNoAnswer`). To count it would also stop a cluster
+whose three folders were all put back on purpose, and no command yet ends that wait.
+
+## X2: copies that arrive while their originals are silent
+
+**Impossible.** In one history A has died, and its backup is started. In the other A is paused, and its backup is started. To keep the backup out of both would break P12. The range loses nothing by one such copy, nor by
+a second once it has recorded the first. Before that, they are X1.
+
+## X4: a clone made with its memory
+
+**Impossible.** In one history a machine is paused and goes on. In the other it is cloned as it pauses, the original goes on and dies, and the clone wakes. If only its clients and one voter heard the original, and that voter is
+away, then the clone and the third have the same memory, disks and messages in both. To refuse both would stop a range that has a sound majority, against P11.
+
+## X5: a forced removal beside a rebooted disk
+
+**Impossible** if C heard nothing of B after the copy was made. A is dead. In one history B rebooted. In the other B and A acknowledged a write, and B was restored. The range waits in both, and only the operator can know which it is.
+
+**Open** if C did hear B get further. The cluster then knows that B is old, and `seam node remove --force` does not say so (`TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite`).
+
+## X10: init on a wiped node
+
+**Fixed** while a seed is merely stopped, and **impossible** once the seeds are all wiped: see [F20](f20-init-on-a-wiped-node.md#a-second-reader).
+
+## X12: what a node has not heard
+
+- **Impossible:** a copy that passes for an heir. In one history a store stops, and reboots. In the other it stops and is copied, and the copy starts while the original runs out of this node's hearing. To believe neither would keep out every rebooted node, against P11.
+- **Impossible:** a rebooted node that meets copies first. In one history its disk is a backup, and its peers have since been restored one at a time. In the other its disk is the original, and the peers are copies that ran with a copy of it. To refuse both is [F31](f31-restored-disk-never-rejoins.md).
+- **Fixed:** a damaged backup has its silent original declared gone only once no range names that store, so no write is lost ([F21](f21-damaged-store-without-its-successors.md)).
+- **Impossible:** two replicas that are wrong alike, when the third is damaged before a check. They agree, and the third cannot be read, just as if both were right. Only never deleting a damaged store would keep its evidence, and the disk would then fill.
+
+## X13: a reboot while another voter is away
+
+**Impossible.** A is down, wiped or damaged. In one history B has rebooted. In the other A and B acknowledged a write that C missed, and B was restored. To go on in both loses that write, against P2 and P12, so the range waits in both, against P11.
+That includes a power cut which damages one disk, against P42.
+
+So is the wait for every other store after a forced removal. With the help of the disk that B has forgotten, the range may have moved to any store that is silent, and B and C see the same if it has not.
