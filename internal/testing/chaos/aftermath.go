@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/seamkv/seam/internal/testing/checker"
@@ -125,13 +126,17 @@ func (r *run) awaitService(ctx context.Context) error {
 }
 
 // readBack scans all the run's keys: each page once as it is now, and then at
-// that timestamp from every node's own replicas.
+// that timestamp from every node's own replicas. Pages are halved until they fit a response.
 func (r *run) readBack(ctx context.Context) error {
+	rows := pageRows
 	for start, more := r.prefix, true; more; {
 		var page *checker.Op
 		err := await(ctx, settleLimit, func(ctx context.Context) error {
-			op := checker.Op{Kind: checker.Scan, Key: start, End: r.prefix + "~", Limit: pageRows, Final: true}
+			op := checker.Op{Kind: checker.Scan, Key: start, End: r.prefix + "~", Limit: rows, Final: true}
 			if page = r.do(ctx, r.etcd[0], 5*requestTimeout, op); page.Err != "" {
+				if strings.Contains(page.Err, "the response would be larger than") {
+					rows = max(rows/2, 1)
+				}
 				return errors.New(page.String())
 			}
 			op.At, op.Local = page.TS, true
