@@ -34,3 +34,8 @@ log of the same number only by the receipts. A small file that is replaced by it
 
 **Changed tests.** `starve`, in the tests of the filters' widths, adds the seals' memory to its budget, so that the filters have what they had. The mutant `twins` is now caught by
 `TestTableOfACopyOfTheStoreIsFound`, since the seal finds the twins of `TestTableInAnothersPlaceIsFound` first. Two more kinds of harm change what each seed with a bad disk plays.
+
+## A second reader
+
+The seals and both readers were read, and each page of three tables was spoilt in turn (`TestBadPageFailsAReadOrLeavesItRight`). No wrong byte came out. An earlier `CLUSTER` or `PEERS` in its own place
+was not tried. Of the changed tests, `starve` is weaker by the seals' memory, which is a fifth of its budget. That is the cost which is recorded above, and no answer depends on it. The others are as strict.

@@ -27,3 +27,8 @@ cleaning up after a compaction.
 **What is left.** Reclaiming needs an eighth of the reserve, the unflushed memtables and one table. If something else takes even that, an operator must make room.
 
 **Changed tests.** `TestInterruptFreesAWriterThatWaitsForCompactions` keeps 8 MiB free where it kept 2, since its writer would no longer stall. It expects what it did.
+
+## A second reader
+
+By reading, the span that a cut excises can hold no key, and nothing was found. `disk-one-full` passes, once [its read-back is mended](bug-read-back-too-large.md). The changed test
+still brings a writer to stall before it interrupts it, and is as strict.

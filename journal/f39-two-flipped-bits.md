@@ -22,3 +22,11 @@ keep failing, and in the end may stall its writes.
 
 **What is left.** A store is still set aside at once for damage that keeps it from opening or proving itself whole: its logs, its manifest, its own records, or a table's footer or first block. So it is
 for a sector that cannot be read. A range loses its majority if one store is set aside and a write to the other's bad page comes before it is refilled.
+
+## A second reader
+
+Writes that met the two bits still cost every range its majority, and so did two unreadable sectors. [That is fixed](bug-writes-to-two-bad-pages.md), and what this page says of entries
+and of unreadable sectors no longer holds.
+
+Since the engine now outlives a bad page, every use of an iterator was read for an error that passes for the end of the data. None was found. `TestBadPageFailsAReadOrLeavesItRight` spoils
+each page of three tables in turn, and compares lookups, both kinds of scan, digests, exports and each step of garbage collection with the sound answers, before and after a compaction.

@@ -19,3 +19,9 @@ Nothing on disk marks the replica: after a restart it meets the entry again, and
 **Changed tests.** `TestCommandThatNoReplicaCanApplySetsNoStoreAside` required a node to exit, against the documents. Its successor plants the same version and
 still requires that no store is set aside. It also requires that no node exits, that the request is never answered, that the replicas say that they have halted, and that the other
 ranges serve, through a restart.
+
+## A second reader
+
+A version from the future, which makes the next write out of order, halts only its replica too. It is now a case of the test. By reading, a replica that had been removed and
+made anew would have been halted for its predecessor's failure, or have ended the node with its own; [both are mended](bug-writes-to-two-bad-pages.md). The changed test is stricter than the one it replaced, but for the exit
+that it no longer wants.

@@ -8,3 +8,7 @@
 `TestLeftoverStagedFilesDoNotKeepAStoreShut` fails without the fix. It cost nothing.
 
 **What is left.** The output of a compaction that a kill cut short stays until the engine has opened and proved itself whole (R21). Compactions leave more room than opening needs.
+
+## A second reader
+
+The fix was read, and no new case was tried. Nothing was found, and no test was changed.

@@ -15,3 +15,7 @@ near the limit. After a start, the engine asks Pebble what the deletions in each
 they are compacted as eagerly.
 
 **What is left.** Entries that are not yet durably applied are never dropped, and the files are trimmed once a second. So a setting of less than a few seconds' writes is still passed.
+
+## A second reader
+
+The fix was read, and no new case was tried. Nothing was found, and no test was changed.

@@ -81,7 +81,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
-		Rebuild: n.rebuilding, Halted: n.halted, Recoverer: n.client,
+		Rebuild: n.rebuilding, Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Descent: in.descent,
 	})
 	if err != nil {

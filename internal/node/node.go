@@ -65,8 +65,9 @@ type Node struct {
 	// undeclared is a store that was set aside, while it may yet be declared gone.
 	undeclared atomic.Pointer[damagedStore]
 
-	// halted belongs to supervise. It lasts as long as the process, so a restart tries those replicas again.
-	halted []*store.ReplicaError
+	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
+	halted     []*store.ReplicaError
+	lostSector *store.ReadError
 
 	// orders go to supervise, which sets rebuilding while it opens the store for one.
 	orders     chan rebuildOrder

@@ -23,7 +23,7 @@ import (
 //
 //   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
 //     aside and the node joins as a new, empty store, which its peers fill.
-//   - If one replica's data is to blame, the store is opened again with that replica halted.
+//   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
 //   - If anything else that it holds is intact but makes no sense, its peers may hold the
 //     same and be failing alike. The node gives up, and touches nothing.
 //   - If the disk merely refused (it is full, or an fsync failed), the store is
@@ -67,7 +67,12 @@ func (n *Node) open() error {
 			in, err = n.startInstance()
 		}
 	}
-	if verdict := n.condemn(err); verdict != nil {
+	verdict := n.condemn(err)
+	if verdict != nil && n.reprieve(verdict) {
+		in, err = n.startInstance()
+		verdict = n.condemn(err)
+	}
+	if verdict != nil {
 		if err = n.setAside(verdict); err == nil {
 			in, err = n.startInstance()
 		}
@@ -80,6 +85,16 @@ func (n *Node) open() error {
 	}
 	n.instance.Store(in)
 	return nil
+}
+
+// reprieve reports whether the store is to run once more, until its ranges can spare it (R21).
+// It is if all that it has lost is a sector of a table.
+func (n *Node) reprieve(verdict *quarantine.Verdict) bool {
+	read, ok := errors.AsType[*store.ReadError](verdict.Cause())
+	if ok = ok && read.InTable() && n.lostSector == nil; ok {
+		n.lostSector = read
+	}
+	return ok
 }
 
 // setAside moves the store out of the way. It deletes nothing, as a damaged copy
@@ -98,7 +113,7 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
 	aside, err := n.folder().SetAside(verdict)
-	n.halted = nil
+	n.halted, n.lostSector = nil, nil
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
@@ -209,7 +224,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
 	}
-	if f, ok := errors.AsType[*store.ReplicaError](cause); ok && !slices.ContainsFunc(n.halted, func(h *store.ReplicaError) bool { return h.Range == f.Range }) {
+	if f, ok := errors.AsType[*store.ReplicaError](cause); ok {
 		n.halted, cause = append(n.halted, f), nil
 	}
 	if errors.Is(cause, store.ErrUndecodable) {
@@ -223,7 +238,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		// After a failed fsync Linux keeps the pages that it could not write, and calls them
 		// clean, so a reopened store would take them for durable.
 		pagecache.Forget(n.path(storeFolder))
-		if verdict := n.condemn(cause); verdict != nil {
+		if verdict := n.condemn(cause); verdict != nil && !n.reprieve(verdict) {
 			err = n.setAside(verdict)
 		}
 		if err == nil {

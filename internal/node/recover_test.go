@@ -96,7 +96,7 @@ func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 // A bug would leave the same on every replica, under good checksums.
 func TestSenselessVersionLeavesOtherRangesServing(t *testing.T) {
 	t.Parallel()
-	for _, request := range []string{"put", "get"} {
+	for _, request := range []string{"put", "get", "put out of order"} {
 		t.Run(request, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Config{})
@@ -118,7 +118,11 @@ func TestSenselessVersionLeavesOtherRangesServing(t *testing.T) {
 				engine, err := mvcc.Open(vfs.Default, filepath.Join(c.Dir(i), "store", "state"), mvcc.Options{})
 				must(t, err)
 				b := engine.NewBatch()
-				b.Damage(key, mvcc.Version{Timestamp: 1, Created: 2, Count: 1})
+				senseless := mvcc.Version{Timestamp: 1, Created: 2, Count: 1}
+				if request == "put out of order" {
+					senseless.Timestamp = 1 << 62
+				}
+				b.Damage(key, senseless)
 				must(t, errors.Join(b.Commit(), engine.Close()))
 			}
 			for range 2 {
@@ -127,7 +131,7 @@ func TestSenselessVersionLeavesOtherRangesServing(t *testing.T) {
 				}
 				eventually(t, "the range to lose its majority to halting", func() bool {
 					var err error
-					if request == "put" {
+					if request != "get" {
 						_, err = kv.Put(briefly(t), key, []byte("v"))
 					} else {
 						_, err = kv.Get(briefly(t), key)

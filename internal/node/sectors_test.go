@@ -9,11 +9,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -53,10 +57,9 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	const keys, size, piece = 60, 16 << 10, 64 << 10
 	c := testcluster.Start(t, testcluster.Config{})
 	kv := connect(t, c.Endpoints(), nil)
-	name := func(i int) []byte { return fmt.Appendf(nil, "statement/%04d", i) }
 	write := func(round int) (path string, content []byte, middle int) {
 		for i := range keys {
-			_, err := kv.Put(t.Context(), name(i), blobOf(i, round, size))
+			_, err := kv.Put(t.Context(), statementKey(i), blobOf(i, round, size))
 			must(t, err)
 		}
 		stopFlushed(t, c, 0)
@@ -75,7 +78,7 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	c.Restart(0)
 	c.WaitHealthy()
 
-	key, want := name(keys/2), blobOf(keys/2, 3, size)
+	key, want := statementKey(keys/2), blobOf(keys/2, 3, size)
 	judge := func(how string, got client.Result, err error) {
 		if err == nil && !bytes.Equal(got.Value, want) {
 			t.Errorf("%s gave version %d of %s (found: %v), though version 3 was acknowledged", how, got.Version, key, got.Found)
@@ -99,6 +102,46 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	}
 }
 
+func statementKey(i int) []byte { return fmt.Appendf(nil, "statement/%04d", i) }
+
+// writeStatements fills some ranges, and returns the stores of the first two nodes.
+func writeStatements(t *testing.T, c *testcluster.Cluster, kv *client.Client, ranges, perRange, size int) [2]uint64 {
+	for r := 1; r < ranges; r++ {
+		must(t, kv.Split(t.Context(), statementKey(r*perRange)))
+	}
+	for i := range ranges * perRange {
+		_, err := kv.Put(t.Context(), statementKey(i), blobOf(i, 1, size))
+		must(t, err)
+	}
+	return [2]uint64{c.Node(0).StoreID(), c.Node(1).StoreID()}
+}
+
+func flipBitOf(t *testing.T, dir string, value []byte) {
+	path, content, offset := tableWith(t, dir, value)
+	content[offset+100] ^= 1
+	must(t, os.WriteFile(path, content, 0o600))
+}
+
+func awaitReplacement(t *testing.T, c *testcluster.Cluster, i int, old uint64) {
+	t.Helper()
+	for end := time.Now().Add(2 * time.Minute); c.Node(i).StoreID() == old; time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatalf("the store of node %d was not replaced", i)
+		}
+	}
+}
+
+func checkStatements(t *testing.T, kv *client.Client, n, size int) {
+	t.Helper()
+	for i := range n {
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		got, err := kv.Get(ctx, statementKey(i))
+		if cancel(); err != nil || !bytes.Equal(got.Value, blobOf(i, 1, size)) {
+			t.Fatalf("%s has %d bytes: %v", statementKey(i), len(got.Value), err)
+		}
+	}
+}
+
 // Two nodes each have one flipped bit, in different ranges. So every range has at least two intact
 // replicas, and all but two have three. No write may be lost, and the ranges must serve.
 func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
@@ -107,43 +150,66 @@ func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
 		s.SnapshotRate = 1 << 20 // so that refilling a node takes a while, as it does at any real size
 	}})
 	kv := connect(t, c.Endpoints(), nil)
-	name := func(i int) []byte { return fmt.Appendf(nil, "statement/%04d", i) }
-	for r := 1; r < ranges; r++ {
-		must(t, kv.Split(t.Context(), name(r*perRange)))
-	}
-	for i := range ranges * perRange {
-		_, err := kv.Put(t.Context(), name(i), blobOf(i, 1, size))
-		must(t, err)
-	}
-	rotten := [2]int{perRange / 2, 5*perRange + perRange/2}
+	stores, rotten := writeStatements(t, c, kv, ranges, perRange, size), [2]int{perRange / 2, 5*perRange + perRange/2}
 	for i, key := range rotten {
 		stopFlushed(t, c, i)
-		path, content, offset := tableWith(t, c.Dir(i), blobOf(key, 1, size))
-		content[offset+100] ^= 1
-		must(t, os.WriteFile(path, content, 0o600))
+		flipBitOf(t, c.Dir(i), blobOf(key, 1, size))
 		c.Restart(i)
 		c.WaitHealthy()
 	}
 	for r := range ranges {
-		must(t, kv.TransferLeader(t.Context(), name(r*perRange), c.Node(1+r/(ranges/2)).StoreID()))
+		must(t, kv.TransferLeader(t.Context(), statementKey(r*perRange), c.Node(1+r/(ranges/2)).StoreID()))
 	}
 
 	// A read meets the first. Nothing but the repair meets the second.
-	first, second := c.Node(0).StoreID(), c.Node(1).StoreID()
 	eventually(t, "the first bit to be found", func() bool {
-		_, _ = kv.Get(t.Context(), name(rotten[0]), client.Recent(), client.OnNode(c.Node(0).Addr()))
-		return c.Node(0).StoreID() != first
+		_, _ = kv.Get(t.Context(), statementKey(rotten[0]), client.Recent(), client.OnNode(c.Node(0).Addr()))
+		return c.Node(0).StoreID() != stores[0]
 	})
-	for end := time.Now().Add(2 * time.Minute); c.Node(1).StoreID() == second; time.Sleep(time.Second) {
-		if time.Now().After(end) {
-			t.Fatal("the second store was not replaced")
-		}
-	}
-	for i := range ranges * perRange {
-		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-		got, err := kv.Get(ctx, name(i))
-		if cancel(); err != nil || !bytes.Equal(got.Value, blobOf(i, 1, size)) {
-			t.Fatalf("%s has %d bytes: %v", name(i), len(got.Value), err)
-		}
+	awaitReplacement(t, c, 1, stores[1])
+	checkStatements(t, kv, ranges*perRange, size)
+}
+
+// The same, but that writes need the two places, and both nodes meet theirs as soon as they start.
+func TestWritesToTwoBadPlacesLeaveEveryRangeItsMajority(t *testing.T) {
+	const ranges, perRange, size = 4, 20, 16 << 10
+	for _, harm := range []string{"a flipped bit", "an unreadable sector"} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			disk := &scarredDisk{FS: vfs.Default}
+			c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+			kv := connect(t, c.Endpoints(), nil)
+			stores, rotten := writeStatements(t, c, kv, ranges, perRange, size), [2]int{perRange / 2, perRange + perRange/2}
+			for i := range stores {
+				stopFlushed(t, c, i)
+				c.Restart(i)
+				c.WaitHealthy()
+			}
+			for i, key := range rotten {
+				if c.Stop(i); harm == "a flipped bit" {
+					flipBitOf(t, c.Dir(i), blobOf(key, 1, size))
+				} else {
+					path, _, offset := tableWith(t, c.Dir(i), blobOf(key, 1, size))
+					disk.locked(func() { disk.addScar(path, int64(offset+size/2), int64(offset+size/2+512)) })
+				}
+			}
+			var writers sync.WaitGroup
+			for i, key := range rotten {
+				c.Restart(i)
+				writers.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+					defer cancel()
+					if _, err := kv.Put(ctx, statementKey(key), blobOf(key, 1, size)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			writers.Wait()
+			for i, old := range stores {
+				awaitReplacement(t, c, i, old)
+			}
+			checkStatements(t, kv, ranges*perRange, size)
+			c.WaitHealthy()
+		})
 	}
 }

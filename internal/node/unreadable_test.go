@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +17,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-// scarredDisk is the real one, but that some files cannot be read from a place on. While it
+// scarredDisk is the real one, but that some files cannot be read in some place. While it
 // is aimed at a kind of file, the next sync of one fails, and leaves such a scar.
 type scarredDisk struct {
 	vfs.FS
@@ -26,8 +27,8 @@ type scarredDisk struct {
 }
 
 type scar struct {
-	file *os.File // it is kept open, so that no other gets its inode
-	from int64
+	file     *os.File // it is kept open, so that no other gets its inode
+	from, to int64
 }
 
 func (d *scarredDisk) locked(fn func()) {
@@ -36,9 +37,9 @@ func (d *scarredDisk) locked(fn func()) {
 	fn()
 }
 
-func (d *scarredDisk) addScar(path string, from int64) {
+func (d *scarredDisk) addScar(path string, from, to int64) {
 	if f, err := os.Open(path); err == nil {
-		d.scars = append(d.scars, scar{f, from})
+		d.scars = append(d.scars, scar{f, from, to})
 	}
 }
 
@@ -72,6 +73,9 @@ type scarredFile struct {
 	read, written, synced int64
 }
 
+// Fd leaves no way round ReadAt.
+func (*scarredFile) Fd() uintptr { return vfs.InvalidFd }
+
 func (f *scarredFile) Read(p []byte) (int, error) {
 	n, err := f.ReadAt(p, f.read)
 	if f.read += int64(n); n > 0 {
@@ -85,7 +89,7 @@ func (f *scarredFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	f.disk.locked(func() {
 		if slices.ContainsFunc(f.disk.scars, func(s scar) bool {
 			info, _ := s.file.Stat()
-			return os.SameFile(own, info) && min(offset+int64(len(p)), info.Size()) > s.from
+			return os.SameFile(own, info) && min(offset+int64(len(p)), info.Size()) > s.from && offset < s.to
 		}) {
 			err = syscall.EIO
 		}
@@ -113,7 +117,7 @@ func (f *scarredFile) SyncData() (err error) {
 		// A sector that holds something synced stays as it was.
 		fresh := (f.synced + 511) &^ 511
 		if d := f.disk; d.aim != "" && strings.Contains(f.name, d.aim) && f.synced > 0 && f.written > fresh {
-			d.addScar(f.name, fresh)
+			d.addScar(f.name, fresh, math.MaxInt64)
 			d.aim, err = "", syscall.EIO
 		}
 		f.synced = f.written
@@ -170,7 +174,7 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 		for pattern, from := range scars {
 			paths, _ := filepath.Glob(filepath.Join(c.Dir(0), "store", pattern))
 			for _, path := range paths {
-				disk.addScar(path, from)
+				disk.addScar(path, from, math.MaxInt64)
 			}
 		}
 		n, err := node.Start(node.Config{FS: disk, Dir: c.Dir(0), Listen: c.Endpoints()[0], Insecure: true, Logger: slog.New(slog.DiscardHandler)})

@@ -84,7 +84,7 @@ func (g *Group) advanceStable() {
 	if g.leader != nil {
 		g.countAcks()
 	}
-	if g.CanApply() {
+	if g.CanApply() || g.paused != nil {
 		g.owner.Schedule()
 	}
 }

@@ -17,7 +17,7 @@ const maxTakenBytes = 1 << 20
 
 // CanApply reports whether any entries wait that are committed, and durable in this log.
 func (g *Group) CanApply() bool {
-	return g.run != nil && g.applied.Index < min(g.meta.Commit, g.stable)
+	return g.run != nil && g.paused == nil && g.applied.Index < min(g.meta.Commit, g.stable)
 }
 
 // Next returns the next entry to apply, unless there is none, the replica has had its turn,

@@ -100,6 +100,7 @@ type Group struct {
 	// run is nil unless the phase is running or halting.
 	*run
 	haltedBy string
+	paused   *pause
 	// early holds the first messages that come while there is no run.
 	early []received
 

@@ -172,7 +172,9 @@ func (g *Group) Tick() (leading bool) {
 		g.clock.WakeIn(haltedCheck)
 	case g.run == nil:
 	case g.leader != nil:
-		g.tickFollowers()
+		if g.tickFollowers(); g.paused != nil {
+			g.giveWay()
+		}
 		return true
 	default:
 		g.tickElection()

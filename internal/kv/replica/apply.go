@@ -21,6 +21,9 @@ const maxHandled = 4 << 20
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {
+	if r.raft.Paused() && r.raft.PassOver() {
+		r.publish()
+	}
 	if !r.raft.CanApply() {
 		return nil
 	}

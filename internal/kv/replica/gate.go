@@ -49,6 +49,8 @@ type View struct {
 	LoggedOutgoing uint64
 	// Halted says why the replica has stopped, if it has.
 	Halted string
+	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.
+	Latest *seampb.Descriptor
 	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
 	Holds     *holds.Set
 	Decisions int
@@ -136,7 +138,7 @@ func (r *Replica) newView() *View {
 	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {
 		v.fresh = min(v.Closed, now)
 	}
-	v.Members, v.Halted = r.raft.Members(), r.raft.Halted()
+	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
 	v.Unrecorded = r.raft.Unrecorded()
 	v.LoggedMemberChanges, v.LoggedOutgoing = r.raft.LoggedMemberChanges()
 	if r.raft.Running() {

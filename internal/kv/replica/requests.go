@@ -66,6 +66,8 @@ func (q *requests) handle(c Call) {
 		r.host.Resubmit(c)
 	case r.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())
+	case r.raft.Paused() && followerRead:
+		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica's data is damaged")
 	case v.Unrecorded && (followerRead || len(r.raft.WaitingFor()) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
 	case r.rangeState.GetDisputed() && !answersInDispute(request):

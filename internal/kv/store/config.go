@@ -42,8 +42,10 @@ type Config struct {
 	Workers  int
 	// Rebuild, if set, is carried out before any replica starts, unless it is out of date.
 	Rebuild *seampb.RecoverRequest
-	// Halted are the failures of earlier runs, whose replicas must not run in this one.
+	// Halted are the failures of earlier runs, whose replicas must apply nothing in this one.
 	Halted []*ReplicaError
+	// LostSector, if set, is a place in a table that has proved to be unreadable for good.
+	LostSector *ReadError
 	// Seed must be fresh randomness at each start.
 	Seed      uint64
 	Runtime   Runtime

@@ -20,7 +20,10 @@ import (
 // So the store stops, which drops all that, and is opened again with that one replica halted.
 //
 // A bad page of a table fails only the reads that need it. The store must be replaced, but
-// it goes on voting while any range would lose its majority without it (R21).
+// it goes on voting while any range would lose its majority without it (R21). If an entry needs
+// the page, the store is opened again likewise, but that replica is only paused, and still votes.
+// A sector of a table that cannot be read stops the store, as the whole disk may only be away.
+// Once that has proved to be lost, the store is opened again, and takes it for a bad page.
 
 // damageNotice is how long a damaged store waits before it stops, so that two that are damaged at
 // once hear of each other. It is only a help: stopping deletes nothing.
@@ -29,8 +32,8 @@ const damageNotice = 3 * time.Second
 // ReplicaError is a failure that only one replica's data is to blame for. The store
 // may be opened again with it among Config.Halted.
 type ReplicaError struct {
-	Range uint64
-	Err   error
+	Range, Replica uint64
+	Err            error
 }
 
 func (e *ReplicaError) Error() string { return fmt.Sprintf("range %d: %v", e.Range, e.Err) }
@@ -38,23 +41,27 @@ func (e *ReplicaError) Unwrap() error { return e.Err }
 
 func senseless(err error) bool { return errors.Is(classify(err), ErrUndecodable) }
 
-// blame returns a ReplicaError if the store's other replicas should outlive an error of this
-// one. After damage they need to only if some range would otherwise lose its majority for good.
-func (s *Store) blame(r *replica.Replica, err error) error {
-	if err != nil && (senseless(err) || pebble.IsCorruptionError(err) && s.needed(s.mayReturn)) {
-		return &ReplicaError{r.RangeID(), err}
+// blame returns a ReplicaError if the store's other replicas should outlive an error of this one.
+func blame(r *replica.Replica, err error) error {
+	if err != nil && (senseless(err) || pebble.IsCorruptionError(err)) {
+		return &ReplicaError{r.RangeID(), r.ID(), err}
 	}
 	return err
 }
 
-// haltAgain stops the replicas that earlier runs failed on, before they start.
+// haltAgain halts or pauses the replicas that earlier runs failed on, before they start.
 func (s *Store) haltAgain(failures []*ReplicaError) {
 	for _, f := range failures {
-		if r := s.index.get(f.Range); r != nil {
-			r.Raft().Halt(r.Raft().Applied().Index+1, f.Err)
-		}
-		if pebble.IsCorruptionError(f.Err) {
+		damaged := pebble.IsCorruptionError(f.Err)
+		if damaged {
 			s.noteDamage(f.Err)
+		}
+		switch r := s.index.get(f.Range); {
+		case r == nil || r.ID() != f.Replica:
+		case damaged:
+			r.Raft().Pause()
+		default:
+			r.Raft().Halt(r.Raft().Applied().Index+1, f.Err)
 		}
 	}
 }
@@ -73,7 +80,7 @@ func (s *Store) readFailed(err error) {
 
 func (s *Store) failCall(c replica.Call, err error) {
 	if r := s.index.holder(c.Request.Key()); r != nil && senseless(err) {
-		s.fail(s.blame(r, err))
+		s.fail(blame(r, err))
 	} else {
 		s.readFailed(err)
 	}
@@ -100,21 +107,21 @@ func (c *control) stopIfSpared() {
 	if c.damagedAt == 0 {
 		c.damagedAt = c.now
 	}
-	if !s.needed(s.canRelyOn) && c.now >= c.damagedAt+damageNotice {
+	if !s.needed() && c.now >= c.damagedAt+damageNotice {
 		s.fail(*damage)
 	}
 }
 
-// needed reports whether a range has no majority among the other stores that count.
+// needed reports whether a range might have no majority without this store.
 // A range that has no other member has no way to do without it, and does not count.
-func (s *Store) needed(counts func(store uint64) bool) bool {
+func (s *Store) needed() bool {
 	return slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool {
 		v := r.View()
 		if !v.State.HasData() || v.Halted != "" {
 			return false
 		}
-		desc := v.RangeState.GetRange()
-		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return m.Store != s.env.Store && counts(m.Store) })
+		desc := v.Latest
+		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return m.Store != s.env.Store && s.canRelyOn(m.Store) })
 	})
 }
 
@@ -122,9 +129,4 @@ func (s *Store) needed(counts func(store uint64) bool) bool {
 func (s *Store) canRelyOn(id uint64) bool {
 	store, known := s.env.Cluster().Store(id)
 	return s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store)
-}
-
-func (s *Store) mayReturn(id uint64) bool {
-	store, _ := s.env.Cluster().Store(id)
-	return store.Status < placement.Dead
 }

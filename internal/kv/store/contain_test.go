@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // rot gives each of some stores a flipped bit in the value of "m", which none has in memory.
@@ -64,12 +67,8 @@ func (c *stepped) tell(change func(*placement.Store)) {
 func TestDamagedStoreVotesUntilItCanBeSpared(t *testing.T) {
 	c := newStepped(t)
 	c.rot(1)
-	damaged, away := c.stores[1], c.stores[2]
-	c.tell(func(s *placement.Store) {
-		if s.ID == away.ID() {
-			s.Status = placement.Silent
-		}
-	})
+	damaged := c.stores[1]
+	c.distrust(2)
 	if c.serves(damaged, "m") || !damaged.Damaged() {
 		t.Fatal("the damage was not met")
 	}
@@ -96,20 +95,100 @@ func TestOnlyOneOfTwoDamagedStoresStops(t *testing.T) {
 	}
 }
 
-func TestBadPageHaltsAReplicaOnlyToSaveAMajority(t *testing.T) {
-	for third, halts := range map[placement.Status]bool{placement.Silent: false, placement.Gone: true} {
-		c := newStepped(t)
-		c.rot(1)
-		c.tell(func(s *placement.Store) {
-			if s.ID == c.stores[2].ID() {
-				s.Status = third
-			}
-		})
-		c.ask(put("m", "new"))
-		c.run(time.Second)
-		err := c.stores[1].failure()
-		if _, blamed := errors.AsType[*ReplicaError](err); blamed != halts || !errors.Is(err, ErrCorrupt) {
-			t.Errorf("with the third store's status at %d, the failure is %v", third, err)
+// pause has a write meet a bad page on the second store, and opens that again as its node would.
+func (c *stepped) pause() {
+	c.rot(1)
+	c.ask(put("m", "new"))
+	c.run(time.Second)
+	failure, blamed := errors.AsType[*ReplicaError](c.stores[1].failure())
+	if !blamed || !errors.Is(c.stores[1].failure(), ErrCorrupt) {
+		c.t.Fatalf("its failure is %v", c.stores[1].failure())
+	}
+	c.halted = []*ReplicaError{failure}
+	c.restart(1)
+}
+
+// distrust has gossip say that a store is silent, so that the other two are needed.
+func (c *stepped) distrust(i int) {
+	c.tell(func(s *placement.Store) {
+		if s.ID == c.stores[i].ID() {
+			s.Status = placement.Silent
 		}
+	})
+}
+
+func TestReplicaThatNeedsABadPageVotesUntilItCanBeSpared(t *testing.T) {
+	c := newStepped(t)
+	c.pause()
+	c.distrust(2)
+	c.run(5 * time.Second)
+	c.tap = func(b *wire.Batch) {
+		if away := c.stores[2].ID(); b.To == away || b.From == away {
+			b.To = 0
+		}
+	}
+	c.run(10 * time.Second)
+	paused := c.stores[1]
+	for i := range 40 { // more than may wait in memory to be applied
+		request := put("b", fmt.Sprint(i))
+		if request.Write.Mutation.Value = make([]byte, 16<<10); !c.ask(request) {
+			t.Fatalf("write %d has no majority", i)
+		}
+	}
+	if c.serves(paused, "b") || paused.failure() != nil || paused.Stats().Halted > 0 {
+		t.Fatalf("it serves, has halted, or has failed: %v", paused.failure())
+	}
+	c.tap = func(*wire.Batch) {}
+	c.tell(func(*placement.Store) {})
+	if c.run(10 * time.Second); !errors.Is(paused.failure(), ErrCorrupt) {
+		t.Errorf("once it could be spared, its failure is %v", paused.failure())
+	}
+}
+
+func TestPausedReplicaWithTheLongestLogHandsItOn(t *testing.T) {
+	c := newStepped(t)
+	c.pause()
+	c.distrust(2)
+	c.run(5 * time.Second)
+	leader, behind := c.stores[0], c.stores[2]
+	if leader.Stats().Leaders == 0 {
+		leader, behind = behind, leader
+	}
+	c.tap = func(b *wire.Batch) {
+		if b.To == behind.ID() {
+			b.To = 0
+		}
+	}
+	if !c.ask(put("b", "1")) {
+		t.Fatal("the write was not acknowledged")
+	}
+	leader.stopped.Store(true)
+	c.tap = func(*wire.Batch) {}
+	if c.run(30 * time.Second); !c.ask(put("c", "2")) {
+		t.Error("the range has no leader that serves")
+	}
+}
+
+// Or its store would wait for ever for a voter that has long been replaced.
+func TestPausedReplicaFollowsItsRangesDescriptor(t *testing.T) {
+	c := newStepped(t)
+	c.pause()
+	c.distrust(2)
+	c.run(5 * time.Second)
+	c.ask(split("x"))
+	c.run(time.Second)
+	if v := c.stores[1].index.holder([]byte("m")).View(); string(v.Latest.End) != "x" || len(v.Span().End) > 0 {
+		t.Errorf("it holds %v, and takes its range for %v", v.Span(), v.Latest.Span())
+	}
+}
+
+func TestFailureOfAReplicaDoesNotHaltItsSuccessor(t *testing.T) {
+	c := newStepped(t)
+	c.run(3 * time.Second)
+	r := c.stores[1].index.all()[0]
+	c.halted = []*ReplicaError{{Range: r.RangeID(), Replica: r.ID() - 1, Err: mvcc.ErrCorrupt}}
+	s := c.restart(1)
+	if c.run(5 * time.Second); s.Stats().Halted > 0 {
+		t.Error("it has halted")
 	}
 }

@@ -87,6 +87,8 @@ type stepped struct {
 	tap func(*wire.Batch)
 	// tune changes each store's settings.
 	tune []func(*settings.Settings)
+	// halted is for each store that is opened.
+	halted []*ReplicaError
 }
 
 type steppedStore struct {
@@ -134,7 +136,7 @@ func bootstrapStepped(t testing.TB, tune ...func(*settings.Settings)) *stepped {
 
 func (c *stepped) open(seed uint64, fs vfs.FS) *steppedStore {
 	s, cfg := &steppedStore{c: c, fs: fs}, c.gossip.config(seed, network(c.send))
-	cfg.Runtime, cfg.FS = s, fs
+	cfg.Runtime, cfg.FS, cfg.Halted = s, fs, c.halted
 	for _, tune := range c.tune {
 		tune(&cfg.Settings)
 	}

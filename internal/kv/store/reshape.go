@@ -7,7 +7,7 @@ import (
 )
 
 func (w *worker) Reshape(r *replica.Replica) {
-	w.exclusively(func() error { return w.store.blame(r, r.Reshape(w.batch, owners{w.store})) })
+	w.exclusively(func() error { return blame(r, r.Reshape(w.batch, owners{w.store})) })
 }
 
 // owners is the store as replica.Owners. It is used only exclusively.

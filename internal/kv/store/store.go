@@ -91,7 +91,10 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Boot = random.Uint64() | 1
 	s.confirmer = readindex.New(&s.env.Env, forReads{s}, random.Uint64()>>32)
 
-	if cfg.FS = (watchedFS{cfg.FS, s.fail}); cfg.watchReads {
+	if cfg.LostSector != nil {
+		s.noteDamage(cfg.LostSector.asDamage())
+	}
+	if cfg.FS = (watchedFS{cfg.FS, s.fail, cfg.LostSector != nil}); cfg.watchReads {
 		cfg.FS = s.reads.Wrap(cfg.FS)
 	}
 	s.keeper = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/enginefs"
@@ -53,7 +54,7 @@ func checkLogEnd(sequence, synced uint64) error {
 // far as the other vouches. It writes nothing. If a read fails, it returns that ReadError.
 func Prove(disk vfs.FS, dir string) error {
 	var unread atomic.Pointer[error]
-	err := prove(watchedFS{disk, func(err error) { unread.CompareAndSwap(nil, &err) }}, dir)
+	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir)
 	if first := unread.Load(); first != nil { // err is then only its consequence
 		return *first
 	}
@@ -106,11 +107,19 @@ func (e *ReadError) Error() string {
 
 func (e *ReadError) Unwrap() error { return e.Err }
 
+// InTable reports whether the read was of a table's bytes, which the store may be able to do without.
+func (e *ReadError) InTable() bool { return e.Length > 0 && enginefs.IsTable(e.Path) }
+
+// asDamage is for a disk that is known to have lost sectors. It is no ReadError, as there is nothing left to diagnose.
+func (e *ReadError) asDamage() error { return fmt.Errorf("%v (%w)", e, pebble.ErrCorruption) }
+
 // watchedFS fails the store at the first read that fails, whoever made it. Pebble would
 // hide where that was, or try again for ever.
 type watchedFS struct {
 	vfs.FS
 	fail func(error)
+	// scarred has a failed read of a table taken for a bad page instead.
+	scarred bool
 }
 
 func (w watchedFS) Unwrap() vfs.FS { return w.FS }
@@ -149,31 +158,37 @@ func (w watchedFS) watch(name string, f vfs.File, err error) (vfs.File, error) {
 	if w.check(name, err); err != nil {
 		return nil, err
 	}
-	return &watchedFile{File: f, path: name, fail: w.fail}, nil
+	return &watchedFile{File: f, path: name, disk: w}, nil
 }
 
 type watchedFile struct {
 	vfs.File
 	path   string
 	offset int64
-	fail   func(error)
+	disk   watchedFS
 }
 
 func (f *watchedFile) Read(p []byte) (int, error) {
 	n, err := f.File.Read(p)
-	f.check(f.offset, len(p), true, err)
+	err = f.check(f.offset, len(p), true, err)
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	f.check(offset, len(p), false, err)
-	return n, err
+	return n, f.check(offset, len(p), false, err)
 }
 
-func (f *watchedFile) check(offset int64, length int, replaying bool, err error) {
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrClosed) {
-		f.fail(&ReadError{Path: f.path, Offset: offset, Length: int64(length), Replaying: replaying && enginefs.IsReplayed(filepath.Base(f.path)), Err: err})
+// check returns the error that the reader is to see.
+func (f *watchedFile) check(offset int64, length int, replaying bool, err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrClosed) {
+		return err
 	}
+	read := &ReadError{Path: f.path, Offset: offset, Length: int64(length), Replaying: replaying && enginefs.IsReplayed(filepath.Base(f.path)), Err: err}
+	if f.disk.scarred && read.InTable() {
+		return read.asDamage()
+	}
+	f.disk.fail(read)
+	return err
 }

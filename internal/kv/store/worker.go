@@ -184,7 +184,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 // apply applies what is committed, and answers those who waited for it.
 func (w *worker) apply(replicas []*replica.Replica) error {
 	for _, r := range replicas {
-		err := w.store.blame(r, r.Apply(w.batch))
+		err := blame(r, r.Apply(w.batch))
 		if err == nil && w.batch.Large() {
 			err = w.batch.Commit()
 		}

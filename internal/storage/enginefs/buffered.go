@@ -16,13 +16,14 @@ const transferBytes = 256 << 10
 // bufferedFS spares flushes and compactions a system call for each block.
 type bufferedFS struct{ vfs.FS }
 
-func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+// IsTable reports whether a file is one of the engine's tables.
+func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !isTable(name) {
+	if err != nil || !IsTable(name) {
 		return f, err
 	}
 	w := tableWriters.Get().(*bufio.Writer)
@@ -32,7 +33,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 // Open buffers the files that Pebble opens for one iterator that goes straight ahead.
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !isTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
+	if !IsTable(name) || !slices.Contains(opts, vfs.SequentialReadsOption) {
 		return fs.FS.Open(name, opts...)
 	}
 	f, err := fs.FS.Open(name, opts...)

@@ -46,12 +46,12 @@ func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
 	switch {
-	case isTable(name) && category == forFlush:
+	case IsTable(name) && category == forFlush:
 		return fs.createFlushed(name)
-	case isTable(name) && fs.failure.Err() != nil:
+	case IsTable(name) && fs.failure.Err() != nil:
 		fs.backoff.wait()
 		return nil, fs.failure.Err()
-	case isTable(name):
+	case IsTable(name):
 		return fs.createTable(name, category)
 	case isLog(name):
 		return fs.FS.Create(name, category)
@@ -134,7 +134,7 @@ func (f storedFile) Read(p []byte) (int, error) {
 func (f storedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if errors.Is(err, io.EOF) {
-		if n == len(p) || !isTable(f.name) {
+		if n == len(p) || !IsTable(f.name) {
 			return n, err
 		}
 		err = damaged("%s ends before byte %d", f.name, offset+int64(len(p)))

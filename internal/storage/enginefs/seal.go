@@ -56,14 +56,14 @@ func (fs sealedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs sealedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !isTable(name) {
+	if err != nil || !IsTable(name) {
 		return f, err
 	}
 	return &sealer{File: f, key: fs.key, base: fs.PathBase(name), salt: unique()}, nil
 }
 
 func (fs sealedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !isTable(name) {
+	if !IsTable(name) {
 		return fs.FS.Open(name, opts...)
 	}
 	t, err := OpenTable(fs.FS, name, fs.key, slices.Contains(opts, vfs.SequentialReadsOption))
@@ -75,7 +75,7 @@ func (fs sealedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 
 func (fs sealedFS) Stat(name string) (vfs.FileInfo, error) {
 	info, err := fs.FS.Stat(name)
-	if err != nil || !isTable(name) {
+	if err != nil || !IsTable(name) {
 		return info, err
 	}
 	return unsealedInfo{info}, nil

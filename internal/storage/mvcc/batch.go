@@ -274,13 +274,14 @@ func (b *Batch) Clear(span keys.Span) error {
 	b.nonces, b.last.valid = nil, false
 	lower, upper := storedSpan(span)
 	stored, size, err := b.survey(lower, upper)
-	if err != nil {
+	unread := pebble.IsCorruptionError(err) // a bad page need not be read to be got rid of
+	if err != nil && !unread {
 		return err
 	}
-	if len(stored) == 0 {
+	if len(stored) == 0 && !unread {
 		return b.e.spanChanged(span) // the cache and the direct table reader may still hold what garbage collection removed
 	}
-	if len(stored) > maxPointClear {
+	if len(stored) > maxPointClear || unread {
 		b.add(opDeleteRange, 0, lower, upper)
 	} else {
 		for _, key := range stored {

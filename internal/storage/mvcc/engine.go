@@ -43,8 +43,8 @@ type Options struct {
 	// Fatal is called once, from any goroutine, if the disk fails or is found
 	// corrupt. It must not block. From then on every write returns that error.
 	Fatal func(error)
-	// Damaged, if it is set, is called in place of Fatal for a bad table that is met after
-	// Open. The engine then goes on, and only the reads that need the bad part fail.
+	// Damaged, if it is set, is called in place of Fatal for a bad table. The engine
+	// then goes on, and only the reads that need the bad part fail, as Open does if it is one.
 	Damaged func(error)
 	// Go runs some milliseconds of work in the background. Nobody waits for it to
 	// begin. By default the caller does the work.

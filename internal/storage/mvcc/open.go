@@ -35,6 +35,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		return nil, openError(dir, err)
 	}
 	e := newEngine(disk, dir, key, opts)
+	if opts.Damaged != nil { // already, since Pebble begins to read in the background
+		e.failure.Survive(opts.Damaged)
+	}
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
@@ -68,9 +71,6 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	if err != nil {
 		return nil, openError(dir, errors.Join(err, e.closePebble()))
-	}
-	if opts.Damaged != nil {
-		e.failure.Survive(opts.Damaged)
 	}
 	e.tables.Refresh(e.db) // a store that returns is busiest in its first second
 	e.janitor.start(e.db)

@@ -68,8 +68,14 @@ func (n *Node) mended(cause error) bool {
 func (p *process) replace(cause error) {
 	n := p.node
 	p.c.After(p.c.between(time.Millisecond, 300*time.Millisecond), func() {
-		if !p.ended {
-			n.Crash(Kill)
+		if p.ended {
+			return
+		}
+		n.Crash(Kill)
+		if f, ok := errors.AsType[*store.ReplicaError](cause); ok {
+			p.c.Logf("%s: pauses its replica of r%d", n.Name, f.Range)
+			n.start(append(p.halted, f))
+		} else {
 			n.setAside(cause)
 			n.Start()
 		}

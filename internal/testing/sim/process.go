@@ -40,6 +40,7 @@ type process struct {
 	// failure may be set by the state engine's goroutines.
 	failure atomic.Pointer[error]
 	dying   bool
+	halted  []*store.ReplicaError
 
 	// due is when each loop will next run.
 	due   map[int]time.Duration
@@ -56,7 +57,10 @@ type process struct {
 }
 
 // Start starts the node's process, unless it has one.
-func (n *Node) Start() {
+func (n *Node) Start() { n.start(nil) }
+
+// start takes the failures that a real node, which only opens its store again, would remember.
+func (n *Node) start(halted []*store.ReplicaError) {
 	if n.process != nil || n.retired {
 		return
 	}
@@ -64,7 +68,7 @@ func (n *Node) Start() {
 	defer c.catch()
 	p := &process{
 		c: c, node: n, disk: n.disk, born: c.now, directory: directory.New(),
-		due: make(map[int]time.Duration), tasks: make(map[uint64]func()), view: newView(),
+		due: make(map[int]time.Duration), tasks: make(map[uint64]func()), view: newView(), halted: halted,
 	}
 	p.disk.Untimed(engineDir, nil)
 	p.disk.Watch(func(data []byte) { c.watch.stored(n, data) })
@@ -80,7 +84,7 @@ func (n *Node) Start() {
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
 		Recoverer: recoverer,
-		Rebuild:   n.rebuild, Uncached: n.uncached(),
+		Rebuild:   n.rebuild, Halted: p.halted, Uncached: n.uncached(),
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if c.config.Still {

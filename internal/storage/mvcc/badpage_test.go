@@ -1,0 +1,146 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const layeredKeys, layers = 48, 3
+
+// layered returns a disk with a table for each timestamp, whose versions and deletions hide those of the one before.
+func layered(t *testing.T) *vfs.MemFS {
+	disk, random, value := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), make([]byte, 1500)
+	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
+	for ts := int64(1); ts <= layers; ts++ {
+		b := e.NewBatch()
+		for i := 0; i < layeredKeys; i += int(ts) {
+			_, _ = random.Read(value)
+			v := Version{Timestamp: ts, Created: 1, Count: ts, Value: value, Nonce: uint64(ts)}
+			if ts > 1 && i%4 == 0 {
+				v = Version{Timestamp: ts, Nonce: uint64(ts)}
+			}
+			check(t, b.Put(numbered("k", i), v))
+			b.PutRecord(numbered("k", i), RecordID{Kind: NamedRecord}, ts, value[:100])
+		}
+		check(t, errors.Join(b.Commit(), flush(e)))
+	}
+	check(t, e.Close())
+	return disk
+}
+
+// everyRead makes each kind of read, and returns the answers of those that did not fail.
+func everyRead(t *testing.T, e *Engine) map[string]string {
+	answers := map[string]string{}
+	note := func(name string, err error, answer ...any) {
+		if err == nil {
+			answers[name] = fmt.Sprint(answer...)
+		} else if !pebble.IsCorruptionError(err) {
+			t.Errorf("%s gave an error that is not taken for damage: %v", name, err)
+		}
+	}
+	viewed := func(name string, v *View, read func(v *View) (any, error)) {
+		defer v.Close()
+		answer, err := read(v)
+		note(name, err, answer)
+	}
+	for i := range layeredKeys {
+		key, b := numbered("k", i), e.NewBatch()
+		for _, at := range []int64{1, never} {
+			item, err := e.Get(key, at, Tombstones{})
+			note(fmt.Sprint("get ", i, at), err, item.GetModified())
+		}
+		data, ok, err := b.Record(key, RecordID{Kind: NamedRecord}, 0)
+		note(fmt.Sprint("record ", i), err, ok, string(data))
+		found, err := b.FindNonce(key, 1, 0)
+		note(fmt.Sprint("nonce ", i), err, found)
+	}
+	for from := 0; from < layeredKeys; from += layeredKeys / 4 {
+		s, thresholds := span(string(numbered("k", from)), string(numbered("k", from+layeredKeys/4))), GCOptions{Closed: layers, GCThreshold: 2, MaxKeys: 5}
+		for _, at := range []int64{1, never} {
+			list := func(v *View) (any, error) {
+				var found []any
+				err := v.Scan(at, func(item *seampb.Item) bool { found = append(found, string(item.Key), item.Modified); return true })
+				return found, err
+			}
+			viewed(fmt.Sprint("direct scan ", from, at), must(e.PinForScan(s, Tombstones{})), list)
+			viewed(fmt.Sprint("scan ", from, at), must(e.Pin(s, Tombstones{})), list)
+		}
+		viewed(fmt.Sprint("digest ", from), must(e.Pin(s, Tombstones{})), func(v *View) (any, error) { return v.Digest(thresholds) })
+		viewed(fmt.Sprint("split ", from), must(e.Pin(s, Tombstones{})), func(v *View) (any, error) { return v.StoredSplitKey(16 << 10) })
+		viewed(fmt.Sprint("export ", from), must(e.Pin(s, Tombstones{})), func(v *View) (_ any, err error) {
+			var all, chunk []byte
+			for done := false; !done && err == nil; all = append(all, chunk...) {
+				chunk, done, err = v.Export(3000)
+			}
+			return string(all), err
+		})
+		viewed(fmt.Sprint("garbage ", from), must(e.Pin(s, Tombstones{})), func(v *View) (any, error) {
+			for step := 0; ; step++ { // each step is collected, whatever becomes of the next
+				g, done, err := v.FindGarbage(thresholds)
+				if err != nil {
+					return nil, err
+				}
+				if note(fmt.Sprint("garbage ", from, step), nil, string(g.stored)); done {
+					return v.Tally(), nil
+				}
+			}
+		})
+		b := e.NewBatch()
+		live, _, err := b.LiveKeys(s, Tombstones{}, layeredKeys)
+		note(fmt.Sprint("live keys ", from), err, live)
+		has, err := e.HasData(s)
+		note(fmt.Sprint("has data ", from), err, has)
+	}
+	return answers
+}
+
+// An engine outlives a bad page, so nothing but each reader's own care keeps it from taking an error for the end of the data.
+func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
+	sound := layered(t)
+	open := func() (vfs.FS, *Engine) {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		return disk, must(Open(disk, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
+	}
+	_, e := open()
+	want, failed := everyRead(t, e), 0
+	check(t, e.Close())
+	for _, name := range tables(sound) {
+		content := must(io.ReadAll(must(sound.Open("db/" + name))))
+		for at := 0; at < len(content); at += 4096 {
+			disk, e := open()
+			overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
+			for _, when := range []string{"before", "after"} {
+				got := everyRead(t, e)
+				failed += len(want) - len(got)
+				for read, answer := range got {
+					if answer != want[read] {
+						t.Errorf("with byte %d of %s wrong, %s differs %s a compaction", at, name, read, when)
+					}
+				}
+				if when == "before" {
+					_ = e.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) // it fails if it needs the page
+					e.Tidy()
+				}
+			}
+			b := e.NewBatch()
+			check(t, errors.Join(b.Clear(everything), b.Commit()))
+			if has, _ := e.HasData(everything); has {
+				t.Errorf("with byte %d of %s wrong, a clearing left data", at, name)
+			}
+			check(t, e.Close())
+		}
+	}
+	if failed == 0 {
+		t.Error("no read met a bad page")
+	}
+}

@@ -1,0 +1,31 @@
+# Writes to two bad pages still took the majority from every range
+
+**How it showed.** A review of [F39's fix](f39-two-flipped-bits.md) had writes meet the two flipped bits, in place of a read and the repair. Both stores were set aside within
+0.1 s, and no range had a majority any more (P11). Two unreadable sectors did the same. And a store was set aside at once, whoever needed it, if a compaction
+met its bad page while it was still opening.
+
+**The cause.** Only a read could wait for the store to be spared. An entry that needed the page ended the store at once, unless another voter was already known to be dead. If one was, the replica
+halted, which left its range with one voter for good.
+
+**The fix** takes away that distinction. A bad page of a table never sets a store aside at once, if the store can open without it.
+
+- If an entry needs the page, the store is opened again with that replica **paused** (`raftgroup/pause.go`). It logs and votes, and applies nothing. No rule depends on how
+  fast a follower applies, so this needs no new one. It follows the committed changes of its descriptor, so that its store knows when it can be spared.
+  If it is elected, since its log is the longest, it leads until another voter has that log.
+- A sector of a table that cannot be read still stops the store, since the whole disk may only be away. Once it has proved to be lost, the store is opened again, and takes it for a bad page.
+- The engine survives a bad page from the beginning of its opening. Clearing a span no longer needs to read it.
+- A failure now names its replica as well as its range. Before, it would also have halted a later replica of that range on the store, and a second failure in a range ended the node.
+
+**The tests.** Both cases of `TestWritesToTwoBadPlacesLeaveEveryRangeItsMajority`, behind the tag `system`, fail without the fix. `TestReplicaThatNeedsABadPageVotesUntilItCanBeSpared`,
+`TestPausedReplicaWithTheLongestLogHandsItOn` and `TestPausedReplicaFollowsItsRangesDescriptor` each catch a mutant. The simulator's nodes pause replicas as real ones do, but its tables are
+so small that none of 69 seeds came to that. So a trial build paused two thirds of the bad disk's replicas at most of its starts: 270 seeds passed, with 435 such starts.
+
+**The cost.** A store whose entry meets a bad page is opened once more, and is replaced about 4 s later than it was. A paused replica's log is not truncated.
+
+**What is left.** Damage that keeps a store from opening or proving itself whole still sets it aside at once: that of its logs, its manifest, its own records, or a table's footer or
+first block. Two such stores take the majority from the ranges that they share, and `TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows that as an expected failure
+(`two-stores-cannot-open`). A store also ends at once if installing a large snapshot needs the bad page. A paused replica applies no split, so the right half has one working voter fewer.
+
+**Changed tests.** `TestBadPageHaltsAReplicaOnlyToSaveAMajority` held the distinction that is gone. It required that the store end at once while a voter is silent, and that the replica halt if
+one is gone. Its successor requires that neither happens, that the range commits with that replica's vote, and that the store ends once it can be spared.
+`TestTwoFlippedBitsLeaveEveryRangeItsMajority` shares its steps with the new test, and notes the stores' IDs before the damage, which a compaction may find first.
