@@ -32,3 +32,5 @@ cleaning up after a compaction.
 
 By reading, the span that a cut excises can hold no key, and nothing was found. `disk-one-full` passes, once [its read-back is mended](bug-read-back-too-large.md). The changed test
 still brings a writer to stall before it interrupts it, and is as strict.
+
+The three tests above took 50 to 90 s or more each under the race detector on a crowded machine, so `-short` now skips them, and gives `TestSpaceReturnsAfterARestart` a fifth of its keys. `make test` runs them all as before.

@@ -65,6 +65,9 @@ func putLarge(t *testing.T, e *Engine, every, size int, ts int64) {
 // openLeaving returns an engine with 32 MiB in several levels, on a disk with that much free.
 // It is tidied as by a store, though more often.
 func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
+	if testing.Short() {
+		t.Skip("it rewrites its tables many times, which takes minutes under the race detector")
+	}
 	disk := &meteredDisk{FS: vfs.NewMem()}
 	disk.size.Store(1 << 40)
 	e := must(Open(disk, "db", Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}))
@@ -177,6 +180,10 @@ func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
 
 func TestSpaceReturnsAfterARestart(t *testing.T) {
 	t.Parallel()
+	keys := 50_000
+	if testing.Short() {
+		keys /= 5
+	}
 	for name, remove := range map[string]func(*Engine){
 		"collected": func(e *Engine) {
 			collect(t, e, everything, Tombstones{}.Add(span("k000100", "l"), 20), GCOptions{Closed: 30, GCThreshold: 30, MaxKeys: 2048})
@@ -188,7 +195,7 @@ func TestSpaceReturnsAfterARestart(t *testing.T) {
 	} {
 		disk, options := vfs.NewMem(), Options{MemTableBytes: 16 << 20}
 		e := must(Open(disk, "db", options))
-		fill(t, e, "k", 50_000, 10)
+		fill(t, e, "k", keys, 10)
 		check(t, errors.Join(flush(e), e.db.Compact(t.Context(), nil, []byte{0xff}, false)))
 		before := e.Metrics().TableBytes
 		remove(e)
