@@ -11,3 +11,5 @@ while its write still [rested on the home's majority](f19-recovery-and-transacti
 **The test** is `TestAwaitIsNotAnsweredWhileTheHoldIsThere` in `store`, and the mutant is `await-born-early`.
 
 **The cost.** None.
+
+**A second reader** found nothing against the fix, by reading.

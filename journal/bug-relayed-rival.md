@@ -10,4 +10,4 @@ So a leader could hear two incarnations of a follower by turns, and what the ros
 
 **The test** is `TestRelayedProcessCountsOnlyOnceItsTenureIsKnownAndSaved`. The mutants are `relayed-holder` and `relayed-saved`.
 
-**The cost.** A node that restarts behind a cut link is heard across it only once the news of its start has come round, and after a reboot once that is saved too.
+**The cost.** A node that restarts behind a cut link is heard across it only once the news of its start has come round, and after a reboot once that is saved too. With three real nodes that took 0.04 to 0.34 s.

@@ -11,3 +11,5 @@ sends the keys a second time, which the first did not count.
 **The test** is `TestRepeatOfALargeTransactionIsAnsweredThoughItsSpanHasGrown` in `client`, and the mutant is `scope-counts`.
 
 **The cost.** The keys of a transaction with a request ID count twice towards its limit.
+
+**A second reader** found nothing against the fix, by reading.

@@ -23,3 +23,8 @@ The first two change what an entry means, so replicas must all have them.
 ## What is left
 
 One Resolve applies all that its attempt holds in a range. That is bounded by the room for holds and by the range's size, but it may be 16,384 span deletes. How long that takes was not measured.
+
+## A second reader
+
+By reading, nothing was found. The limit on a vote's bytes went, but every list in an outcome is still bounded. `Outcome.Merge` drops sightings beyond the limit, so no honest Resolve is refused for them. Steps that wait for room
+are tried again whenever entries are applied. The two changed mutants follow a new name, and the changed test of a span delete fails where it used to exit; they are as strict.

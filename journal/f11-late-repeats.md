@@ -36,3 +36,6 @@ Merges, splits, snapshots, the client's queue and the later pieces of a span del
 
 The mutant `request-overrun` had been widened to take out the grace too, and by the end of the day it survived even so. Since then time counts only if two machines have seen it pass, and the marks have the grace as well.
 With the margin alone taken out, and small leaps on one node or two, no ID was seen to go before `request.keep` and the grace. So the mutant is as narrow as it was, and is listed as a spare guard. Its test is unchanged.
+
+A third reader checked that listing. With the margin taken out, and two leaps of 850 ms on one, two or all three nodes, with and without their wall clocks, at six phases of the marks, no ID went before
+`request.keep` and the grace: the earliest was after 5.24 s of 5 s. So the marks do hold the line alone in these cases, and the listing stands.

@@ -1134,8 +1134,10 @@ type InspectResponse struct {
 	WrittenOff []uint64 `protobuf:"varint,30,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	Draining   bool     `protobuf:"varint,31,opt,name=draining,proto3" json:"draining,omitempty"`
 	Leaving    bool     `protobuf:"varint,32,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	DiskBytes  int64    `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	FreeBytes  int64    `protobuf:"varint,41,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The stores that it knows to be leaving, and so gives no vote.
+	Departing []uint64 `protobuf:"varint,33,rep,packed,name=departing,proto3" json:"departing,omitempty"`
+	DiskBytes int64    `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes int64    `protobuf:"varint,41,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// What a sync of the log has lately taken, or 0 if there was none.
 	SyncSeconds float64 `protobuf:"fixed64,42,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
 	// How far the machine's clock is ahead of the cluster's.
@@ -1240,6 +1242,13 @@ func (x *InspectResponse) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *InspectResponse) GetDeparting() []uint64 {
+	if x != nil {
+		return x.Departing
+	}
+	return nil
 }
 
 func (x *InspectResponse) GetDiskBytes() int64 {
@@ -2429,7 +2438,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
 	"\x05brief\x18\x1f \x01(\bR\x05brief\x12\"\n" +
 	"\ftransactions\x182 \x01(\bR\ftransactions\x12\x1a\n" +
-	"\bremnants\x183 \x01(\bR\bremnants\"\xf4\x04\n" +
+	"\bremnants\x183 \x01(\bR\bremnants\"\x92\x05\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2440,7 +2449,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwritten_off\x18\x1e \x03(\x04R\n" +
 	"writtenOff\x12\x1a\n" +
 	"\bdraining\x18\x1f \x01(\bR\bdraining\x12\x18\n" +
-	"\aleaving\x18  \x01(\bR\aleaving\x12\x1d\n" +
+	"\aleaving\x18  \x01(\bR\aleaving\x12\x1c\n" +
+	"\tdeparting\x18! \x03(\x04R\tdeparting\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +

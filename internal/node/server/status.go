@@ -115,6 +115,9 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 		if m.Status == placement.Gone {
 			resp.WrittenOff = append(resp.WrittenOff, m.Store)
 		}
+		if m.Leaving || m.Status == placement.Gone {
+			resp.Departing = append(resp.Departing, m.Store)
+		}
 		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
 	}
 	return resp, nil

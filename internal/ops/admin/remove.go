@@ -24,7 +24,10 @@ const (
 	markCopies = 3
 )
 
-var brief = &seampb.InspectRequest{Brief: true}
+var (
+	brief        = &seampb.InspectRequest{Brief: true}
+	errCalledOff = errors.New("the removal was called off")
+)
 
 // inquire has every range confirm its descriptor, and asks the stores what they are doing.
 func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass, error) {
@@ -164,7 +167,7 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	}
 	answer := c.inspectNode(ctx, node, brief)
 	if answer.GetStore() == node.Store && !answer.Leaving {
-		return true, errors.New("the removal was called off")
+		return true, errCalledOff
 	}
 	for _, n := range status.Nodes {
 		if n.Store == node.Store && n.Replicas > 0 {
@@ -172,7 +175,12 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 			return false, fmt.Errorf("the node still has replicas of %d ranges", n.Replicas)
 		}
 	}
-	// The node has just said that it is leaving, if it is there to take a replica at all.
+	if answer.GetStore() != node.Store {
+		if err := c.allKnowLeaving(ctx, node.Store, status); err != nil {
+			return err == errCalledOff, err
+		}
+	}
+	// The node has just said that it is leaving, or else all that could give it a replica have.
 	tiling, err := c.Confirm(ctx, keys.Span{})
 	if err == nil {
 		err = inquiry.MayRetire(node.Store, tiling)
@@ -194,6 +202,20 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 		return true, fmt.Errorf("store %d is removed, but %s now runs store %d, which may hold replicas: remove that too before you shut it down", node.Store, node.Addr, other)
 	}
 	return true, nil
+}
+
+func (c *Client) allKnowLeaving(ctx context.Context, store uint64, status *seampb.StatusResponse) error {
+	stays := func(n *seampb.NodeStatus) bool {
+		return n.Store == store && !n.Leaving && n.State != seampb.NodeStatus_GONE
+	}
+	if slices.ContainsFunc(slices.Concat(status.Nodes, status.Departed), stays) {
+		return errCalledOff
+	}
+	canvass, err := c.canvass(ctx, status, brief)
+	if err != nil {
+		return err
+	}
+	return inquiry.AllKnowLeaving(store, canvass)
 }
 
 // known returns every store in a status. The node that records a removal may not have heard
@@ -252,7 +274,7 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 }
 
 // mayDeclareGone asks a few times, since a store may answer in the midst of a split. It
-// returns the status that lists the nodes which it asked.
+// returns the status that lists the nodes which it asked. Those that answered are live in it, as the endpoint may be cut off.
 func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*seampb.StatusResponse, error) {
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
 		status, err := c.Status(ctx)
@@ -264,6 +286,11 @@ func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*s
 			return nil, err
 		}
 		if err = inquiry.MayDeclareGone(store, canvass); err == nil || time.Since(began) > silentWithin {
+			for _, n := range status.Nodes {
+				if canvass.Answers[n.Store] != nil {
+					n.State = seampb.NodeStatus_LIVE
+				}
+			}
 			return status, err
 		}
 	}

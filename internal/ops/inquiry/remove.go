@@ -73,6 +73,20 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 	return nil
 }
 
+// AllKnowLeaving returns nil if no store that is known to run would give a vote to one that is
+// leaving. It stands in for that store's own word, when it does not answer.
+func AllKnowLeaving(store uint64, c *Canvass) error {
+	for _, n := range c.Nodes {
+		switch answer := c.Answers[n.Store]; {
+		case answer == nil && n.State == seampb.NodeStatus_LIVE:
+			return fmt.Errorf("%s is running, but does not answer", c.name(n.Store))
+		case answer != nil && !slices.Contains(answer.Departing, store):
+			return fmt.Errorf("%s has not heard that %s is leaving", c.name(n.Store), c.name(store))
+		}
+	}
+	return nil
+}
+
 // MayRetire returns nil if no range has a replica on a store. That stays true if the
 // store knew that it was leaving before the Tiling was begun: it then takes no learner,
 // and only a learner that has caught up is given a vote.

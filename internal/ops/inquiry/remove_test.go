@@ -57,6 +57,26 @@ func canvass(answering string, routes ...string) *Canvass {
 	return c
 }
 
+func TestSilentStoreIsRetiredOnlyOnceAllThatRunKnowItIsLeaving(t *testing.T) {
+	c := canvass("ABC")
+	expect := func(want string) {
+		t.Helper()
+		if got := fmt.Sprint(AllKnowLeaving('F', c)); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	for _, n := range c.Nodes {
+		n.State = seampb.NodeStatus_DEAD // to an endpoint that is cut off
+	}
+	for _, answer := range c.Answers {
+		expect("has not heard")
+		answer.Departing = []uint64{'E', 'F'}
+	}
+	expect("<nil>")
+	c.Nodes[5].State = seampb.NodeStatus_LIVE
+	expect("is running, but does not answer")
+}
+
 func (c *Canvass) hold(store uint64, text string) *Canvass {
 	c.Answers[store].Replicas = append(c.Answers[store].Replicas, &seampb.ReplicaInfo{Route: route(text), State: "live"})
 	return c

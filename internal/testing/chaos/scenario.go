@@ -33,6 +33,7 @@ var Scenarios = []Scenario{
 	{"twitchy", Manual, oneSize(twitchyScript()), "with node.dead-after=1s, nodes die and return in turn during archival"},
 	{"grow", Manual, oneSize(growScript()), "3 nodes grow to 12, stay still, and are removed down to 3"},
 	{"elastic", Quick, elasticScript, "one node grows to seven, shrinks to three and grows again, while disks are restored"},
+	{"unheard", System, oneSize(unheardScript()), "a removal through a node that is cut off waits, or reaches the others"},
 	{"heat", Manual, oneSize(heatScript()), "ranges split by load, survive a dip, and merge only once idle"},
 
 	// Merges.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -144,6 +145,50 @@ func (r *run) shrink(t *traffic, keep int) error {
 	})
 	r.measure("%d nodes were removed and stopped after %v; %s", len(leaving), rounded(r.now()-began), t.since(began))
 	return errors.Join(err, r.shunned(leaving...)(ctx))
+}
+
+// unheardScript removes a dead node through one that is cut off, and so can tell nobody. The dead one then
+// returns, and is given votes. The command must not have said that it can be shut down. A forced removal must reach the others.
+func unheardScript() Script {
+	return Script{nodes: 5, settings: []string{neverMerge, "node.dead-after=2s"}, play: func(r *run) error {
+		dead, cutOff := r.cluster.Node(4), r.cluster.Node(3)
+		gone := func(nodes ...*local.Node) error { return await(r.ctx, rearrangeLimit, r.shunned(nodes...)) }
+		if err := r.carve(20, 100); err != nil {
+			return err
+		}
+		r.kill(dead)
+		if err := errors.Join(gone(dead), sleep(r.ctx, 2*time.Second)); err != nil {
+			return err
+		}
+		r.isolate(cutOff)
+		if err := gone(dead, cutOff); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+		defer cancel()
+		out, waited := r.cluster.Run(ctx, "node", "remove", dead.Addr, "--endpoints", cutOff.Addr)
+		r.note("seam node remove printed %q: %v", out, waited)
+		err := inOrder(func() error { return r.start(dead) }, func() error {
+			return await(r.ctx, rearrangeLimit, r.reaches([]*local.Node{dead}, leadersGauge, 1))
+		})
+		if err != nil || waited == nil {
+			return errors.Join(err, expect(waited != nil, "%v was retired, and now leads a range", dead))
+		}
+		r.kill(dead)
+		if err := gone(dead, cutOff); err != nil {
+			return err
+		}
+		if _, err := r.cluster.Run(r.ctx, "node", "remove", "--force", dead.Addr, "--endpoints", cutOff.Addr); err != nil {
+			return err
+		}
+		return await(r.ctx, 10*time.Second, func(ctx context.Context) error {
+			out, err := r.cluster.Run(ctx, "node", "list", "--endpoints", r.cluster.Node(0).Addr)
+			listed := slices.ContainsFunc(strings.Split(string(out), "\n"), func(line string) bool {
+				return strings.Contains(line, dead.Addr) && !strings.Contains(line, "gone")
+			})
+			return errors.Join(err, expect(!listed, "only the node that is cut off knows that %v is gone:\n%s", dead, out))
+		})
+	}}
 }
 
 // scatteredScript empties a run of ranges that balancing has spread over nine stores.
