@@ -42,7 +42,7 @@ computed from it since. Only logging every leg in every range that a transaction
 **A hold whose home is lost cannot be decided.** L holds a credit for a transfer whose debit is at its home R. In one history R commits it. In the
 other R declines it, for want of funds. Neither entry reaches C, and the caller dies. What is left is the same, so the hold is dropped and shown.
 
-At first a caller that was paused through a recovery, or repeated afterwards, could be told of success for a transaction that had been dropped. [That is mended](bug-repeat-after-a-recovery.md).
+At first a caller that was paused through a recovery, or repeated afterwards, could be told of success for a transaction that had been dropped. [That is mostly mended](bug-repeat-after-a-recovery.md).
 
 ## Tests
 
@@ -92,4 +92,4 @@ Transfers on real processes lost nothing that was not shown either. Their repeat
 **X7.** The two pairs of histories hold, and prove less than "impossible". They show that no procedure can keep every transaction whole from what this protocol stores, without losing acknowledged
 writes from ranges that have their majority. Another protocol could do better: a Prepare that carried every leg would let a living range redo a lost one, for as long as it kept that. It would have to keep it for as
 long as any replica may lag, and a transaction could still have read a lost write. So some loss of consistency must remain, and half transactions are a choice of cost. "A request ID can apply again" and "writes that were never
-acknowledged may appear" are truly unavoidable: the survivor has the same disk whether or not the lost stores committed what it lacks, or what it has only logged.
+acknowledged may appear" are unavoidable, short of refusing every request from before the recovery: the survivor has the same disk whether or not the lost stores committed what it lacks, or what it has only logged.

@@ -29,7 +29,7 @@ type State struct {
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
-	// Lost covers the times whose writes a recovery may have lost here.
+	// Lost is the time between the last that a survivor knew of and the latest recovery of these keys.
 	Lost Gap
 
 	// Tombstones go with this replica's data. Another replica may have collected
@@ -66,12 +66,12 @@ type Gap struct{ After, Until int64 }
 // Contains reports whether a timestamp is in the gap.
 func (g Gap) Contains(ts int64) bool { return g.After < ts && ts <= g.Until }
 
-// Join returns the least gap that covers both.
+// Join returns the least gap that covers both if they overlap, and otherwise the later.
 func (g Gap) Join(o Gap) Gap {
 	switch {
-	case g == Gap{}:
+	case g.Until <= o.After:
 		return o
-	case o == Gap{}:
+	case o.Until <= g.After:
 		return g
 	}
 	return Gap{min(g.After, o.After), max(g.Until, o.Until)}

@@ -100,8 +100,10 @@ func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error
 	}
 	if outcome != nil && !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp }) {
 		reply.Status = seampb.TxnReply_UNHELD
+		a.admitLoss(outcome, reply)
+	} else if a.s.Lost.Contains(outcome.GetTimestamp()) { // the hold has outlasted a recovery, so a repeat must be answered
+		a.s.Lost.After = outcome.Timestamp
 	}
-	a.admitLoss(outcome, reply)
 	return a.release(taken, outcome)
 }
 

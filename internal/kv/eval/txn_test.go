@@ -88,14 +88,25 @@ func TestRepeatIsNotRefusedWhileTheFirstHoldsItsID(t *testing.T) {
 	}
 }
 
-func TestMergedRangeLacksWhatEitherHalfDid(t *testing.T) {
+func TestMergedRangeLacksWhatEitherHalfLostInTheLastRecovery(t *testing.T) {
 	var merged State
-	for _, lost := range []Gap{{20, 30}, {}, {5, 10}} {
+	for _, lost := range []Gap{{20, 30}, {}, {5, 25}, {1, 2}} {
 		merged.Join(&State{Lost: lost})
 	}
 	for ts, want := range map[int64]bool{0: false, 5: false, 6: true, 30: true, 31: false} {
 		if merged.Lost.Contains(ts) != want {
 			t.Errorf("%v has %d: %v", merged.Lost, ts, !want)
 		}
+	}
+}
+
+// Its home committed it while the range had no majority. Nothing of it is lost, so its caller must learn that.
+func TestTransactionWhoseHoldOutlastedARecoveryIsConfirmed(t *testing.T) {
+	r := newReplica(t)
+	first := steps{r, 1}
+	vote := first.prepare(writing("a", seampb.Step_PUT))
+	r.Lost, r.Closed = Gap{After: vote, Until: vote + 100}, vote+100
+	if first.resolve(vote + 1); r.Lost.Contains(vote+1) || !r.Lost.Contains(vote+2) {
+		t.Errorf("after a commit at %d, the gap is %v", vote+1, r.Lost)
 	}
 }

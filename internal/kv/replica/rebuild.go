@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -44,10 +42,8 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 	for i, rebuild := range req.Rebuilds {
 		successors[survivors[i]] = append(successors[survivors[i]], rebuild)
 	}
-	complete := map[*Replica]int64{}
 	for _, old := range all {
 		if successors[old] != nil {
-			complete[old] = cmp.Or(old.data.Holds.Holds().Doubt(holds.Everything), old.data.Closed) // before its log's tail, which may never have been committed
 			if err := old.retireSurvivor(b, successors[old]); err != nil {
 				return nil, err
 			}
@@ -58,7 +54,7 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		if err != nil {
 			return nil, err
 		}
-		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], data, complete[survivors[i]], req)
+		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], data, req)
 	}
 	if err := b.Commit(); err != nil {
 		return nil, err
@@ -173,17 +169,17 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 
 // createSuccessor writes the records of a new range. Its history begins now: reads at an earlier
 // time may have seen writes that are lost, and must not be answered differently. data is
-// its state if it has no survivor, and complete the time up to which it has every write.
-func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, data eval.State, complete int64, req *seampb.RecoverRequest) {
+// its state if it has no survivor.
+func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, data eval.State, req *seampb.RecoverRequest) {
 	state := rangestate.Founded(desc, env.Incarnation)
 	if old != nil {
 		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
 		data.Holds = data.Holds.Clip(desc.Span())
 	}
-	data.Closed = max(data.Closed, req.Now)
+	data.Lost = eval.Gap{After: data.Closed, Until: max(data.Closed, req.Now)}
+	data.Closed = data.Lost.Until
 	data.GCThreshold = data.Closed
-	data.Lost = data.Lost.Join(eval.Gap{After: complete, Until: data.Closed})
 	if state.NextRangeId = max(state.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != rangestate.FirstRange {
 		state.NextRangeId = 0
 	}
