@@ -20,9 +20,10 @@ Two seeds of the simulator failed beside this (F53). One was a copy that believe
 ## A second reader
 
 On real processes a disk was restored twice, after a peer was wiped, after both were, and after its own store had been replaced. It rejoined each time.
+But four storms of random restores, wipes, damage and reboots, one at a time, each [shut a restored disk out](bug-second-restore-shut-out.md). That is fixed.
 By reading, a real node that reboots and meets copies before its own peers takes their side. It sees just what a restored disk sees, so [that cannot be decided](undecidable-disks.md#x12-what-a-node-has-not-heard).
 
-What is left is open. It needs a cluster of four or more in which no peer that the node knew is still on its own disk. `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins` shows it, as an expected failure.
+What is left is open. It needs a disk that no peer heard its store get past, and that returns when none of the peers that it knew is still on its own disk. `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins` shows it, as an expected failure.
 
 `TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
 The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.

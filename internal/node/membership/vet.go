@@ -130,9 +130,9 @@ func (s *Protocol) shownOld(endings []*Record) bool {
 	if left == nil || i < 0 {
 		return false
 	}
-	theirs := endings[i]
-	rebooted := theirs.Tenure.ended(left.Incarnation).GetSyncs() == left.Syncs && !s.tenure.accountsFor(theirs.Tenure)
-	return rebooted || theirs.reached(left.Incarnation) > left.Syncs
+	reached := endings[i].reached(left.Incarnation)
+	rebooted := reached == left.Syncs && !s.tenure.accountsFor(endings[i].Tenure)
+	return rebooted || reached > left.Syncs
 }
 
 // defect takes the side of a peer that was not vetted, and may be a copy's. So the process

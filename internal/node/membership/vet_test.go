@@ -163,3 +163,21 @@ func TestProcessThatBelievesItselfOldIsNobodysHeir(t *testing.T) {
 		t.Errorf("the real node takes its word for the copies: %v", err)
 	}
 }
+
+// The store was copied as it stopped, and went on after a reboot. An older copy has since replaced its tenure,
+// so that only the record's list of lost incarnations still says where this disk ends.
+func TestRestoredDiskBelievesNewPeersAfterAnEarlierRestore(t *testing.T) {
+	for heard, believes := range map[uint64]bool{100: true, 99: false} {
+		backup, gone := started(1, 1), started(2, 2)
+		call(gone, backup)
+		backup.Hear(&Record{Store: 2, Facts: &Facts{Version: 1, Incarnation: 2, Usage: &Usage{Syncs: 100}}})
+		s := rebooted(backup, 100)
+		_, err := s.Vet(started(77, 77).Peer(), []*Record{
+			{Store: 1, Tenure: &Tenure{Epoch: 9, Boot: 51, Incarnation: 51, Ended: []*Ended{{Incarnation: 1, Syncs: 50}}}, Lost: []*Ended{{Incarnation: 1, Syncs: heard}}},
+			{Store: 2, Tenure: rebooted(gone, 50).tenure, Mark: &Mark{Kind: Mark_GONE}},
+		})
+		if (err == nil) != believes {
+			t.Errorf("from a peer that heard %d of its 100 syncs: %v", heard, err)
+		}
+	}
+}
