@@ -28,4 +28,6 @@ first block. Two such stores take the majority from the ranges that they share, 
 
 **Changed tests.** `TestBadPageHaltsAReplicaOnlyToSaveAMajority` held the distinction that is gone. It required that the store end at once while a voter is silent, and that the replica halt if
 one is gone. Its successor requires that neither happens, that the range commits with that replica's vote, and that the store ends once it can be spared.
-`TestTwoFlippedBitsLeaveEveryRangeItsMajority` shares its steps with the new test, and notes the stores' IDs before the damage, which a compaction may find first.
+`TestTwoFlippedBitsLeaveEveryRangeItsMajority` shares its steps with the new test, and no longer fails if a compaction finds a bit first.
+It did so once in CI: the store was replaced as it opened, and the test then waited for its sound successor to be. It now notes the stores' IDs before the damage, and if either bit is found
+early it reads both. Both stores must still be replaced, and every value must be right. The first store's wait is now 2 minutes, as the second's is, since it may have to wait for the other's refill.

@@ -9,12 +9,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/node"
@@ -122,12 +124,13 @@ func flipBitOf(t *testing.T, dir string, value []byte) {
 	must(t, os.WriteFile(path, content, 0o600))
 }
 
-func awaitReplacement(t *testing.T, c *testcluster.Cluster, i int, old uint64) {
+func awaitReplacement(t *testing.T, c *testcluster.Cluster, i int, old uint64, meanwhile func()) {
 	t.Helper()
 	for end := time.Now().Add(2 * time.Minute); c.Node(i).StoreID() == old; time.Sleep(time.Second) {
 		if time.Now().After(end) {
 			t.Fatalf("the store of node %d was not replaced", i)
 		}
+		meanwhile()
 	}
 }
 
@@ -157,16 +160,28 @@ func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
 		c.Restart(i)
 		c.WaitHealthy()
 	}
+	found := func() bool {
+		status, _ := c.Admin(2).Status(t.Context(), &seampb.StatusRequest{})
+		return slices.ContainsFunc(status.GetNodes(), (*seampb.NodeStatus).GetDraining) || c.Node(0).StoreID() != stores[0] || c.Node(1).StoreID() != stores[1]
+	}
 	for r := range ranges {
-		must(t, kv.TransferLeader(t.Context(), statementKey(r*perRange), c.Node(1+r/(ranges/2)).StoreID()))
+		eventually(t, "a leader to move", func() bool {
+			return found() || kv.TransferLeader(briefly(t), statementKey(r*perRange), c.Node(1+r/(ranges/2)).StoreID()) == nil
+		})
 	}
 
-	// A read meets the first. Nothing but the repair meets the second.
-	eventually(t, "the first bit to be found", func() bool {
-		_, _ = kv.Get(t.Context(), statementKey(rotten[0]), client.Recent(), client.OnNode(c.Node(0).Addr()))
-		return c.Node(0).StoreID() != stores[0]
-	})
-	awaitReplacement(t, c, 1, stores[1])
+	// A read meets the first. Nothing but the repair meets the second, unless a compaction
+	// has met one already, in which case the repair may be over.
+	read := rotten[:1]
+	if found() {
+		read = rotten[:]
+	}
+	for i, key := range read {
+		awaitReplacement(t, c, i, stores[i], func() {
+			_, _ = kv.Get(briefly(t), statementKey(key), client.Recent(), client.OnNode(c.Node(i).Addr()))
+		})
+	}
+	awaitReplacement(t, c, 1, stores[1], func() {})
 	checkStatements(t, kv, ranges*perRange, size)
 }
 
@@ -206,7 +221,7 @@ func TestWritesToTwoBadPlacesLeaveEveryRangeItsMajority(t *testing.T) {
 			}
 			writers.Wait()
 			for i, old := range stores {
-				awaitReplacement(t, c, i, old)
+				awaitReplacement(t, c, i, old, func() {})
 			}
 			checkStatements(t, kv, ranges*perRange, size)
 			c.WaitHealthy()
