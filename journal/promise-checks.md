@@ -50,3 +50,13 @@ unanswered writes that are missing from the model. The others were not examined,
 | N2 | Valid etcd transactions were refused with `InvalidArgument`, for a step with no nonce or birth (P10, P37). | Not proved. Since the fix of F10 a new store's time is 0 until it hears another machine, and its own client may take that for a birth. |
 | N3 | With one clock 20 s ahead, the cluster's time jumped by 20 s during `seam range recover` (P39). Later one node called a committed revision the future. | Not proved. Recovery may take one survivor's guess of the time. |
 | N4 | In `wide`, a third as many counted scans succeeded as it demands. | Not found. It shared its cores with two replays, and F46 was still open. |
+
+## Seed 842216590 again
+
+| run | result |
+| --- | --- |
+| with TLS | A recovery was refused for a damaged store that was not named, as before. This time everything was read back, and no write was lost. The fault now names such stores. |
+| with TLS | After two recoveries, a node whose clock was a year behind rebooted and refused every certificate, so its ranges waited and nothing was read back. The checks that need that failed. The three lost values among them that were traced each have an unanswered span delete. |
+| without TLS | Every check held, with two recoveries. |
+
+Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-are-open-and-why).
