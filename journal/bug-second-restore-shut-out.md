@@ -8,6 +8,6 @@ But once the store has been restored from an earlier copy, or has lost `PEERS`, 
 
 **The fix.** Both cases go by the most that the store was heard to reach, wherever the record has it. A peer that has heard less than the disk holds is vetted as before.
 
-**The test.** `TestRestoredDiskBelievesNewPeersAfterAnEarlierRestore`, and the mutant `old-disk-believes-lost`. The four clusters became whole when they were started again with the fix.
+**The test.** `TestRestoredDiskBelievesNewPeersAfterAnEarlierRestore`, and the mutant `old-disk-believes-lost`. The four clusters became whole when they were started again with the fix, and five more storms, of some 550 faults in all, shut nobody out.
 
 **What it cost.** An original that reboots after an older copy has taken its place now believes the first peer that heard all of its syncs. It is then nobody's heir, like any disk that believes itself old.
