@@ -62,6 +62,8 @@ type reading struct {
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
 	// and by delay, if the words were long on their way.
 	dispute, delay int64
+	// Another store's clock may be later by spread, if the wall clocks do not bound it.
+	spread int64
 	// alone is set if the store's own word was the only one. vouched is as in a tally.
 	alone, vouched bool
 	age
@@ -139,6 +141,9 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 	// The others' words were carried forwards by this machine's monotonic clock, which is believed only so far.
 	r.stop = min(r.now+int64(wordLasts), max(reach+int64(wordLasts), known))
 	r.dispute, r.delay = max(t.latest-c.at(r, r.at), 0), int64(max(r.at-askedAt-usualEcho, 0))
+	if own.doubted || c.at(r, r.at) > t.latest+tolerance {
+		r.spread = 2 * int64(Overrun) // that store may run so far ahead of the time kept, and this one lag as far
+	}
 	if r.alone {
 		others[0].mono = own.wall // its only second opinion
 	}
@@ -210,7 +215,7 @@ func (t *Table) Latest() int64 {
 // of any store that goes by its own clock, which may just have given that timestamp out.
 func (t *Table) Future(timestamp int64) bool {
 	r, now, sure := t.clock.read()
-	return sure && timestamp > now+r.dispute+r.delay+tolerance+Margin
+	return sure && timestamp > now+r.dispute+r.delay+tolerance+Margin+r.spread
 }
 
 // Committed tells the clock of a timestamp that a range has reached, and returns Now.

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -415,6 +416,38 @@ func TestNoStoreCallsTheFutureWhatAnotherMayHaveReached(t *testing.T) {
 		for _, other := range w.stores {
 			if s.Future(other.Limit()) {
 				t.Errorf("store %d has the limit of store %d in its future", s.self, other.self)
+			}
+		}
+	}
+}
+
+// Once the wall clocks are behind the cluster's time, they say nothing of how far another store has got.
+func TestClocksThatWereSetBackCallNoCommittedTimeTheFuture(t *testing.T) {
+	for _, skew := range []time.Duration{-3 * time.Second, -5 * time.Second, -10 * time.Second, -month} {
+		for seed := range uint64(25) {
+			w, random := newWorld(0, 0, 0), rand.New(rand.NewPCG(seed, 1))
+			committed := w.stores[0].Now()
+			w.stores[0].Committed(committed)
+			w.skew(skew, skew, skew)
+			for range 300 {
+				for _, s := range w.stores {
+					s.paused = s.paused != (random.IntN(15) == 0)
+				}
+				w.run(Interval)
+				leader := w.stores[random.IntN(len(w.stores))]
+				if now, sure := leader.Time(); sure && !leader.paused {
+					at := now + random.Int64N(2)*Margin
+					committed = max(committed, at)
+					leader.Committed(at)
+				}
+				for _, s := range w.stores {
+					if !s.paused && s.Future(committed) {
+						t.Fatalf("off by %v, seed %d: store %d calls a commit the future, by %v", skew, seed, s.self, time.Duration(committed-s.Now()))
+					}
+					if now, sure := s.Time(); sure && !s.Future(now+int64(time.Minute)) {
+						t.Fatalf("off by %v, seed %d: nothing is in the future of store %d", skew, seed, s.self)
+					}
+				}
 			}
 		}
 	}
