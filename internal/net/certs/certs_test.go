@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -243,4 +244,43 @@ func TestCertificateThatIsNotGoodNowGetsNoRoleAtAnyVersion(t *testing.T) {
 			}
 		}
 	}
+}
+
+// reissue makes a role's certificate, or the authority's, valid only between two times from now.
+func reissue(t *testing.T, dir, name string, from, until time.Duration) {
+	t.Helper()
+	ca, errCA := ensureAuthority(dir)
+	old, err := tls.LoadX509KeyPair(certPath(dir, name), keyPath(dir, name))
+	if err := errors.Join(errCA, err); err != nil {
+		t.Fatal(err)
+	}
+	old.Leaf.NotBefore, old.Leaf.NotAfter = time.Now().Add(from), time.Now().Add(until)
+	der, err := x509.CreateCertificate(rand.Reader, old.Leaf, ca.Leaf, old.Leaf.PublicKey, ca.PrivateKey)
+	if err := errors.Join(err, writePEM(certPath(dir, name), "CERTIFICATE", der, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNodeWhoseClockIsYearsBehindStillKnowsItsPeers(t *testing.T) {
+	dir, _ := generated(t)
+	reissue(t, dir, authority, year, 20*year)
+	reissue(t, dir, string(Client), year, 2*year) // it expired before the node's was made
+	reissue(t, dir, string(Node), 3*year, 8*year)
+	reissue(t, dir, string(Admin), 4*year, 9*year)
+	node, err := Load(dir, Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := handshake(t, node, node.Peer(), "localhost"); err != nil {
+		t.Errorf("a peer: %v", err)
+	}
+	for role, good := range map[Role]bool{Admin: true, Client: false} {
+		caller := clientOf(t, dir, role)
+		caller.InsecureSkipVerify = true // its own clock is right
+		if _, err := handshake(t, node, caller, "localhost"); (err == nil) != good {
+			t.Errorf("the %s: %v", role, err)
+		}
+	}
+	peer := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.cert.Leaf}}
+	node.Watch(peer, func() { t.Error("a peer's connection was dropped") })()
 }

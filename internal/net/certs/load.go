@@ -129,7 +129,7 @@ func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Confi
 				if len(state.PeerCertificates) == 0 {
 					return nil
 				}
-				return t.verify(state.PeerCertificates, time.Now(), x509.ExtKeyUsageClientAuth)
+				return t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageClientAuth)
 			},
 		}, nil
 	}}
@@ -147,8 +147,8 @@ func (s *Source) Peer() *tls.Config {
 			if state.HandshakeComplete { // expiry ends no connection
 				return s.checkNotRevoked(state)
 			}
-			_, t := s.current()
-			if err := t.verify(state.PeerCertificates, time.Now(), x509.ExtKeyUsageAny); err != nil {
+			cert, t := s.current()
+			if err := t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageAny); err != nil {
 				return err
 			}
 			if RoleOf(&state) != Node {

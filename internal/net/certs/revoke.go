@@ -93,6 +93,19 @@ func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.E
 	return err
 }
 
+// timeFor is when a peer's chain must be valid. A clock that is earlier than our own certificate is wrong, and must
+// not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
+func timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
+	switch now, issued := time.Now(), own.Leaf.NotBefore; {
+	case !now.Before(issued):
+		return now
+	case presented[0].NotBefore.After(issued):
+		return presented[0].NotBefore
+	default:
+		return issued
+	}
+}
+
 // isRevoked goes by the key, since a holder can alter a signature and keep it valid.
 func (t *trust) isRevoked(cert *x509.Certificate) bool {
 	return slices.ContainsFunc(t.revoked, func(r *x509.Certificate) bool {
@@ -117,12 +130,15 @@ type watcher struct {
 // Watch calls drop once an open connection's certificate is revoked, or its authority removed. Expiry
 // ends no connection. With no state, drop is called at any such change. It must not wait.
 func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
-	w := &watcher{since: time.Now(), drop: drop}
+	w := &watcher{drop: drop}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if state != nil {
+		if w.presented = state.PeerCertificates; len(w.presented) > 0 {
+			w.since = timeFor(w.presented, s.cert)
+		}
 		// The files may have changed since the handshake.
-		if w.presented = state.PeerCertificates; !s.trust.keeps(w) {
+		if !s.trust.keeps(w) {
 			drop()
 		}
 	}
