@@ -47,12 +47,13 @@ func (r *run) examine(ctx context.Context) *checker.Aftermath {
 	if err == nil {
 		after.Holds, err = r.awaitZero(ctx, recoveryLimit, holds)
 	}
-	if err == nil && r.workload != nil {
-		err = r.workload.settleAdds(ctx)
-	}
 	if err == nil {
+		if r.workload != nil {
+			err = r.workload.settleAdds(ctx)
+		}
+		// Even if a repeat got no answer, or every write would be reported as lost.
 		r.note("serving after %v; reading everything back", after.Recovery.Round(time.Millisecond))
-		err = r.readBack(ctx)
+		err = errors.Join(err, r.readBack(ctx))
 	}
 	limit := settleLimit
 	if err != nil {
