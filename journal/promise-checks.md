@@ -60,3 +60,30 @@ unanswered writes that are missing from the model. The others were not examined,
 | without TLS | Every check held, with two recoveries. |
 
 Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-are-open-and-why).
+## The second check, after the fixes
+
+Another reader ran the lanes `replays`, `disks` and `storms` of `scripts/promises.sh`, two at a time on four cores of a crowded machine. The script has each run's arguments.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| ddbaf46 | `mixed` | 665051487 | 16,814 + 16,935 | passed |
+| ddbaf46 | `limited` | 590454358 | 12,147 + 13,293 | passed |
+| ddbaf46 | `clocks` | 110500503 | 10,544 + 12,546 | **failed**: N5 |
+| ddbaf46 | `recover` | 528173302 | 13,981 + 9,900 | passed |
+| ddbaf46 | `power` | 803553411 | 16,637 + 19,469 | passed |
+| ddbaf46 | `slow-syncs` | 172747342 | 9,569 + 8,454 | passed |
+| ddbaf46 | scenarios `fsync`, `corrupt`, `disk-needed` | 993044372, 951971359, 203110326 | 441; 4,038; 278 | passed |
+| ddbaf46 | scenarios `disk-all-full`, `space`, `kept` | 205167642, 566648984, 736210657 | 780; 38,617; 30,515 | passed |
+| 1a4512f | `every-fault` | 880256406 | 151,745 | passed |
+| 1a4512f | `every-fault-tls` | 772799536 | 138,306 | passed |
+| 1a4512f | the replay that showed N2 and N3 | 842216590 | 17,000 + 15,602 | **failed**: N6, N7 |
+
+In that last replay a clock was put right by hand after the script had stopped, to prove the cause of N6. N7 then kept the run from reading anything back, so `durable` reported 2,955 writes
+as not read back, and the run says nothing about lost writes. Three keys also failed `linearizable`. Each had been emptied in a stretch with a transaction of unknown outcome that deletes its span,
+which the missing receipt would have explained. A run now reads back even if a repeat gets no answer, and still fails for the repeat.
+
+| | new bug | cause |
+| --- | --- | --- |
+| N5 | With every clock set back, a read at an acknowledged write's timestamp was refused as in the future (P10, P18). | [The wall clocks were taken to bound the other stores' time.](bug-future-with-clocks-set-back.md) |
+| N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
+| N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). |
