@@ -32,3 +32,8 @@ Transactions are refused as overload when a node's holds come to a sixteenth of 
 ## What is left
 
 Span deletes are still bounded only for each range. A leader judges holds by its own node's total, and a follower takes whatever its leaders do.
+
+## A second reader
+
+Every new charge was followed to its release, and no leak was found. The limits on holds are judged only where a leader admits a step, never in apply, and the steps that release holds pass them.
+`-race -short` passes on `client`, `memory`, `replica`, `store`, `rpc`, `etcdapi` and `server`. The changed tests follow new signatures and expect what they did.

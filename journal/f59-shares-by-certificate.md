@@ -35,3 +35,10 @@ A reader can still take half of the time of a range that it has keys in, and kee
 `hostile`, `costly`, `access` and `overload-large-etcd` pass. `overload-etcd` was run on four cores of a crowded machine, where its driver fell behind, and it is not settled.
 With these fixes and those of F58 it served 2, 6, 14, 60, 65 and 74% of the peak, and without them 15, 15, 80 and 92%; the limit is 70%, and each passed once.
 That may be a real loss, and it needs runs on a quiet machine. `overload` served 109% with them and 140% without, and both runs failed since the driver could not offer enough.
+
+## A second reader
+
+Two of the queues that are not divided were made to fail another client: [a range's fences](bug-full-list-of-fences.md), which is fixed, and [the window for etcd calls that are passed on](bug-shared-window.md), which is open.
+Sending a range 20,000 reads of a held key did not stop another client's transfers. Beside a reader that never stopped fencing a busy range, a current scan took four seconds.
+
+Reading found no cause for a loss in `overload-etcd`. Its calls are of one key, so they make no walk, and with one certificate or none the shedder and the budget's limit are as they were.

@@ -38,6 +38,15 @@ func pester(ctx context.Context, t *testing.T, addr string, config *tls.Config, 
 	}()
 }
 
+// keepHeld has transactions hold a key until ctx ends. Adds share their key, so one of them always does.
+func keepHeld(ctx context.Context, t *testing.T, addr string, config *tls.Config, key []byte) {
+	pester(ctx, t, addr, config, time.Second, func() *seampb.Request {
+		add := []*seampb.Leg{{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD}}}}
+		prepare := &seampb.TxnCommand{Legs: add, Home: key, Since: 1, Patience: int64(5 * time.Second)}
+		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: rand.Uint64() | 1, Born: 1, Mutation: &seampb.Mutation{}, Txn: prepare}}
+	})
+}
+
 // sendLateCalls sends the headers of 100 calls whose timeout is one nanosecond.
 func sendLateCalls(t *testing.T, addr string, config *tls.Config) {
 	config = config.Clone()
@@ -87,11 +96,7 @@ func TestLimitedClientCannotMakeAnIdleNodeShedOthersCalls(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	pester(busy, t, addr, guest, time.Second, func() *seampb.Request { // adds share their key, so one of these always holds it
-		add := []*seampb.Leg{{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD}}}}
-		prepare := &seampb.TxnCommand{Legs: add, Home: key, Since: 1, Patience: int64(5 * time.Second)}
-		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: rand.Uint64() | 1, Born: 1, Mutation: &seampb.Mutation{}, Txn: prepare}}
-	})
+	keepHeld(busy, t, addr, guest, key)
 	time.Sleep(200 * time.Millisecond)
 	etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))
 	for range 1500 {
@@ -132,6 +137,38 @@ func TestLimitedReaderCannotStopAnothersTransfers(t *testing.T) {
 	for done := range 10 {
 		if _, err := root.Commit(ctx, client.NewTxn().Transfer([]byte("account/alice"), []byte("savings/bob"), 1)); err != nil {
 			t.Fatalf("beside a reader of other keys, %d transfers were done in 20 s: %v", done, err)
+		}
+	}
+}
+
+// A reader asks for more fences than a range has room for, and then another client asks for one.
+func TestLimitedReaderCannotHaveAnothersFenceRefused(t *testing.T) {
+	s := startSecured(t)
+	_, guest := s.issue(certs.Reader, []byte("guest/"))
+	_, err := connect(t, s.Endpoints(), s.TLS(certs.Admin)).Put(t.Context(), []byte("ledger/1"), nil)
+	must(t, err)
+	fence := func(addr string, config *tls.Config, prefix string, count int) (last *seampb.Error) {
+		stream, err := seampb.NewKVClient(dial(t, addr, credentials.NewTLS(config))).Stream(t.Context())
+		must(t, err)
+		batch := new(seampb.RequestBatch)
+		for range count {
+			fix := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: rand.Uint64(), Hold: int64(time.Second)}
+			read := &seampb.Read{Key: []byte(prefix + "/"), End: []byte(prefix + "0"), Shape: seampb.Read_BOUNDS, Fix: fix}
+			batch.Requests = append(batch.Requests, &seampb.Request{Read: read})
+		}
+		for must(t, stream.Send(batch)); count > 0; {
+			answers, err := stream.Recv()
+			must(t, err)
+			for _, resp := range answers.Responses {
+				count, last = count-1, resp.Error
+			}
+		}
+		return last
+	}
+	for _, addr := range s.Endpoints() { // one of which leads
+		fence(addr, guest, "guest", 1500)
+		if refusal := fence(addr, s.TLS(certs.Client), "ledger", 1); refusal.GetCode() == seampb.Error_OVERLOADED {
+			t.Errorf("after a reader's fences, another's was refused: %s", refusal.Message)
 		}
 	}
 }

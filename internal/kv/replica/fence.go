@@ -80,14 +80,13 @@ type fence struct {
 	until time.Duration
 }
 
-// put adds a fence that was asked for at some time, unless there are too many. It may be repeated.
-func (f *fences) put(id uint64, asked, hold, now time.Duration) bool {
+// put adds a fence that was asked for at some time. It may be repeated. One that finds no room is
+// not refused, or whoever filled the list would shut out all scans: the others keep the writes out for it.
+func (f *fences) put(id uint64, asked, hold, now time.Duration) {
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
-	if len(f.list) >= maxFences {
-		return false
+	if len(f.list) < maxFences {
+		f.list = append(f.list, fence{id, asked + min(hold, maxHold)})
 	}
-	f.list = append(f.list, fence{id, asked + min(hold, maxHold)})
-	return true
 }
 
 func (f *fences) lift(id uint64) {

@@ -50,14 +50,15 @@ func (q *requests) handleLook(c Call) {
 
 func (q *requests) handleFence(c Call) {
 	r, fix := q.replica, c.Request.Read.Fix
+	if !r.clock.Due(r.leading.fences.barredUntil) {
+		q.park(c, "its writers have waited long for other fences")
+		return
+	}
 	hold := q.commits.hold(time.Duration(fix.Hold))
+	r.leading.fences.put(fix.Fence, c.since, hold, r.host.Now())
 	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
-	case !r.clock.Due(r.leading.fences.barredUntil):
-		q.park(c, "its writers have waited long for other fences")
-	case !r.leading.fences.put(fix.Fence, c.since, hold, r.host.Now()):
-		q.refuse(c, seampb.Error_OVERLOADED, "too many scans have fenced it")
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
 	case r.data.Holds.Holds() != nil && !r.clock.Due(c.since+min(hold, maxHold)/2):
