@@ -30,7 +30,7 @@ cleaning up after a compaction.
 
 ## A second reader
 
-By reading, the span that a cut excises can hold no key, and nothing was found. `disk-one-full` passes, once [its read-back is mended](bug-read-back-too-large.md). The changed test
+By reading, the span that a cut excises can hold no key. But cutting can use up the last of the room, [which is open](bug-no-room-to-compact.md). `disk-one-full` passes, once [its read-back is mended](bug-read-back-too-large.md). The changed test
 still brings a writer to stall before it interrupts it, and is as strict.
 
-The three tests above took 50 to 90 s or more each under the race detector on a crowded machine, so `-short` now skips them, and gives `TestSpaceReturnsAfterARestart` a fifth of its keys. `make test` runs them all as before.
+The three tests above took 50 to 90 s or more each under the race detector on a crowded machine, so `-short` now skips them, and gives `TestSpaceReturnsAfterARestart` a fifth of its keys. `make test` runs them as before, but for the one that shows the open bug.

@@ -19,19 +19,19 @@ func TestTwoStoresThatCannotOpenLeaveRangesTheirMajority(t *testing.T) {
 	const ranges, perRange, size = 4, 20, 16 << 10
 	c := testcluster.Start(t, testcluster.Config{})
 	kv := connect(t, c.Endpoints(), nil)
-	stores := writeStatements(t, c, kv, ranges, perRange, size)
-	for i := range stores {
+	writeStatements(t, c, kv, ranges, perRange, size)
+	for i := range 2 {
 		stopFlushed(t, c, i)
 		c.Restart(i)
 		c.WaitHealthy()
 	}
-	for i := range stores {
+	for i := range 2 {
 		c.Stop(i)
 		path, content, _ := tableWith(t, c.Dir(i), blobOf(perRange/2, 1, size))
 		content[100] ^= 1
 		must(t, os.WriteFile(path, content, 0o600))
 	}
-	for i := range stores {
+	for i := range 2 {
 		c.Restart(i)
 	}
 	checkStatements(t, kv, ranges*perRange, size)

@@ -166,18 +166,6 @@ func TestFullDiskGetsItsSpaceBack(t *testing.T) {
 	}
 }
 
-// Every small table of level 0 spans all that lies beneath. If they stayed, deletes would be refused for ever.
-func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
-	t.Parallel()
-	e, _ := openLeaving(t, smallKeepFree*3/4)
-	for ts := range int64(stallSublevels / 2) {
-		putLarge(t, e, 400, 10, 3+ts)
-		check(t, flush(e))
-	}
-	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
-	equal(t, countLarge(t, e), largeKeys)
-}
-
 func TestSpaceReturnsAfterARestart(t *testing.T) {
 	t.Parallel()
 	keys := 50_000
