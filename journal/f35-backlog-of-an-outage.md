@@ -23,3 +23,9 @@ The mutant is `silent-range`.
 
 **The cost.** Each step takes a lock of its transaction's own, and a probe may cost an empty entry. After an election or a burst, a client starts fewer
 transactions at once for up to 2.5 s. One that has near ranges, and others over 80 ms further away, keeps the narrow base. Status still does not report overload.
+
+## A second reader
+
+It changed no existing test. The review followed a probe through errors, a closed client, limited certificates and changes of route, and found that
+[a stale route made it blame a healthy range](bug-lost-range-still-shut-others.md), which is fixed. By reading, and not measured: one range that answers slowly, but answers, keeps
+the base at 32, and its transactions then take most of those places from the others.

@@ -12,3 +12,7 @@ client meanwhile [let in ever more](f35-backlog-of-an-outage.md).
 The mutant is `wound-reserved`.
 
 **The cost.** A distant client's reserved add is recovered sooner when an older request waits for its key. Its next attempt keeps its age, so it still gets through.
+
+## A second reader
+
+It changed no existing test. The review read the rule against the new claims of F45, and found nothing: a wounded add keeps its age, and only an older request wounds it.

@@ -13,3 +13,8 @@ Prepares as overload. The holds are recovered when the home is back, which ends 
 The mutant is `lost-home`.
 
 **What is left.** The keys that were held in the first second stay held until the home is back. That cannot be helped, since only the home knows what it decided.
+
+## A second reader
+
+It changed no existing test. The review found [three more ways](bug-lost-range-still-shut-others.md) for a lost range to shut a healthy one, which are fixed.
+By reading, and not reproduced: over 32 clients that each send a full window within the first second could still use up a range's holds.

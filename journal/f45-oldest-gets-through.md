@@ -25,3 +25,7 @@ Transfers within a span wait while a request for the whole span does. A scan may
 ## What is left
 
 A scan's age is its caller's word, as a transaction's is. A write that is no transaction is as young as its latest attempt, which waits for a second.
+
+## A second reader
+
+It changed no existing test. The wider claims made a new bug: [a request that waited for a lost home kept everybody from its other keys](bug-lost-range-still-shut-others.md). That is fixed.

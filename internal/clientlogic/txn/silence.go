@@ -43,9 +43,10 @@ func (c *watched) awaited() (keys [][]byte) {
 
 // A probe asks whether a range is there. It is guarded by the window's lock.
 type probe struct {
-	rangeID uint64
-	key     []byte
-	sent    time.Duration
+	// of is the key's range, as the routes had it when the probe was sent.
+	of   *seampb.Descriptor
+	key  []byte
+	sent time.Duration
 	// silent is set once it has gone unanswered for a period.
 	silent bool
 }
@@ -54,16 +55,38 @@ type probe struct {
 func (co *Coordinator) waitsForSilence(t *transaction, now time.Duration) (silent bool) {
 	w := &co.window
 	for _, key := range t.caller.awaited() {
-		id := co.cluster.Range(key).GetId()
-		p := w.probes[id]
+		of := co.cluster.Range(key)
+		if of == nil {
+			continue
+		}
+		p := w.probes[of.Id]
 		if p == nil {
-			p = &probe{rangeID: id, key: key, sent: now}
-			w.probes[id] = p
+			p = &probe{of: of, key: key, sent: now}
+			w.probes[of.Id] = p
 			co.cluster.After(0, func() { co.sendProbe(p) })
 		}
 		silent = silent || p.silent
 	}
 	return silent
+}
+
+// reviewProbes finds which are silent. One whose route has changed may be waiting for another range than it blames.
+func (co *Coordinator) reviewProbes(now time.Duration) {
+	w := &co.window
+	for _, p := range w.probes {
+		if of := co.cluster.Range(p.key); of.GetId() != p.of.Id || of.GetGeneration() != p.of.Generation {
+			w.endProbe(p)
+		} else if now-p.sent >= w.length() {
+			p.silent = true
+		}
+	}
+}
+
+// endProbe lets in what has waited, by degrees, since other clients have waited too.
+func (w *window) endProbe(p *probe) {
+	if delete(w.probes, p.of.Id); p.silent {
+		w.base, w.queue, w.parked = leastWindow, append(w.parked, w.queue...), nil
+	}
 }
 
 // needsSilence reports whether any of a transaction's legs begins in a silent range.
@@ -81,13 +104,12 @@ func (co *Coordinator) sendProbe(p *probe) {
 		w := &co.window
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if err != nil && len(w.parked) > 0 {
+		switch {
+		case w.probes[p.of.Id] != p: // it has been ended
+		case err != nil && len(w.parked) > 0:
 			co.cluster.After(queueTime, func() { co.sendProbe(p) })
-			return
-		}
-		if delete(w.probes, p.rangeID); p.silent {
-			// What has waited is let in by degrees, since other clients have waited too.
-			w.base, w.queue, w.parked = leastWindow, append(w.parked, w.queue...), nil
+		default:
+			w.endProbe(p)
 		}
 	})
 }

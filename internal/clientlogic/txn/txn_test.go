@@ -301,3 +301,34 @@ func TestTransactionsWaitInTheClientForASilentRange(t *testing.T) {
 		t.Errorf("%d of %d were started once the range was back", count("prepare j"), periods*each)
 	}
 }
+
+// staleRoutes is an outage whose client takes every key to be in one range, until it has learned better.
+type staleRoutes struct {
+	outage
+	learned bool
+}
+
+func (s *staleRoutes) Range(key []byte) *seampb.Descriptor {
+	if !s.learned {
+		return &seampb.Descriptor{Id: '0'}
+	}
+	d := s.outage.Range(key)
+	d.Generation = 1
+	return d
+}
+
+func TestSilenceIsNotBlamedOnTheRangeThatAStaleRouteNamed(t *testing.T) {
+	s := new(staleRoutes)
+	co := New(s)
+	co.Run(parse(t, `then {kind: PUT key: "a"}`), s)
+	s.pass(5, func() { co.Run(parse(t, `then {kind: PUT key: "j"}`), s) })
+	co.Run(parse(t, `then {kind: PUT key: "j2"}`), s)
+	s.learned = true
+	s.pass(5, func() {})
+	co.Run(parse(t, `then {kind: PUT key: "0"}`), s)
+	for _, want := range []string{"commit j2", "commit 0"} {
+		if !slices.Contains(s.sent, want) {
+			t.Errorf("%q waits for a range that it does not need", want)
+		}
+	}
+}

@@ -71,9 +71,7 @@ func (co *Coordinator) advance(now time.Duration) {
 	} else {
 		w.base = min(w.base+baseStep*int(1+(now-w.periodEnd)/w.length()), minWindow)
 	}
-	for _, p := range w.probes {
-		p.silent = p.silent || now-p.sent >= w.length()
-	}
+	co.reviewProbes(now)
 	w.quickest += w.quickest / (4 * rateMemory)
 	w.period, w.periodEnd, w.ended, w.troubled, w.counted = w.period+1, now+w.length(), 0, 0, 0
 	for _, t := range w.open {

@@ -42,7 +42,8 @@ const (
 	maxClaims  = 8
 	maxWaiters = 64
 	// A home is lost if lostHolds of its attempts' holds have outlasted their patience by lostAfter.
-	lostHolds, lostAfter = 32, time.Second
+	// More than lostHomes such homes share what that many would be allowed.
+	lostHolds, lostHomes, lostAfter = 32, 32, time.Second
 )
 
 // Recoverer finishes transactions in place of their coordinators, as a client of the cluster.
@@ -119,7 +120,10 @@ func (q *requests) admitStep(c Call) bool {
 func (q *requests) homeIsLost(prepare *seampb.TxnCommand) bool {
 	r := q.replica
 	overdue := r.leading.contention.overdue
-	return len(overdue) > 0 && r.data.Holds.Holds() != nil && overdue[q.rangeOf(prepare.Home)] >= lostHolds
+	if len(overdue) == 0 || r.data.Holds.Holds() == nil {
+		return false
+	}
+	return overdue[q.rangeOf(prepare.Home)]*max(len(overdue), lostHomes) >= lostHolds*lostHomes
 }
 
 // rangeOf returns the ID of a key's range by the directory, or 0.
@@ -225,7 +229,7 @@ func (q *requests) awaitHolds(c Call) bool {
 		return false
 	}
 	q.noteConflict(&c)
-	if q.contend(c, claimOf(w)...) {
+	if q.contend(c, q.claims(w, alone)...) {
 		eval.Blockers(set, w, alone, func(h holds.Hold) bool {
 			q.wound(c, h)
 			return true
@@ -233,6 +237,23 @@ func (q *requests) awaitHolds(c Call) bool {
 	}
 	q.park(c, "a transaction holds the key")
 	return true
+}
+
+// claims returns the keys that a blocked write keeps younger Prepares from. Behind an overdue hold it may wait
+// for as long as a home is away, so it then leaves its other keys to those that can get through.
+func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
+	if len(q.replica.leading.contention.overdue) > 0 {
+		eval.Blockers(q.replica.data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
+			if q.isOverdue(h) {
+				stuck = append(stuck, h.Leg)
+			}
+			return len(stuck) < maxClaims
+		})
+	}
+	if len(stuck) > 0 {
+		return stuck
+	}
+	return claimOf(w)
 }
 
 // claimOf returns all the keys that a write needs. If it claimed only those that are held,
@@ -336,6 +357,11 @@ func patienceOf(h holds.Hold) time.Duration {
 	return min(max(time.Duration(h.Patience), usualPatience), maxPatience)
 }
 
+// isOverdue reports whether a hold's recovery has long gone unanswered.
+func (q *requests) isOverdue(h holds.Hold) bool {
+	return h.Undecided() && q.replica.host.Now() >= h.At+patienceOf(h)+lostAfter
+}
+
 // watchHolds makes sure that sweepHolds will run in time.
 func (q *requests) watchHolds() {
 	switch r := q.replica; {
@@ -363,7 +389,7 @@ func (q *requests) sweepHolds() {
 		if h.Undecided() && r.clock.Due(h.At+patienceOf(h)) {
 			q.recoverHold(h)
 		}
-		if h.Undecided() && now >= h.At+patienceOf(h)+lostAfter {
+		if q.isOverdue(h) {
 			if n.overdue == nil {
 				n.overdue = map[uint64]int{}
 			}

@@ -36,6 +36,49 @@ func TestNoMoreHoldsAreTakenForALostHome(t *testing.T) {
 	}
 }
 
+func TestManyLostHomesShareOneAllowanceOfHolds(t *testing.T) {
+	const homes = 200
+	c, s := leaderWithKey(t)
+	s.env.Recoverer = noRecovery{}
+	home := func(i int) string { return fmt.Sprintf("m%03d", i%homes) }
+	for i := range homes {
+		if !c.ask(split(home(i))) {
+			t.Fatal("a split failed")
+		}
+	}
+	held := 0
+	for i := range 20 * homes {
+		s.Submit([]*seampb.Request{prepareAdd(s, uint64(1+i), fmt.Sprint("entry", i), home(i))}, responder(func(r *seampb.Response) {
+			if r.Error == nil {
+				held++
+			}
+		}))
+		if i%homes == homes-1 {
+			c.run(2 * time.Second)
+		}
+	}
+	if held < homes || held > 10*homes {
+		t.Errorf("%d holds were taken for %d homes that answer no recovery", held, homes)
+	}
+}
+
+func TestWaitingForALostHomeKeepsNobodyFromOtherKeys(t *testing.T) {
+	c, s := leaderWithKey(t)
+	s.env.Recoverer = noRecovery{}
+	if !c.ask(prepareAdd(s, 1, "entry1", "lost")) {
+		t.Fatal("the hold was refused")
+	}
+	c.run(2 * time.Second)
+	archive := prepareAdd(s, 2, "entry", "well")
+	archive.Write.Txn.Legs[0] = &seampb.Leg{Key: []byte("entry"), End: []byte("f"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}}
+	waits := true
+	s.Submit([]*seampb.Request{archive}, responder(func(*seampb.Response) { waits = false }))
+	c.run(200 * time.Millisecond)
+	if served := c.ask(prepareAdd(s, 3, "entry2", "well")); !served || !waits {
+		t.Errorf("a key that nobody holds was served: %v, while the older request still waited: %v", served, waits)
+	}
+}
+
 // A call is sent away after a second, and must have had its turn by then.
 func TestOlderRequestWoundsAReservedAddHoweverPatient(t *testing.T) {
 	c, s := leaderWithKey(t)
