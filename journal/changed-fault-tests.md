@@ -776,3 +776,16 @@ Nothing was loosened. No second reader has checked this.
 The test now has a disk that reports half of its room free, and asserts what it did before. The store's stepped tests also read a store's failure atomically now, since the engine's own goroutines may report one.
 
 A second reader who had not written the change agreed. With a pause of 8 s the old test fails at 16% free and passes at 50%, and the new one fails when a planted bug overwrites the first copy.
+
+## Two storms that failed now and then
+
+A patch was offered for each. A second reader who had not written it took neither as it stood.
+
+**`TestStormOfSlowNodes`** demands one span delete through each API. The lanes reach their first together, after some 200 appends, and chance picks the API of each. A slow run has few or none through one of them.
+The patch had every worker of every run send span deletes from its start until one succeeded. That is **less strict**: the 12 or more successes of the first calm second would meet the demand
+of a storm of two minutes, and a short storm would pass though span deletes never worked after its first fault. What was taken is narrower. Only a storm with no duration does it, only once the first
+ordinary span delete has been sent, and only until one has succeeded through that API. So no success counts that comes earlier than one could before, no demand changed, and longer runs send what they did.
+The narrower form is that reader's own, and nobody else has checked it.
+
+**`rebuild`** waits five minutes for even leaders, which a node that is avoided as slow does not get. The patch set `node.slow-factor=0`. That is **less strict**, and was not taken: no other scenario
+that CI runs shows that a node which was given up on and filled again gets its leaders with avoidance on. The failures were all on crowded cores. The scenario is as it was, and needs cores of its own.

@@ -92,6 +92,8 @@ type run struct {
 	meters        []*meter
 	workload      *workload
 	ledgerViaEtcd bool
+	// brief is set if the workload may get to only one round of span deletes.
+	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
 	lost []string
 	// findings, if the script sets it, gives those of a judge of its own, once the cluster has been examined.

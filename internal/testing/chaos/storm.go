@@ -45,6 +45,7 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 		settings = append(slices.Clone(settings), damageSetting)
 	}
 	return Script{nodes: nodes, settings: settings, demands: demands, play: func(r *run) error {
+		r.brief = duration == 0
 		r.startWorkload()
 		r.startReshaping()
 		untruth := r.checkStatus()

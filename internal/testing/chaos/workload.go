@@ -44,6 +44,8 @@ type workload struct {
 	receipts atomic.Int64
 	// written holds the timestamps of some recent writes, at which reads aim.
 	written [256]atomic.Int64
+	// archiving is set by the first span delete. The others are set once one has succeeded through that API.
+	archiving, goArchived, etcdArchived atomic.Bool
 
 	mu       sync.Mutex
 	known    map[string]string // the last value seen in each account
@@ -160,16 +162,23 @@ func (w *worker) changeAccount() {
 }
 
 // appendJournal writes at a lane's tail. Entering a new stretch of the ring, it
-// archives an old one, racing with readers and sometimes with slow writers.
+// archives an old one, racing with readers and sometimes with slow writers. A brief run
+// has too few of those to leave to chance which API sends them, so once they have begun, each goes on until it succeeds.
 func (w *worker) appendJournal() {
 	lane := w.IntN(lanes)
 	tail := w.tails[lane].Add(1) % journalRing
 	kind := []checker.Kind{checker.Put, checker.Create}[w.IntN(2)]
 	w.send(checker.Op{Kind: kind, Key: w.laneKey(lane, "journal", tail), Value: w.newLabel(200 + w.IntN(600))})
-	if tail%(archiveSpan/4) == 0 {
+	archived := &w.etcdArchived
+	if _, native := w.via.(*goAPI); native {
+		archived = &w.goArchived
+	}
+	if tail%(archiveSpan/4) == 0 || w.brief && w.archiving.Load() && !archived.Load() {
+		w.archiving.Store(true)
 		start := (tail + journalRing - archiveSpan) % journalRing
 		end := start + archiveSpan/4 + w.Int64N(archiveSpan*3/4+5)
-		w.send(checker.Op{Kind: checker.DeleteSpan, Key: w.laneKey(lane, "journal", start), End: w.laneKey(lane, "journal", end)})
+		done := w.send(checker.Op{Kind: checker.DeleteSpan, Key: w.laneKey(lane, "journal", start), End: w.laneKey(lane, "journal", end)})
+		archived.CompareAndSwap(false, done.Outcome == checker.OK)
 	}
 }
 
