@@ -22,7 +22,7 @@ backlog of the same outage is gone within 15 s. Some that had waited longest run
 The mutant is `silent-range`.
 
 **The cost.** Each step takes a lock of its transaction's own, and a probe may cost an empty entry. After an election or a burst, a client starts fewer
-transactions at once for up to 2.5 s. One that has near ranges, and others over 80 ms further away, keeps the narrow base. Status still does not report overload.
+transactions at once for up to 2.5 s. One that has near ranges, and others over 80 ms further away, keeps the narrow base. Status [reports overload](f52-links-that-fail-in-turn.md) only where a node refuses requests.
 
 ## A second reader
 

@@ -97,6 +97,8 @@ const (
 	Trouble_FULL Trouble_Kind = 7
 	// Their replicas differ, and nothing shows which is right.
 	Trouble_DISPUTED Trouble_Kind = 8
+	// They have just sent away a caller that they kept waiting.
+	Trouble_REFUSING Trouble_Kind = 9
 )
 
 // Enum value maps for Trouble_Kind.
@@ -111,6 +113,7 @@ var (
 		6: "FROZEN",
 		7: "FULL",
 		8: "DISPUTED",
+		9: "REFUSING",
 	}
 	Trouble_Kind_value = map[string]int32{
 		"LEADERLESS": 0,
@@ -122,6 +125,7 @@ var (
 		"FROZEN":     6,
 		"FULL":       7,
 		"DISPUTED":   8,
+		"REFUSING":   9,
 	}
 )
 
@@ -681,7 +685,7 @@ type Trouble struct {
 	Other uint64                 `protobuf:"varint,2,opt,name=other,proto3" json:"other,omitempty"`
 	// In order.
 	Ranges []uint64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	// STALLED: in which term. The store may lead again before the end of its trouble is gossiped.
+	// STALLED and REFUSING: in which term. The store may lead again before the end of its trouble is gossiped.
 	Term          uint64 `protobuf:"varint,80,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -779,7 +783,9 @@ type NodeStatus struct {
 	// The newest version that it can run at.
 	NewestVersion uint32 `protobuf:"varint,62,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// Set while it is avoided for being slower than its peers.
-	Slowness      *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// It has lately refused requests as overload.
+	Overloaded    bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +972,13 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 		return x.Slowness
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // Slowness is why a node is avoided.
@@ -2370,12 +2383,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\xf2\x01\n" +
+	"\fBADLY_SPREAD\x10\x03\"\x81\x02\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
-	"\x04term\x18P \x01(\x04R\x04term\"z\n" +
+	"\x04term\x18P \x01(\x04R\x04term\"\x88\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -2389,7 +2402,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
-	"\bDISPUTED\x10\b\"\xa0\x05\n" +
+	"\bDISPUTED\x10\b\x12\f\n" +
+	"\bREFUSING\x10\t\"\xc0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2416,7 +2430,10 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12%\n" +
 	"\x0enewest_version\x18> \x01(\rR\rnewestVersion\x12-\n" +
-	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\"1\n" +
+	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18Q \x01(\bR\n" +
+	"overloaded\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +

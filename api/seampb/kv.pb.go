@@ -1977,7 +1977,9 @@ type ReplicaInfo struct {
 	// The store that the last of them takes out of the voters, or 0.
 	LoggedOutgoing uint64 `protobuf:"varint,70,opt,name=logged_outgoing,json=loggedOutgoing,proto3" json:"logged_outgoing,omitempty"`
 	// The replica has every write up to this. It is before closed while a transaction that may write holds a key.
-	Complete      int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
+	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
+	Timeouts      uint64 `protobuf:"varint,80,opt,name=timeouts,proto3" json:"timeouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2162,6 +2164,13 @@ func (x *ReplicaInfo) GetLoggedOutgoing() uint64 {
 func (x *ReplicaInfo) GetComplete() int64 {
 	if x != nil {
 		return x.Complete
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetTimeouts() uint64 {
+	if x != nil {
+		return x.Timeouts
 	}
 	return 0
 }
@@ -2844,7 +2853,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa3\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xbf\x05\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2871,7 +2880,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
 	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12'\n" +
 	"\x0flogged_outgoing\x18F \x01(\x04R\x0eloggedOutgoing\x12\x1a\n" +
-	"\bcomplete\x18@ \x01(\x10R\bcomplete\"\xc4\x01\n" +
+	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
+	"\btimeouts\x18P \x01(\x04R\btimeouts\"\xc4\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

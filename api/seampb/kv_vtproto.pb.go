@@ -513,6 +513,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LoggedMemberChanges = m.LoggedMemberChanges
 	r.LoggedOutgoing = m.LoggedOutgoing
 	r.Complete = m.Complete
+	r.Timeouts = m.Timeouts
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1497,6 +1498,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.LoggedOutgoing != that.LoggedOutgoing {
+		return false
+	}
+	if this.Timeouts != that.Timeouts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3188,6 +3192,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timeouts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timeouts))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LoggedOutgoing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedOutgoing))
 		i--
@@ -4479,6 +4490,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.LoggedOutgoing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedOutgoing))
+	}
+	if m.Timeouts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timeouts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8701,6 +8715,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoggedOutgoing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)
+			}
+			m.Timeouts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timeouts |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13880,6 +13913,25 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoggedOutgoing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)
+			}
+			m.Timeouts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timeouts |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

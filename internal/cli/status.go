@@ -77,12 +77,14 @@ type nodeJSON struct {
 	KeptBytes int64    `json:"kept_bytes,omitempty"`
 	// Avoided says why its leaders are moved to other nodes, if it is slow.
 	Avoided string `json:"avoided,omitempty"`
+	// Overloaded is set if it has lately refused requests as overload.
+	Overloaded bool `json:"overloaded,omitempty"`
 }
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
-		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason()}
+		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -154,6 +156,9 @@ func (c statusJSON) write(w io.Writer) error {
 	for _, n := range c.Nodes {
 		if n.Avoided != "" {
 			fmt.Fprintf(t, "%s is avoided: %s.\n", n.Addr, n.Avoided)
+		}
+		if n.Overloaded {
+			fmt.Fprintf(t, "%s is refusing requests as overload.\n", n.Addr)
 		}
 		if len(n.Kept) > 0 {
 			fmt.Fprintf(t, "%s keeps %s of data that was set aside, or copied from diverged replicas, in %s.\n", n.Addr, humanize.IBytes(uint64(n.KeptBytes)), strings.Join(n.Kept, ", "))

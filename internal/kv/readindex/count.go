@@ -57,7 +57,10 @@ func (out *outcome) dropIfOutdated(read *Read) bool {
 // giveUp takes one voter's silence on some reads.
 func (out *outcome) giveUp(store uint64, reads []*Read) {
 	for _, read := range reads {
-		out.count(read, raftgroup.Sender{Store: store})
+		before := len(out.refused)
+		if out.count(read, raftgroup.Sender{Store: store}); len(out.refused) > before {
+			read.Replica.NoteTimeout()
+		}
 	}
 }
 

@@ -44,6 +44,13 @@ func (c *Call) arrival(now int64) int64 {
 	return c.arrived
 }
 
+// waitsForRange reports whether a sound range would soon serve the call. That is not so of an
+// operation on the range, a wide scan's step, which gives way to writers, or a read that may be of the future.
+func (c *Call) waitsForRange() bool {
+	read := c.Request.Read
+	return c.Request.Write != nil || c.waiting != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
+}
+
 // Respond answers the call.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag = c.Request.Tag

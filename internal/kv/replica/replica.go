@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -62,6 +63,8 @@ type front struct {
 
 	gate  gate
 	meter controller.Meter
+	// timeouts counts what NoteTimeout is told of.
+	timeouts atomic.Uint64
 }
 
 // leadership is what a replica has only while it leads, for one term.
@@ -209,7 +212,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.gcThreshold,
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
-		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted,
+		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing

@@ -51,6 +51,9 @@ func (r *Replica) Handle(c Call) { r.requests.handle(c) }
 // Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
 func (r *Replica) Awaited() bool { return len(r.requests.proposed)+len(r.requests.parked) > 0 }
 
+// NoteTimeout records, for status, that the leader could not serve a caller in time. It may be called from anywhere.
+func (r *Replica) NoteTimeout() { r.timeouts.Add(1) }
+
 // Abandon answers every call that the replica holds, because its store is closing.
 func (r *Replica) Abandon() { r.requests.abandon() }
 
@@ -130,6 +133,9 @@ func (q *requests) park(c Call, why string) {
 	}
 	switch {
 	case r.clock.Due(c.since + limit):
+		if limit >= parkTimeout && r.raft.Leads() && c.waitsForRange() {
+			r.NoteTimeout()
+		}
 		q.refuse(c, seampb.Error_UNAVAILABLE, why)
 	case len(q.parked) >= maxWaiting:
 		q.refuse(c, seampb.Error_OVERLOADED, why)
@@ -167,6 +173,9 @@ func (q *requests) expire() {
 		}
 		expired := r.clock.Due(deadline)
 		if expired {
+			if r.raft.Leads() && len(p.calls) > 0 {
+				r.NoteTimeout()
+			}
 			q.giveUp(p.calls)
 		}
 		return expired

@@ -96,6 +96,13 @@ func (s *Shedder) refuses(now time.Time, timeout time.Duration, q queue) bool {
 	return false
 }
 
+// Shedding reports whether calls have lately been late, or refused.
+func (s *Shedder) Shedding(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Before(s.until)
+}
+
 // begin counts a call whose request is whole, until end.
 func (s *Shedder) begin() {
 	s.mu.Lock()

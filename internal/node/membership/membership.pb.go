@@ -348,7 +348,9 @@ type Usage struct {
 	// How often its log has been synced. A disk that shows fewer is an old copy.
 	Syncs uint64 `protobuf:"varint,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// Why it keeps out of service the ranges of which it is the only voter.
-	Doubt         string `protobuf:"bytes,63,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt string `protobuf:"bytes,63,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Its node has lately refused requests as overload.
+	Overloaded    bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Usage) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *Usage) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // Mark is an operator's word about a store, or that of the node which set it aside.
@@ -1445,7 +1454,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\x9b\x04\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xbb\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1470,7 +1479,10 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
 	"\x05syncs\x18> \x01(\x04R\x05syncs\x12\x14\n" +
-	"\x05doubt\x18? \x01(\tR\x05doubtJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\x05doubt\x18? \x01(\tR\x05doubt\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18Q \x01(\bR\n" +
+	"overloadedJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +

@@ -99,6 +99,17 @@ func (cs *callers) forget(now time.Time) {
 	cs.count.Store(int64(len(cs.bySerial)))
 }
 
+func (cs *callers) anyShed(now time.Time) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.bySerial {
+		if c.shedder.Shedding(now) {
+			return true
+		}
+	}
+	return false
+}
+
 func serialOf(state *tls.ConnectionState) string {
 	if state == nil {
 		return ""

@@ -90,8 +90,10 @@ type Server struct {
 	// bytes as free at once, and a client can reconnect faster than they are let go of.
 	decoded *semaphore.Weighted
 	metrics Metrics
-	hot     hotKeys
-	readers chan func()
+	// overloadedUntil is a time since epoch.
+	overloadedUntil atomic.Int64
+	hot             hotKeys
+	readers         chan func()
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
 

@@ -38,10 +38,21 @@ func describe(m membership.Member) *health.Node {
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
+		node.Overloaded = u.GetOverloaded()
 		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
 		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
 	}
 	return node
+}
+
+// overloadShows is how long status tells of a refusal for overload.
+const overloadShows = 2 * time.Second
+
+func (s *Server) noteOverload() { s.overloadedUntil.Store(int64(time.Since(s.epoch) + overloadShows)) }
+
+// Overloaded reports whether the node has lately refused requests as overload, through either API.
+func (s *Server) Overloaded() bool {
+	return int64(time.Since(s.epoch)) < s.overloadedUntil.Load() || s.callers.anyShed(time.Now())
 }
 
 func count[T any](all []T, ok func(T) bool) (n int) {

@@ -196,6 +196,9 @@ func TestExcessIsRefusedEarly(t *testing.T) {
 		if admitted[0] > maxInFlight/2 || admitted[1] < maxInFlight/3 || admitted[2] > 0 {
 			t.Errorf("three streams were admitted %v requests", admitted)
 		}
+		if f.overloadedUntil.Load() == 0 {
+			t.Error("status was not told of the overload")
+		}
 		ping := f.open(t.Context())
 		ping.Send(new(seampb.RequestBatch))
 		if batch, err := ping.Recv(); err != nil || batch.Now != 42 {

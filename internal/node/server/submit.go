@@ -90,7 +90,9 @@ func (t *ticket) Respond(resp *seampb.Response) {
 	}
 	latency.observe(time.Since(t.s.epoch) - t.arrived)
 	if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
-		t.s.metrics.Failed.Add(1)
+		if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
+			t.s.noteOverload()
+		}
 	}
 	t.to.Respond(resp)
 }
@@ -165,6 +167,7 @@ func (s *Server) refuse(reqs []*seampb.Request, to Responder, code seampb.Error_
 
 func (s *Server) refuseExcess(reqs []*seampb.Request, to Responder) {
 	s.metrics.Overloaded.Add(uint64(len(reqs)))
+	s.noteOverload()
 	s.refuse(reqs, to, seampb.Error_OVERLOADED, "too many requests are in flight")
 }
 

@@ -61,6 +61,8 @@ func TestJudge(t *testing.T) {
 		{"frozen live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: frozen for a merge that does not end"},
 		{"stalled live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: the leader gets nothing committed and applied"},
 		{"stalled live live", "BAC", "3 nodes, 1 led, 0 under, 0 out"},
+		{"refusing live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: the leader keeps callers waiting, and sends them away"},
+		{"refusing live live", "BAC", "3 nodes, 1 led, 0 under, 0 out"},
 		{"full live live", "ABC", "3 nodes, 1 led, 0 under, 0 out; FULL: most of the replicas are on full disks"},
 		{"live live live z", "ABC", "4 nodes, 1 led, 0 under, 0 out; BADLY_SPREAD: replicas share a zone"},
 	} {
@@ -90,6 +92,26 @@ func TestOnlyLastingSymptomsAreTroubles(t *testing.T) {
 	got := fmt.Sprint(look(0, 1), look(gracePeriod/2, 1), look(gracePeriod, 2), look(2*gracePeriod, 2), look(3*gracePeriod, 9))
 	if want := "[] [] [BEHIND] [BEHIND STALLED] [BEHIND]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestRangesThatFailInTurnAreEachReportedForAMoment(t *testing.T) {
+	var w Watch
+	var replicas []*seampb.ReplicaInfo
+	for id := range uint64(3) {
+		replicas = append(replicas, &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{Id: id}, Leader: 'A'}})
+	}
+	var got [][]uint64
+	for turn := range 5 {
+		if turn < 4 {
+			replicas[turn%3].Timeouts++
+		}
+		for _, trouble := range w.Look(time.Duration(turn)*refusingFor, 'A', replicas) {
+			got = append(got, trouble.Ranges)
+		}
+	}
+	if want := "[[0] [1] [2] [0]]"; fmt.Sprint(got) != want {
+		t.Errorf("got %v, want %s", got, want)
 	}
 }
 
@@ -133,6 +155,7 @@ func BenchmarkJudge(b *testing.B) {
 func TestUseless(t *testing.T) {
 	for _, c := range []struct{ stores, voters, want string }{
 		{"live silent live", "ABC", ""},
+		{"refusing live live", "ABC", ""},
 		{"live silent silent", "ABC", "none of the node's ranges can serve: B is silent; C is silent"},
 		{"live silent silent live", "BCD", "no range can serve: B is silent; C is silent"},
 		{"live live live", "", `no range can serve: no node that is up is known to hold ["", "")`},

@@ -47,10 +47,10 @@ func (n *Node) has(kind seampb.Trouble_Kind, rangeID uint64) bool {
 	return len(n.others(kind, rangeID)) > 0
 }
 
-// stalledIn reports whether the store gets nothing committed in the route's term.
-func (n *Node) stalledIn(route *seampb.Route) bool {
+// hasIn reports whether the store has a kind of trouble as leader in the route's term.
+func (n *Node) hasIn(kind seampb.Trouble_Kind, route *seampb.Route) bool {
 	return slices.ContainsFunc(n.Troubles, func(t *seampb.Trouble) bool {
-		if t.Kind != seampb.Trouble_STALLED || t.Term < route.Term {
+		if t.Kind != kind || t.Term < route.Term {
 			return false
 		}
 		_, found := slices.BinarySearch(t.Ranges, route.Range.Id)
@@ -166,11 +166,16 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
 	case leader.has(seampb.Trouble_DISPUTED, d.Id):
 		faults = append(faults, "the replicas hold different data, and nothing shows which is right")
-	case leader.stalledIn(route):
+	case leader.hasIn(seampb.Trouble_STALLED, route):
 		faults = append(faults, "the leader gets nothing committed and applied")
 	case leader.has(seampb.Trouble_FROZEN, d.Id):
 		faults = append(faults, "frozen for a merge that does not end")
 	default:
+		if leader.hasIn(seampb.Trouble_REFUSING, route) {
+			// It strands nobody, since it may serve other keys, and no other node would do better.
+			j.Unavailable++
+			j.find(seampb.Finding_UNAVAILABLE, d.Id, "the leader keeps callers waiting, and sends them away")
+		}
 		j.judgeServing(d.Id, leader, voters, short, faults)
 		return
 	}

@@ -17,6 +17,10 @@ import (
 // passing must last to be a trouble.
 const gracePeriod = 2 * time.Second
 
+// refusingFor is how long a range counts as unavailable after its leader has sent away a caller that it kept waiting.
+// That needs no grace. While links fail in turn no range ails for long, and yet a wide read never ends.
+const refusingFor = time.Second
+
 // Watch turns one store's accounts of its replicas into troubles.
 type Watch struct {
 	since map[symptom]time.Duration
@@ -34,18 +38,23 @@ type symptom struct {
 // be called a few times a second.
 func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.ReplicaInfo) (troubles []*seampb.Trouble) {
 	seen := map[symptom]time.Duration{}
+	age := func(s symptom) time.Duration {
+		since, known := w.since[s]
+		if !known {
+			since = now
+		}
+		seen[s] = since
+		return now - since
+	}
 	var lasting []symptom
 	for _, info := range replicas {
+		id := info.Route.GetRange().GetId()
 		note := func(kind seampb.Trouble_Kind, other, stage uint64, wait time.Duration) {
-			s := symptom{kind: kind, other: other, rangeID: info.Route.GetRange().GetId(), stage: stage}
+			s := symptom{kind: kind, other: other, rangeID: id, stage: stage}
 			if kind == seampb.Trouble_STALLED {
 				s.term = info.Route.Term
 			}
-			since, known := w.since[s]
-			if !known {
-				since = now
-			}
-			if seen[s] = since; now-since >= wait {
+			if age(s) >= wait {
 				lasting = append(lasting, s)
 			}
 		}
@@ -72,6 +81,11 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 		}
 		if info.Disputed && info.Route.GetLeader() == store {
 			note(seampb.Trouble_DISPUTED, 0, 0, 0)
+		}
+		refusal := symptom{kind: seampb.Trouble_REFUSING, rangeID: id, stage: info.Timeouts}
+		if info.Timeouts > 0 && age(refusal) < refusingFor && info.Route.GetLeader() == store {
+			refusal.term = info.Route.Term
+			lasting = append(lasting, refusal)
 		}
 		if info.Full {
 			note(seampb.Trouble_FULL, 0, 0, 0)

@@ -22,3 +22,8 @@ func TestLongScenarios(t *testing.T) { playSuite(t, System) }
 func TestStormWithABadDisk(t *testing.T) {
 	playStorm(t, 4, 800, 3, 90*time.Second, damageName, damageName, damageName, "kill", "pause", "partition")
 }
+
+// From its 32nd second on, this seed cuts other links every second or so, for 12 s.
+func TestStatusTellsOfLinksThatFailInTurn(t *testing.T) {
+	playStorm(t, 677514185, 2000, 5, 45*time.Second, "tangle")
+}
