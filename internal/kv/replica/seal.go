@@ -43,6 +43,8 @@ func (q *requests) handleLook(c Call) {
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
+	} else if !r.clock.Due(f.barredUntil) {
+		q.park(c, "its writers have waited long for other fences")
 	} else {
 		c.Respond(q.bounded(c, &seampb.Response{Written: r.written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
 	}
@@ -50,8 +52,9 @@ func (q *requests) handleLook(c Call) {
 
 func (q *requests) handleFence(c Call) {
 	r, fix := q.replica, c.Request.Read.Fix
-	if !r.clock.Due(r.leading.fences.barredUntil) {
-		q.park(c, "its writers have waited long for other fences")
+	if r.host.Now() < r.leading.fences.barredUntil {
+		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
+		c.Respond(q.bounded(c, &seampb.Response{}))
 		return
 	}
 	hold := q.commits.hold(time.Duration(fix.Hold))
