@@ -42,3 +42,7 @@ Two of the queues that are not divided were made to fail another client: [a rang
 Sending a range 20,000 reads of a held key did not stop another client's transfers. Beside a reader that never stopped fencing a busy range, a current scan took four seconds.
 
 Reading found no cause for a loss in `overload-etcd`. Its calls are of one key, so they make no walk, and with one certificate or none the shedder and the budget's limit are as they were.
+
+`wide` ran its driver out of files again, on four crowded cores (seed 479541630). The driver had about 3,700 open until 13 of the 27 nodes were cut off for seven seconds, and all 20,000 some ten seconds after the cut began.
+A node that gets no answer dials anew every 150 ms, and the driver's proxy keeps two sockets for each attempt until the link heals. These fixes touch neither. The count did not fall in the 70 s after the
+healing, and the nodes did not all find each other. The likely reason is that a proxy with no files fails the new attempts too, but that was not proved.
