@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "df35a3a69d13454c45726f81547ef4cdc765521d"
+const earlierCommit = "32e98a8621ab1f881b018cb3acb4760972cefca1"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
