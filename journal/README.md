@@ -91,6 +91,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |
 | [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
-| [bugs](bugs.md) | What was found, and by what? |
+| [bug-index](bug-index.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
+| [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
+| [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
+| [bugs](bugs.md) | What was found before that, and by what? |
 | [reviews](reviews.md) | What was attacked afterwards, and what held? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |

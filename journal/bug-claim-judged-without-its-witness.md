@@ -12,3 +12,5 @@ and meanwhile the call had given up on witnesses.
 ## Changed tests
 
 It now goes by the attempt that is answered. A claim in answer to an attempt that asked for none is still judged at once, and so is every claim that a witness bears out.
+
+A second reader found it as strict: only a claim that its own attempt asked for is left to the witness.

@@ -1,0 +1,41 @@
+package architecture
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
+	tree, marked, listed := os.DirFS("../../.."), map[string]bool{}, map[string]bool{}
+	mark := regexp.MustCompile(`knownbug\.Shows\(t, "([^"]+)"\)`)
+	err := fs.WalkDir(tree, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(tree, path)
+		for _, found := range mark.FindAllSubmatch(source, -1) {
+			if marked[string(found[1])] = true; !strings.HasPrefix(string(source), "//go:build knownbugs") {
+				t.Errorf("%s marks a test, and lacks the build tag knownbugs", path)
+			}
+		}
+		return err
+	})
+	readme, readErr := fs.ReadFile(tree, "README.md")
+	if err != nil || readErr != nil {
+		t.Fatal(err, readErr)
+	}
+	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\|").FindAllStringSubmatch(issues, -1) {
+		for bug := range strings.SplitSeq(row[1], "`, `") {
+			listed[bug] = true
+		}
+	}
+	if !maps.Equal(marked, listed) {
+		t.Errorf("tests show %v, and the README lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+	}
+}

@@ -1,0 +1,108 @@
+# The bugs, and what became of each
+
+Each file tells how a bug showed, what caused it, how it was fixed and which test shows it. A bug is fixed unless the last column names a part that is left, as [the README's known issues](../README.md#known-issues) do.
+P and X numbers are those of [the list of promises](../docs/promise-list.md). [bugs.md](bugs.md) has the earlier ones.
+
+## Known at 59bf68e
+
+F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F32 with one. F33 to F53 are hangs, collapses and full disks. F54 to F61 are what one caller could do to the others.
+
+| | | left |
+| --- | --- | --- |
+| F1 | [A vote for a log that was not yet durable](f01-votes-for-an-unsynced-log.md) | |
+| F2 | [One client's steps made the replicas differ](f02-steps-out-of-turn.md) | |
+| F3 | [A write that failed cost the store](f03-failed-write-cost-the-store.md) | |
+| F4 | [Etcd's STM and make-mirror missed acknowledged writes](f04-revisions-for-other-keys.md) | `F4` |
+| F5 | [The documented retry paid twice](f05-repeat-that-read.md) | |
+| F6 | [A span delete was taken for a piece of another](f06-span-delete-pieces.md) | |
+| F7 | [Stale sectors of a table gave wrong values](f07-stale-sectors.md) | |
+| F8 | [After one replica went wrong, the only right one was overwritten](f08-right-replica-overwritten.md) | |
+| F9 | [A wrong replica went on serving](f09-wrong-replica-goes-on-serving.md) | |
+| F10 | [One wrong clock moved the cluster's time for good](f10-one-clock-moved-the-time.md) | |
+| F11 | [A repeat that was made in time applied again](f11-late-repeats.md) | |
+| F12 | [A node that woke from a pause judged reads by a clock that stood still](f12-waking-node.md) | |
+| F13 | [A node spoke for the time before it had met a peer](f13-wrong-clock-at-start.md) | |
+| F14 | [A repeat of a paid transfer was refused](f14-refused-while-held.md) | |
+| F15 | [A deleted span was said to have been empty](f15-span-with-previous.md) | |
+| F16 | [A padded counter had a wrong total](f16-padded-counter.md) | |
+| F17 | [A command failed after its write had applied](f17-exit-codes-after-a-write.md) | |
+| F18 | [An old disk that was its range's only voter](f18-sole-voters-old-disk.md) | `F18` |
+| F19 | [A recovery lost writes that it did not show](f19-recovery-and-transactions.md) | `dated-after-recovery`, `repeat-at-the-gap` |
+| F20 | [`seam init` on a wiped node](f20-init-on-a-wiped-node.md) | `F20` |
+| F21 | [A damaged store was gone without its successors](f21-damaged-store-without-its-successors.md) | |
+| F22 | [An ousted original in a wide quorum](f22-ousted-original-in-a-wide-quorum.md) | `F22` |
+| F23 | [A snapshot of a left half cleared the last copy of the right](f23-last-copy-of-a-right-half.md) | |
+| F24 | [A recovery rebuilt what it had not shown, and reused timestamps](f24-recovery-as-shown.md) | |
+| F25 | [Two doubtful disks were each excused](f25-two-doubtful-disks.md) | `F25` |
+| F26 | [Clients followed the wrong side of a recovery](f26-clients-and-the-two-sides.md) | |
+| F27 | [A known node brought word from copies](f27-known-node-brings-word-from-copies.md) | |
+| F27 | [A new store followed a recovery that had not invited it](f27-new-store-followed-a-stray-recovery.md) | |
+| F28 | [Operators' commands mixed the answers of two lineages](f28-commands-mixed-two-lineages.md) | |
+| F29 | [Restarts with no network split the cluster](f29-restarts-without-a-network.md) | `F29` |
+| F30 | [One stranger's word stopped a whole cluster](f30-stranger-fences-a-cluster.md) | |
+| F31 | [A restored disk that never rejoined](f31-restored-disk-never-rejoins.md) | `F31` |
+| F32 | [Two forced removals waited for each other](f32-forced-removals-wait-for-each-other.md) | |
+| F33 | [Deleting filled the disks](f33-deleting-filled-the-disks.md) | `no-room-to-compact` |
+| F34 | [A slow follower took snapshots for ever](f34-slow-follower.md) | |
+| F35 | [Transfers never got over an outage](f35-backlog-of-an-outage.md) | |
+| F36 | [One burst on nearly empty accounts was a livelock](f36-nearly-empty-accounts.md) | |
+| F37 | [With slow disks, nobody was elected and no write was acknowledged](f37-slow-disks.md) | `slowest-disks` |
+| F38 | [A leader whose disk hung was never replaced](f38-hung-leader.md) | |
+| F39 | [Two flipped bits took the majority from every range](f39-two-flipped-bits.md) | `two-stores-cannot-open` |
+| F40 | [A disputed range was never repaired, and stopped for good after two restarts](f40-disputed-range-is-not-repaired.md) | |
+| F41 | [One version that made no sense ended all three nodes](f41-senseless-version.md) | |
+| F42 | [A voter with a full disk was never filled](f42-full-voter-behind-a-stale-neighbor.md) | |
+| F43 | [Conditions on an emptied span stopped every range](f43-conditions-on-emptied-spans.md) | |
+| F44 | [A lost range shut a healthy one](f44-lost-home.md) | |
+| F45 | [The oldest request did not get through](f45-oldest-gets-through.md) | |
+| F46 | [A wide scan never ended while ranges split](f46-split-overtook-a-seal.md) | |
+| F47 | [A node was ready too soon](f47-ready-too-soon.md) | `never-ready` |
+| F48 | [Staged files kept a store from opening](f48-staged-files-kept-a-store-shut.md) | |
+| F49 | [The logs outgrew their setting, and deleted space did not return after a restart](f49-logs-and-deleted-space.md) | |
+| F50 | [One bad node cut off etcd's clients, and failed their STM](f50-etcd-clients-and-one-bad-node.md) | |
+| F51 | [Three things that outlasted their time](f51-deadlines-searches-and-budgets.md) | |
+| F52 | [Status called every range available while a client could not read them all](f52-links-that-fail-in-turn.md) | |
+| F53 | [Two seeds failed by the simulator's own faults](f53-seeds-that-failed-by-the-simulator.md) | |
+| F54 | [A caller with no certificate closed both of a node's ports](f54-stranger-closes-the-ports.md) | |
+| F55 | [A request ID told a limited client of other keys](f55-request-ids-and-prefixes.md) | |
+| F56 | [A limited client could halve another's transfers](f56-forged-steps.md) | |
+| F57 | [A reader took every file descriptor at the HTTP port](f57-descriptors-at-the-http-port.md) | |
+| F58 | [Five ways for one client to fill a node's memory](f58-memory-charged-to-nobody.md) | |
+| F59 | [Four ways for a limited reader to shut the others out](f59-shares-by-certificate.md) | `shared-window` |
+| F60 | [An Inquire left data that nothing removed](f60-inquiries-from-the-future.md) | |
+| F61 | [A client stayed with a revoked node, and refused attempts hid real actions](f61-revoked-node-and-refused-attempts.md) | |
+
+## Found since
+
+Most were found by second readers who tried to break those fixes, and by [the checks of the promises](promise-checks.md).
+
+| | left |
+| --- | --- |
+| [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
+| [The simulator judged a claim that no witness had borne out](bug-claim-judged-without-its-witness.md) | |
+| [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
+| [A stranger closed a port with 200 hellos a second](bug-costly-curve.md) | |
+| [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
+| [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
+| [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
+| [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
+| [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | `forged-resolve` |
+| [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
+| [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
+| [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
+| [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
+| [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
+| [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
+| [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
+| [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
+| [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | `dated-after-recovery`, `repeat-at-the-gap` |
+| [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
+| [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
+| [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
+| [A disk that was restored after another was shut out](bug-second-restore-shut-out.md) | |
+| [A store that was set aside ended a dispute, in favor of the wrong value](bug-set-aside-ends-a-dispute.md) | |
+| [A limited client can shut out etcd calls that a node passes on](bug-shared-window.md) | `shared-window` |
+| [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
+| [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
+| [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
+| [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

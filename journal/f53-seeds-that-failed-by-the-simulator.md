@@ -1,0 +1,13 @@
+# F53: two seeds failed by the simulator's own faults
+
+## How it showed
+
+One seed did not settle after a clone. In another, the simulator's operator panicked.
+
+## The cause, and the fix
+
+The first was [F31](f31-restored-disk-never-rejoins.md) in disguise, and has that fix and its tests. The operator now has a guard where it panicked.
+
+## The tests
+
+Both seeds pass, but that proves little: the simulator has gained faults since, so each now tells another story. The guard has no test of its own, and was not seen to be needed again.
