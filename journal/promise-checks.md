@@ -60,6 +60,7 @@ unanswered writes that are missing from the model. The others were not examined,
 | without TLS | Every check held, with two recoveries. |
 
 Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-are-open-and-why).
+
 ## The second check, after the fixes
 
 Another reader ran the lanes `replays`, `disks` and `storms` of `scripts/promises.sh`, two at a time on four cores of a crowded machine. The script has each run's arguments.
@@ -76,9 +77,16 @@ Another reader ran the lanes `replays`, `disks` and `storms` of `scripts/promise
 | ddbaf46 | scenarios `disk-all-full`, `space`, `kept` | 205167642, 566648984, 736210657 | 780; 38,617; 30,515 | passed |
 | 1a4512f | `every-fault` | 880256406 | 151,745 | passed |
 | 1a4512f | `every-fault-tls` | 772799536 | 138,306 | passed |
+| 1a4512f | `copies` | 768495365 | 20,431 | **failed**: N9, and three kinds of transaction succeeded too seldom |
+| 1a4512f | `copies`, again to find the cause | 768495365 | 26,727 | **failed**: N9 |
+| 1a4512f | `tangle` | 658273503 | 40,176 | **failed**: N8 |
+| 1a4512f | `tangle`, again to find the cause | 658273503 | 39,422 | **failed**: N8 |
 | 1a4512f | the replay that showed N2 and N3 | 842216590 | 17,000 + 15,602 | **failed**: N6, N7 |
+| with the fixes of N5 and N6 | that replay | 842216590 | 14,263 + 8,801 | passed |
+| with the fixes of N5 and N6 | `clocks` | 110500503 | 9,444 + 11,301 | passed |
+| 59bf68e, and with those fixes | 25 s of `copies` on each, to compare their speed | 768495365 | | cut off after 50 s, with no verdict |
 
-In that last replay a clock was put right by hand after the script had stopped, to prove the cause of N6. N7 then kept the run from reading anything back, so `durable` reported 2,955 writes
+In the replay that showed N6, a clock was put right by hand after the script had stopped, to prove the cause of N6. N7 then kept the run from reading anything back, so `durable` reported 2,955 writes
 as not read back, and the run says nothing about lost writes. Three keys also failed `linearizable`. Each had been emptied in a stretch with a transaction of unknown outcome that deletes its span,
 which the missing receipt would have explained. A run now reads back even if a repeat gets no answer, and still fails for the repeat.
 
@@ -86,4 +94,6 @@ which the missing receipt would have explained. A run now reads back even if a r
 | --- | --- | --- |
 | N5 | With every clock set back, a read at an acknowledged write's timestamp was refused as in the future (P10, P18). | [The wall clocks were taken to bound the other stores' time.](bug-future-with-clocks-set-back.md) |
 | N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
-| N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). |
+| N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
+| N8 | **Open.** In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). |
+| N9 | **Open.** The same check failed in `copies`, at a different moment in each run. No answer was wrong. | Probably starvation. Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. But this storm, which has `node.memory=64MiB`, did a sixth of the operations of the others, and that is not explained. |
