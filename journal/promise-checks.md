@@ -84,7 +84,7 @@ Another reader ran the lanes `replays`, `disks` and `storms` of `scripts/promise
 | 1a4512f | the replay that showed N2 and N3 | 842216590 | 17,000 + 15,602 | **failed**: N6, N7 |
 | with the fixes of N5 and N6 | that replay | 842216590 | 14,263 + 8,801 | passed |
 | with the fixes of N5 and N6 | `clocks` | 110500503 | 9,444 + 11,301 | passed |
-| 59bf68e, and with those fixes | 25 s of `copies` on each, to compare their speed | 768495365 | | cut off after 50 s, with no verdict |
+| 59bf68e, and with those fixes | 25 s of `copies` on each, to compare their speed | 768495365 | 13,745; 12,195 | both **failed** by N9, and were cut off after 50 s |
 
 In the replay that showed N6, a clock was put right by hand after the script had stopped, to prove the cause of N6. N7 then kept the run from reading anything back, so `durable` reported 2,955 writes
 as not read back, and the run says nothing about lost writes. Three keys also failed `linearizable`. Each had been emptied in a stretch with a transaction of unknown outcome that deletes its span,
@@ -96,4 +96,4 @@ which the missing receipt would have explained. A run now reads back even if a r
 | N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
 | N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
 | N8 | **Open.** In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). |
-| N9 | **Open.** The same check failed in `copies`, at a different moment in each run. No answer was wrong. | Probably starvation. Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. But this storm, which has `node.memory=64MiB`, did a sixth of the operations of the others, and that is not explained. |
+| N9 | **Open.** The same check failed in `copies`, at a different moment in each run. No answer was wrong. | Probably starvation. Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
