@@ -26,3 +26,8 @@ Five bytes in each entry of writes, which is a change of format, and a CRC on ea
 
 The replica still applies the entry, and serves until the next check. It would be better to drop such an entry as it arrives, so that it is sent again; the tests of checks
 would then need another way to make a replica go wrong. Entries that change a range have no such checksum.
+
+## A second reader
+
+Nothing was found, by reading. Every entry of writes is encoded in one place. The shared source goes with splits, merges and snapshots, and is dropped only once all three replicas agree.
+It can only turn a verdict into a dispute. No existing test was changed.

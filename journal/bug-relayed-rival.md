@@ -11,3 +11,6 @@ So a leader could hear two incarnations of a follower by turns, and what the ros
 **The test** is `TestRelayedProcessCountsOnlyOnceItsTenureIsKnownAndSaved`. The mutants are `relayed-holder` and `relayed-saved`.
 
 **The cost.** A node that restarts behind a cut link is heard across it only once the news of its start has come round, and after a reboot once that is saved too. With three real nodes that took 0.04 to 0.34 s.
+
+**A second reader** could not shut an honest node out. With the link between two nodes of three cut, one was restarted, rebooted and restored from a copy, and all three were rebooted together. Each time the leadership
+then passed across the cut both ways within a second. By reading, a node that cannot save its list of peers hears no rebooted store through a relay until it can. No existing test was changed.

@@ -41,3 +41,13 @@ To close this, a range must record by key which holds from before the recovery i
 
 **`dated-after-recovery`.** Where the record was lost, a transfer with a dated ID applies again in the ranges that still have it, against P25. Under the load above, 336 did. One line in `lookUpName` stops it, by calling an ID forgotten if its date is not after the gap.
 But every dated transaction that waited out the loss then gets "outcome unknown" for good, even if nothing was lost. The rebuilt range has the same disk whether such an ID committed on the lost stores or never arrived, so it must do one or the other.
+
+## A second reader
+
+**The narrowing gave up more than is said above.** [A divided transaction of any time in the gap can be confirmed, and one that no recovery touched can stay unknown](bug-one-gap-for-every-transaction.md). Both are expected failures.
+
+By reading, replicas cannot differ in the gap. Only a rebuild, a merge and a Resolve change it, each from replicated state. It is saved with every entry's progress, goes with a snapshot, and is in the digest.
+The second Await needs no right that the transaction's Prepares did not.
+
+**The changed tests are looser**, and follow the fix. `TestTransferThatARecoveryDividedIsNotConfirmed` no longer reports a wrong answer in the first two seconds. The expected failure `repeat-at-the-gap` shows that case,
+so it is not hidden. But nothing in the system bounds it by two seconds: if a hold stalls for longer, the test fails, and rightly. The test of merged gaps now expects the earlier of two to be forgotten, which is a part of `gap-gives-way`.

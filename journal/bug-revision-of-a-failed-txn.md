@@ -13,3 +13,6 @@ the `Txn` again. The caller gets the second answer, whichever branch that takes.
 
 **The cost.** A failed compare whose branch reads takes a covering read and a second run, so an STM's conflicts cost over twice what they did. A `Txn` of one key that has both
 writes and reads now takes a goroutine. Neither was measured.
+
+**A second reader** found no way for a `Txn` to apply twice or to loop. It runs at most twice, and again only after a definite answer whose path has no put or delete. Eight callers raced 1,920 such compares,
+on one key and across ranges, flat and nested, and each key's version equalled the number of successes. No existing test was changed. Two mutants of the clock were respelled, and remove the same terms.

@@ -21,3 +21,7 @@ A node declares no store gone while any range is disputed. A store that no range
 ## What it cost
 
 While any range is disputed, a store that was set aside stays in `seam status` as a node that is down.
+
+## A second reader
+
+Nothing was found, by reading. A range that does not answer stops the declaration as a disputed one does, and the node tries again later. `TestDecisions` only gained cases.

@@ -20,3 +20,5 @@ A store that had ever rebooted 64 times, or lost `PEERS`, was never again known 
 
 The race with gossip is real. `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` holds the news back and reads an old value, as an expected failure.
 [The rest of X1 and X5](undecidable-disks.md) is sorted there.
+
+A further reading found nothing against taking a short count of syncs as proof in any tenure. No existing test was changed for it.

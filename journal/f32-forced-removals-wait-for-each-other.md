@@ -19,3 +19,5 @@ then made fatal. A replica now shows the change as soon as it is durable.
 
 `TestForcedRemovalsEndTheWaitAfterAPowerCutDuringAPromotion` fails without either fix (mutants `logged-promotion-is-shown` and `replacement-costs-no-voter`), and `TestDecisions` holds the refusal that must stay.
 The first test has now been seen to fail without its fix too (`waiting-range-stands-still`).
+
+A further reading found nothing against these. Only the last logged change is looked at, but a replica with more than one stops the command anyway. The first test's removals moved into a helper, and it is as strict.

@@ -1,0 +1,27 @@
+# One gap cannot say which transactions a recovery has divided
+
+These are open. A review of [the fix for repeats after a recovery](bug-repeat-after-a-recovery.md) found them, and each shows in the simulator every time. All need a `seam range recover`.
+
+## How they showed
+
+**`gap-gives-way`, a wrong answer.** A repeat is told "committed", and one of its writes is lost. Unlike in `repeat-at-the-gap`, the transaction may have begun long after the survivor fell behind. There are two ways.
+
+- Another transaction has a hold in the survivor's log, stalls, and is committed by its home later. Its Resolve moves the start of the gap up to its own timestamp, past every transaction in between.
+  If it commits during the outage, nothing that was lost is left in the gap. A leader soon aborts a hold that stalls, so the home must be slow or out of reach for as long as the survivor lags.
+- A second recovery of the span replaces the gap, even if it loses nothing. By reading, so does a merge with a range that was rebuilt later.
+
+**`gap-spreads`, a refusal that never ends.** A range that kept its majority merges with a rebuilt one, and takes its gap. A repeat of a transaction that it made alone during the outage then gets "outcome unknown" for good.
+By reading, a span that was rebuilt empty has a gap that begins at zero, and so does this to every earlier transaction of the neighbor that takes it in.
+
+## The cause
+
+A range has one stretch of time, for all its keys and all its recoveries. That one hold has outlasted a recovery shows only that its own transaction is whole.
+
+## What was weighed
+
+A gap that only ever grows would end the wrong answers. But whole transactions would be unknown for good, which is what the narrowing had to cure, and a second recovery would do that to all since the first.
+A fix needs a list of gaps, each with its span, and the timestamps of the holds that were resolved in each. That changes the store's format, and was not built.
+
+## The tests
+
+These are expected failures: `TestLateCommitConfirmsNoOtherTransactionThatARecoveryDivided`, `TestDividedTransactionIsNotConfirmedAfterASecondRecovery` and `TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge`.
