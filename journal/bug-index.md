@@ -92,11 +92,11 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
+| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | `dated-after-recovery`, `repeat-at-the-gap` |
-| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | `gap-gives-way`, `gap-spreads` |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |

@@ -1,6 +1,6 @@
 # One gap cannot say which transactions a recovery has divided
 
-These are open. A review of [the fix for repeats after a recovery](bug-repeat-after-a-recovery.md) found them, and each shows in the simulator every time. All need a `seam range recover`.
+A review of [the fix for repeats after a recovery](bug-repeat-after-a-recovery.md) found them, and each showed in the simulator every time. All need a `seam range recover`.
 
 ## How they showed
 
@@ -20,8 +20,17 @@ A range has one stretch of time, for all its keys and all its recoveries. That o
 ## What was weighed
 
 A gap that only ever grows would end the wrong answers. But whole transactions would be unknown for good, which is what the narrowing had to cure, and a second recovery would do that to all since the first.
-A fix needs a list of gaps, each with its span, and the timestamps of the holds that were resolved in each. That changes the store's format, and was not built.
+
+## The fix
+
+A range now keeps a list of gaps, each with its span, and none ever shrinks. A Resolve that applies a hold in a gap leaves a record of that timestamp under the key, and only such a record confirms a transaction there.
+Beyond 16 gaps the oldest are covered by one, which refuses more repeats. `Progress` has the list in place of two timestamps.
 
 ## The tests
 
-These are expected failures: `TestLateCommitConfirmsNoOtherTransactionThatARecoveryDivided`, `TestDividedTransactionIsNotConfirmedAfterASecondRecovery` and `TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge`.
+`TestLateCommitConfirmsNoOtherTransactionThatARecoveryDivided`, `TestDividedTransactionIsNotConfirmedAfterASecondRecovery` and `TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge` fail without the fix.
+As first written, the first two also read the lost key, which the simulator calls a wrong answer whatever the repeat was told. They now look into the survivor's engine.
+
+## Changed tests
+
+Two tests of `eval` looked at the one gap. They now ask as a repeat does, and also require that an earlier gap is kept, and that a commit confirms nothing but itself.

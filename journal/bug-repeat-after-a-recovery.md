@@ -44,7 +44,7 @@ But every dated transaction that waited out the loss then gets "outcome unknown"
 
 ## A second reader
 
-**The narrowing gave up more than is said above.** [A divided transaction of any time in the gap can be confirmed, and one that no recovery touched can stay unknown](bug-one-gap-for-every-transaction.md). Both are expected failures.
+**The narrowing gave up more than is said above.** [A divided transaction of any time in the gap can be confirmed, and one that no recovery touched can stay unknown](bug-one-gap-for-every-transaction.md). Both have since been fixed.
 
 By reading, replicas cannot differ in the gap. Only a rebuild, a merge and a Resolve change it, each from replicated state. It is saved with every entry's progress, goes with a snapshot, and is in the digest.
 The second Await needs no right that the transaction's Prepares did not.

@@ -15,7 +15,7 @@ func TestRebuiltRangeTakesNoDatedIDFromBeforeTheRecovery(t *testing.T) {
 		return
 	}
 	r, id := newReplica(t), named("id")
-	r.Lost, id.Name.Date = Gap{After: 2, Until: 9}, 3
+	r.Lost, id.Name.Date = Gaps{{After: 2, Until: 9}}, 3
 	if reply := (steps{r, 1}).send(seampb.TxnCommand_PREPARE, nil, id); reply.Status != seampb.TxnReply_FORGOTTEN {
 		t.Errorf("it is answered %v", reply)
 	}
@@ -29,7 +29,7 @@ func TestTransactionWhoseHoldARebuiltRangeDroppedIsNotConfirmed(t *testing.T) {
 	r, leg := newReplica(t), writing("a", seampb.Step_PUT)
 	first, repeat := steps{r, 1}, steps{r, 2}
 	vote := first.prepare(leg)
-	r.Lost, r.Closed = Gap{After: vote + 10, Until: vote + 100}, vote+100
+	r.Lost, r.Closed = Gaps{{After: vote + 10, Until: vote + 100}}, vote+100
 	first.send(seampb.TxnCommand_RESOLVE, nil)
 	if reply := repeat.send(seampb.TxnCommand_AWAIT, &seampb.Outcome{Timestamp: vote + 1}, &seampb.Leg{Key: leg.Key}); reply.Status != seampb.TxnReply_LOST {
 		t.Errorf("the repeat is answered {%v}", reply)

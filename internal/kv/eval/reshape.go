@@ -19,6 +19,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	other.LiveBytes -= s.LiveBytes
 	s.Tombstones, other.Tombstones = s.Tombstones.Clip(left), s.Tombstones.Clip(right)
 	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
+	s.Lost, other.Lost = s.Lost.Within(left), s.Lost.Within(right)
 	return other
 }
 
@@ -27,7 +28,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
-	s.CallThreshold, s.Lost = max(s.CallThreshold, o.CallThreshold), s.Lost.Join(o.Lost)
+	s.CallThreshold, s.Lost = max(s.CallThreshold, o.CallThreshold), s.Lost.Join(o.Lost...)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -29,8 +29,8 @@ type State struct {
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
-	// Lost is the time between the last that a survivor knew of and the latest recovery of these keys.
-	Lost Gap
+	// Lost is what recoveries of these keys may have taken.
+	Lost Gaps
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -60,27 +60,15 @@ type State struct {
 	VacantAt int64
 }
 
-// Gap is a stretch of time. The zero Gap is empty.
-type Gap struct{ After, Until int64 }
-
-// Contains reports whether a timestamp is in the gap.
-func (g Gap) Contains(ts int64) bool { return g.After < ts && ts <= g.Until }
-
-// Join returns the least gap that covers both if they overlap, and otherwise the later.
-func (g Gap) Join(o Gap) Gap {
-	switch {
-	case g.Until <= o.After:
-		return o
-	case o.Until <= g.After:
-		return g
-	}
-	return Gap{min(g.After, o.After), max(g.Until, o.Until)}
-}
-
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
 	h := hasher{s.Holds.Digest()}
-	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Lost.After, s.Lost.Until)
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil)
+	for _, g := range s.Lost {
+		h.bytes(g.Start)
+		h.bytes(g.End)
+		h.numbers(g.After, g.Until)
+	}
 	return h.sum
 }
 

@@ -34,7 +34,7 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 		err = a.inquire(&reply)
 	case seampb.TxnCommand_AWAIT:
 		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
-		a.admitLoss(a.w.Txn.Outcome, &reply)
+		err = a.admitLoss(a.w.Txn.Outcome.GetTimestamp(), &reply)
 	}
 	if !blocked {
 		a.close()
@@ -100,18 +100,12 @@ func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error
 	}
 	if outcome != nil && !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp }) {
 		reply.Status = seampb.TxnReply_UNHELD
-		a.admitLoss(outcome, reply)
-	} else if a.s.Lost.Contains(outcome.GetTimestamp()) { // the hold has outlasted a recovery, so a repeat must be answered
-		a.s.Lost.After = outcome.Timestamp
+		if err := a.admitLoss(outcome.Timestamp, reply); err != nil {
+			return err
+		}
 	}
+	a.noteOutlasted(taken, outcome.GetTimestamp())
 	return a.release(taken, outcome)
-}
-
-// admitLoss says so if a recovery may have taken this range's part of a transaction, or its decision (R30).
-func (a *attempt) admitLoss(outcome *seampb.Outcome, reply *seampb.TxnReply) {
-	if a.s.Lost.Contains(outcome.GetTimestamp()) {
-		reply.Status = seampb.TxnReply_LOST
-	}
 }
 
 // appendLegs appends the legs of the holds that voted before a timestamp.

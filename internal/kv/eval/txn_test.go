@@ -88,16 +88,24 @@ func TestRepeatIsNotRefusedWhileTheFirstHoldsItsID(t *testing.T) {
 	}
 }
 
-func TestMergedRangeLacksWhatEitherHalfLostInTheLastRecovery(t *testing.T) {
-	var merged State
-	for _, lost := range []Gap{{20, 30}, {}, {5, 25}, {1, 2}} {
-		merged.Join(&State{Lost: lost})
+func TestMergedRangeLacksWhatAnyOfItsPartsLost(t *testing.T) {
+	r := newReplica(t)
+	for i := range int64(3 * maxGaps) {
+		key := []byte{byte(1 + i)}
+		r.Join(&State{Lost: Gaps{{Span: keys.Only(key), After: 10 * i, Until: 10*i + 5}}})
 	}
-	for ts, want := range map[int64]bool{0: false, 5: false, 6: true, 30: true, 31: false} {
-		if merged.Lost.Contains(ts) != want {
-			t.Errorf("%v has %d: %v", merged.Lost, ts, !want)
+	for i := range int64(3 * maxGaps) {
+		if !isLost(r, string([]byte{byte(1 + i)}), 10*i+5) {
+			t.Errorf("gap %d is forgotten", i)
 		}
 	}
+	if len(r.Lost) > maxGaps || isLost(r, "z", 5) {
+		t.Errorf("the gaps are %v", r.Lost)
+	}
+}
+
+func isLost(r *replica, key string, ts int64) bool {
+	return steps{r, 99}.send(seampb.TxnCommand_AWAIT, &seampb.Outcome{Timestamp: ts}, &seampb.Leg{Key: []byte(key)}).Status == seampb.TxnReply_LOST
 }
 
 // Its home committed it while the range had no majority. Nothing of it is lost, so its caller must learn that.
@@ -105,8 +113,8 @@ func TestTransactionWhoseHoldOutlastedARecoveryIsConfirmed(t *testing.T) {
 	r := newReplica(t)
 	first := steps{r, 1}
 	vote := first.prepare(writing("a", seampb.Step_PUT))
-	r.Lost, r.Closed = Gap{After: vote, Until: vote + 100}, vote+100
-	if first.resolve(vote + 1); r.Lost.Contains(vote+1) || !r.Lost.Contains(vote+2) {
-		t.Errorf("after a commit at %d, the gap is %v", vote+1, r.Lost)
+	r.Lost, r.Closed = Gaps{{After: vote, Until: vote + 100}}, vote+100
+	if first.resolve(vote + 2); isLost(r, "a", vote+2) || !isLost(r, "a", vote+1) || !isLost(r, "a", vote+3) || !isLost(r, "b", vote+2) {
+		t.Error("the commit must be confirmed, and nothing else in the gap")
 	}
 }

@@ -177,8 +177,8 @@ func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
 		data.Holds = data.Holds.Clip(desc.Span())
 	}
-	data.Lost = eval.Gap{After: data.Closed, Until: max(data.Closed, req.Now)}
-	data.Closed = data.Lost.Until
+	gap := eval.Gap{Span: desc.Span(), After: data.Closed, Until: max(data.Closed, req.Now)}
+	data.Lost, data.Closed = data.Lost.Within(gap.Span).Join(gap), gap.Until
 	data.GCThreshold = data.Closed
 	if state.NextRangeId = max(state.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != rangestate.FirstRange {
 		state.NextRangeId = 0

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -74,7 +75,7 @@ func (r *Replica) progress() wire.Progress {
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
-		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(), LostAfter: d.Lost.After, LostUntil: d.Lost.Until,
+		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(), Lost: encodeGaps(d.Lost),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
 }
@@ -86,8 +87,22 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
-		Lost: eval.Gap{After: p.LostAfter, Until: p.LostUntil},
+		Lost: decodeGaps(p.Lost),
 	}
+}
+
+func encodeGaps(gaps eval.Gaps) (encoded []*wire.Gap) {
+	for _, g := range gaps {
+		encoded = append(encoded, &wire.Gap{Start: g.Start, End: g.End, After: g.After, Until: g.Until})
+	}
+	return encoded
+}
+
+func decodeGaps(encoded []*wire.Gap) (gaps eval.Gaps) {
+	for _, g := range encoded {
+		gaps = append(gaps, eval.Gap{Span: keys.Span{Start: slices.Clone(g.Start), End: slices.Clone(g.End)}, After: g.After, Until: g.Until})
+	}
+	return gaps
 }
 
 // readRecord passes a record to decode, if it exists; or each of them, if there are many.

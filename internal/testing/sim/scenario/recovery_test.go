@@ -1,12 +1,8 @@
-//go:build knownbugs
-
 package scenario
 
 import (
 	"strings"
 	"testing"
-
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // startApart has the keys from h on A, B and C, and those before it on A, C and D. To lose A and B costs only the first their majority.
@@ -23,17 +19,15 @@ const (
 )
 
 func expectUnconfirmed(t *testing.T, s *Script) {
-	if got := do(t, s, acrossBoth, "get k"); strings.Contains(got, "replayed") && strings.Contains(got, "k: nothing") {
-		t.Errorf("the repeat and a read are answered:\n%s", got)
+	if got := do(t, s, "stored C k", acrossBoth); !strings.HasPrefix(got, "C stores k=\n") || strings.Contains(got, "committed") {
+		t.Errorf("the write must be lost, and the repeat not confirmed:\n%s", got)
 	}
 }
 
-// X's hold is in the survivor's log, and its home commits it during the outage. Its Resolve then
-// moves the start of the gap past a transaction that began long after the survivor had fallen behind.
+// X's hold is in the survivor's log, and its home commits it during the outage. That says nothing
+// of a transaction that began long after the survivor had fallen behind.
 func TestLateCommitConfirmsNoOtherTransactionThatARecoveryDivided(t *testing.T) {
-	if knownbug.Shows(t, "gap-gives-way") {
-		return
-	}
+	t.Parallel()
 	s := startApart(t)
 	do(t, s, "delay commit X commit", "delay inquire inquire", "begin X txn put b 1 put i 1", "until-held commit", "run 100ms")
 	do(t, s, deafenSurvivor, "run 3s", acrossBoth, "run 100ms", "crash A,B kill", "release stay deaf commit", "run 7s")
@@ -41,11 +35,9 @@ func TestLateCommitConfirmsNoOtherTransactionThatARecoveryDivided(t *testing.T) 
 	expectUnconfirmed(t, s)
 }
 
-// The second recovery loses nothing, and replaces the gap that the first has left.
+// The second recovery loses nothing, and must keep the gap that the first has left.
 func TestDividedTransactionIsNotConfirmedAfterASecondRecovery(t *testing.T) {
-	if knownbug.Shows(t, "gap-gives-way") {
-		return
-	}
+	t.Parallel()
 	s := startApart(t)
 	do(t, s, deafenSurvivor, "run 1s", acrossBoth, "run 200ms", "crash A,B kill", "release stay deaf", "recover A,B C")
 	do(t, s, "join", "settle", "run 10s", "crash D,E kill", "recover D,E C")
@@ -54,9 +46,7 @@ func TestDividedTransactionIsNotConfirmedAfterASecondRecovery(t *testing.T) {
 
 // All its keys are in a range that kept its majority, which later takes in the rebuilt one and its gap.
 func TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge(t *testing.T) {
-	if knownbug.Shows(t, "gap-spreads") {
-		return
-	}
+	t.Parallel()
 	const untouched = "txn id a put a 11 put b 11"
 	s := startApart(t)
 	do(t, s, "crash A,B kill", "release stay", "run 5s", untouched, "recover A,B C", "join", "settle", "merge h")
