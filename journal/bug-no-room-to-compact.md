@@ -11,3 +11,12 @@ files held 1 MB that nothing used, out of the 2.25 MiB that had been free. That 
 **What was not done.** Letting compactions take more of what is kept for the logs would only move the edge, and could fill the disk to its last block. A fix should finish the parts of a divided file before it cuts another.
 
 **Changed tests.** The test is as it was, but that it is marked as expected to fail. So no test that must pass now shows that level 0 shrinks on such a disk.
+
+## A second reader
+
+The test hung for two reasons. [One is fixed](bug-receipts-passed-for-a-backlog.md), and had nothing to do with room. The one above is real, and remains: it hung 2 of 300 runs after that fix, where the two together hung 2 of 64.
+Both had several MB in level 0, and divided files that kept over 1 MB unused. Less was free than compactions must leave, so every one was refused.
+
+**An attempt that failed.** Pebble shuns the tables below level 0 of a refused compaction for 30 s, but not for compactions that are asked for. So `Reclaim` was made to sweep an idle, overloaded engine in
+key order, a piece at a time, which should finish each divided file as it passes. That hung 5 of 180 runs, and was dropped. It made more cuts, and Pebble's own compactions, which go first, can take one part of a divided file and leave the other.
+A fix must probably hold those back while the sweep runs, or cut only for level 0. Neither was tried.

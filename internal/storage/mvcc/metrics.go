@@ -1,5 +1,10 @@
 package mvcc
 
+import (
+	"bytes"
+	"slices"
+)
+
 // Metrics describe an engine's size and its backlog.
 type Metrics struct {
 	// DiskBytes counts every file, and TableBytes the tables in use.
@@ -60,4 +65,28 @@ func (e *Engine) Backlogged(importBytes int64) bool {
 	return importBytes > e.smallImportBytes() && e.sublevels() >= behindSublevels
 }
 
-func (e *Engine) sublevels() int { return len(e.db.DebugCurrentVersion().L0SublevelFiles) }
+// sublevels is the depth of level 0: the most tables that lie over any one key. Pebble compacts by that, so
+// nothing may wait for any other count to fall. Tables that each overlap only the next, as receipts that
+// were cut from their data do, take a sublevel each and may stay for ever.
+func (e *Engine) sublevels() (most int) {
+	var starts, ends [][]byte
+	for _, sublevel := range e.db.DebugCurrentVersion().L0SublevelFiles {
+		for t := range sublevel.All() {
+			end := t.Largest().UserKey
+			if !t.Largest().IsExclusiveSentinel() {
+				end = append(slices.Clip(end), 0)
+			}
+			starts, ends = append(starts, t.Smallest().UserKey), append(ends, end)
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	slices.SortFunc(ends, bytes.Compare)
+	ended := 0
+	for i, start := range starts {
+		for ended < i && bytes.Compare(ends[ended], start) <= 0 {
+			ended++
+		}
+		most = max(most, i+1-ended)
+	}
+	return most
+}

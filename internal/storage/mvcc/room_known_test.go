@@ -10,7 +10,7 @@ import (
 
 // Every small table of level 0 spans all that lies beneath. If they stayed, deletes would be refused for ever.
 func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
-	if knownbug.Shows(t, "no-room-to-compact") { // in about one run of twenty
+	if knownbug.Shows(t, "no-room-to-compact") { // in about one run of 150
 		return
 	}
 	e, _ := openLeaving(t, smallKeepFree*3/4)

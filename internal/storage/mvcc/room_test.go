@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // The proportions are a store's, on a disk of 64 MiB.
@@ -164,6 +166,20 @@ func TestFullDiskGetsItsSpaceBack(t *testing.T) {
 			equal(t, countLarge(t, e), largeKeys-deleted)
 		})
 	}
+}
+
+// Pebble sees nothing to compact in these, so whatever waited for them to go would wait for ever.
+func TestTablesThatOverlapOnlyTheNextAreNoBacklog(t *testing.T) {
+	t.Parallel()
+	e := must(Open(vfs.NewMem(), "db", Options{}))
+	defer func() { check(t, e.Close()) }()
+	for i := range stallSublevels {
+		first, last := storedSpan(keys.Span{Start: numbered("k", i), End: numbered("k", i+1)})
+		check(t, errors.Join(e.db.Delete(first, nil), e.db.Delete(last, nil), e.db.Flush()))
+	}
+	equal(t, e.Metrics().L0Sublevels >= stallSublevels, true)
+	equal(t, e.sublevels(), 2)
+	equal(t, e.Overloaded() || e.Backlogged(1<<30), false)
 }
 
 func TestSpaceReturnsAfterARestart(t *testing.T) {
