@@ -7,3 +7,7 @@ and says to set a limit. The refusal is what keeps one request from exhausting a
 
 **Changed tests.** The read-back halves its pages after that refusal, and after no other. It still reads every key, at present and from every node's own replicas, and the
 judge still fails a key that was not read back. No workload, limit or seed changed. The drill passes.
+
+## A second reader
+
+It is as strict. Each page begins after the last key of the one before, whatever its size, and every node is asked for the same page. The limits of time are unchanged, and a refusal of a single row still fails the run.

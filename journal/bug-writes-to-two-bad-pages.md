@@ -30,4 +30,19 @@ first block. Two such stores take the majority from the ranges that they share, 
 one is gone. Its successor requires that neither happens, that the range commits with that replica's vote, and that the store ends once it can be spared.
 `TestTwoFlippedBitsLeaveEveryRangeItsMajority` shares its steps with the new test, and no longer fails if a compaction finds a bit first.
 It did so once in CI: the store was replaced as it opened, and the test then waited for its sound successor to be. It now notes the stores' IDs before the damage, and if either bit is found
-early it reads both. Both stores must still be replaced, and every value must be right. The first store's wait is now 2 minutes, as the second's is, since it may have to wait for the other's refill.
+early it reads both. Both stores must still be replaced, and every value must be right. One must be replaced within 30 s, as before, and the other, which waits for its refill, within 2 minutes.
+
+## A second reader
+
+The pause was read, and no way to a wrong answer was found. No new test was run against it.
+
+- **Reads.** A current read needs a leader that has applied an entry of its own term. A replica is paused before it starts, so it never is one. A read at a timestamp is answered only up to the
+  closed timestamp that it has applied, and a recent read only while that is fresh, as on any slow follower.
+- **Leading.** It can be elected, but takes no request and proposes no change of members, since both need the same applied entry.
+- **Counting.** It counts by the members that it has applied, and does not campaign while a committed change of them is unapplied. So it is never two configurations behind.
+  What it passes over decides only when its store can be spared.
+
+That last rule has a price, by reading. If a paused replica has passed over a change of members, and then has the longest log of a bare majority, the range has no leader until another voter returns.
+
+The successor of `TestBadPageHaltsAReplicaOnlyToSaveAMajority` is as strict: it still requires the failure to be damage, and adds that the range commits. `TestTwoFlippedBitsLeaveEveryRangeItsMajority` was not,
+as its wait for the first store had grown from 30 s to 2 minutes. The 30 s are restored, for whichever store goes first.

@@ -160,9 +160,10 @@ func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
 		c.Restart(i)
 		c.WaitHealthy()
 	}
+	replaced := func() bool { return c.Node(0).StoreID() != stores[0] || c.Node(1).StoreID() != stores[1] }
 	found := func() bool {
 		status, _ := c.Admin(2).Status(t.Context(), &seampb.StatusRequest{})
-		return slices.ContainsFunc(status.GetNodes(), (*seampb.NodeStatus).GetDraining) || c.Node(0).StoreID() != stores[0] || c.Node(1).StoreID() != stores[1]
+		return slices.ContainsFunc(status.GetNodes(), (*seampb.NodeStatus).GetDraining) || replaced()
 	}
 	for r := range ranges {
 		eventually(t, "a leader to move", func() bool {
@@ -176,10 +177,15 @@ func TestTwoFlippedBitsLeaveEveryRangeItsMajority(t *testing.T) {
 	if found() {
 		read = rotten[:]
 	}
-	for i, key := range read {
-		awaitReplacement(t, c, i, stores[i], func() {
-			_, _ = kv.Get(briefly(t), statementKey(key), client.Recent(), client.OnNode(c.Node(i).Addr()))
-		})
+	meet := func(i int) {
+		_, _ = kv.Get(briefly(t), statementKey(rotten[i]), client.Recent(), client.OnNode(c.Node(i).Addr()))
+	}
+	eventually(t, "the first store to be replaced", func() bool { // only the second has a refill to wait for
+		meet(0)
+		return replaced()
+	})
+	for i := range read {
+		awaitReplacement(t, c, i, stores[i], func() { meet(i) })
 	}
 	awaitReplacement(t, c, 1, stores[1], func() {})
 	checkStatements(t, kv, ranges*perRange, size)
