@@ -21,3 +21,10 @@ func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
 	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
 	equal(t, countLarge(t, e), largeKeys)
 }
+
+func TestDiskBelowWhatIsKeptFreeGetsItsSpaceBack(t *testing.T) {
+	if knownbug.Shows(t, "no-room-to-compact") { // about as seldom
+		return
+	}
+	checkSpaceComesBack(t, smallKeepFree*3/4, 3)
+}

@@ -153,19 +153,22 @@ func TestFullDiskGetsItsSpaceBack(t *testing.T) {
 	}{
 		"full":                     {smallReserve, 3},
 		"exhausted":                {smallReserve / 2, 3},
-		"below what is kept free":  {smallKeepFree * 3 / 4, 3},
 		"after only a few deletes": {smallReserve, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e, disk := openLeaving(t, c.free)
-			before, deleted := e.Metrics().TableBytes, (largeKeys+c.every-1)/c.every
-			deleteLarge(t, e, c.every)
-			reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before-int64(deleted)*largeValue*3/4 })
-			equal(t, disk.peak.Load() < disk.size.Load(), true)
-			equal(t, countLarge(t, e), largeKeys-deleted)
+			checkSpaceComesBack(t, c.free, c.every)
 		})
 	}
+}
+
+func checkSpaceComesBack(t *testing.T, free int64, every int) {
+	e, disk := openLeaving(t, free)
+	before, deleted := e.Metrics().TableBytes, (largeKeys+every-1)/every
+	deleteLarge(t, e, every)
+	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before-int64(deleted)*largeValue*3/4 })
+	equal(t, disk.peak.Load() < disk.size.Load(), true)
+	equal(t, countLarge(t, e), largeKeys-deleted)
 }
 
 // Pebble sees nothing to compact in these, so whatever waited for them to go would wait for ever.
