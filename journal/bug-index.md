@@ -94,6 +94,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
+| [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | `dated-after-recovery`, `repeat-at-the-gap` |
@@ -106,4 +107,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
+| [Two system tests failed on a crowded machine](bug-two-system-tests-on-a-crowded-machine.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

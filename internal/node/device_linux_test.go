@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,6 +34,8 @@ type loopDevice struct {
 	// aim is a part of the name of the file whose next sync is to fail, and failed is told of that.
 	aim    atomic.Pointer[string]
 	failed chan error
+	// syncing keeps other syncs out of that moment. One might commit the journal, and leave the file system read-only.
+	syncing sync.RWMutex
 }
 
 func newLoopDevice(t *testing.T) *loopDevice {
@@ -100,6 +103,11 @@ func (d *loopDevice) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 	return d.wrap(name, f, err)
 }
 
+func (d *loopDevice) OpenDir(name string) (vfs.File, error) {
+	f, err := d.FS.OpenDir(name)
+	return d.wrap("", f, err)
+}
+
 func (d *loopDevice) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
@@ -119,8 +127,12 @@ func (f loopFile) SyncData() error { return f.sync(f.File.SyncData) }
 func (f loopFile) sync(sync func() error) error {
 	aim := f.d.aim.Load()
 	if aim == nil || !strings.Contains(f.name, *aim) || !f.d.aim.CompareAndSwap(aim, nil) {
+		f.d.syncing.RLock()
+		defer f.d.syncing.RUnlock()
 		return sync()
 	}
+	f.d.syncing.Lock()
+	defer f.d.syncing.Unlock()
 	f.d.refuseWrites(true)
 	err := sync()
 	f.d.refuseWrites(false)
