@@ -92,7 +92,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
-| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
+| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | `proof-is-shared`, `proof-is-split-off` |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
 | [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |

@@ -11,3 +11,7 @@ A review of [F35](f35-backlog-of-an-outage.md), [F44](f44-lost-home.md) and [F45
 The mutants are `stuck-claim`, `stale-probe` and `many-lost-homes`.
 
 **The cost.** Where every recovery takes over a second, a wide request claims only the keys that are held, as it did before F45, and may be overtaken on the rest.
+
+## A second reader
+
+It changed no existing test. By reading, claims, probes and allowances decide only who waits or is refused, so no answer depends on them. A probe that was ended cannot end its successor, and lets in what it had parked. Nothing was found.

@@ -13,3 +13,5 @@ No answer depends on a fence. With that, 168 of 367 succeeded. Each figure is of
 
 **What is left.** `wide` at its full size fails `sufficient` on four cores, with this fix or without: 2 of 46 current counts succeeded in the first 44 s. At 59bf68e it was 6 of 50 on the same cores,
 which is as far short of the demand. So four cores cannot judge it, and it needs a run on eight or more.
+
+**A second reader** found nothing, by reading. It changed no existing test. A fence that is answered and not taken is like one that has lapsed, and the script shows that the seal then says "changed".

@@ -789,3 +789,6 @@ The narrower form is that reader's own, and nobody else has checked it.
 
 **`rebuild`** waits five minutes for even leaders, which a node that is avoided as slow does not get. The patch set `node.slow-factor=0`. That is **less strict**, and was not taken: no other scenario
 that CI runs shows that a node which was given up on and filled again gets its leaders with avoidance on. The failures were all on crowded cores. The scenario is as it was, and needs cores of its own.
+
+Another reader has since checked the narrower form of the span deletes, by reading. It changes no demand and no checker, and sends nothing new before the first ordinary span delete or in a run with a duration.
+It does change the workload: a brief storm now tries until one succeeds through each API, so it would no longer fail by chance if only most of them were refused. One in which they never succeed still fails.

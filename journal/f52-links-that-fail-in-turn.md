@@ -36,3 +36,10 @@ Status also names each node that has refused requests as overload within 2 s, wh
 ## What is left
 
 A range that nobody asks for anything is judged by the old symptoms alone. The check still counts `ErrOverloaded` as served, and status cannot see a backlog that waits in clients.
+
+## A second reader
+
+It changed no check, and only added tests. The five storms among the tests, the one of links that fail in turn, and the scenario `zone`, which allows no false alarm at all, each passed in one run.
+A refusal shows for a second, and a wait for a whole cluster asks again, so that wait is prolonged only while callers go on being sent away.
+
+By reading, and not reproduced: the probe only reads, while writes count too. If some write is kept waiting and sent away in every second for 8 s, while every count succeeds, the check calls that a false alarm.

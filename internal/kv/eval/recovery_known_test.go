@@ -35,3 +35,34 @@ func TestTransactionWhoseHoldARebuiltRangeDroppedIsNotConfirmed(t *testing.T) {
 		t.Errorf("the repeat is answered {%v}", reply)
 	}
 }
+
+// Two homes may choose one timestamp, and two adds may hold one key together. The survivor had only the first's hold.
+func TestProofOfOneAddConfirmsNoOtherOfItsTimestamp(t *testing.T) {
+	if knownbug.Shows(t, "proof-is-shared") {
+		return
+	}
+	r := newReplica(t)
+	kept, repeatOfLost := steps{r, 1}, steps{r, 2}
+	vote := kept.prepare(writing("a", seampb.Step_ADD))
+	r.Lost, r.Closed = Gaps{{After: vote, Until: vote + 100}}, vote+100
+	kept.resolve(vote + 2)
+	if reply := repeatOfLost.send(seampb.TxnCommand_AWAIT, &seampb.Outcome{Timestamp: vote + 2}, &seampb.Leg{Key: []byte("a")}); reply.Status != seampb.TxnReply_LOST {
+		t.Errorf("the repeat is answered {%v}", reply)
+	}
+}
+
+// The proof is under the span's first key, which the right half does not have.
+func TestSpanThatOutlastedARecoveryIsConfirmedAfterASplit(t *testing.T) {
+	if knownbug.Shows(t, "proof-is-split-off") {
+		return
+	}
+	r := newReplica(t)
+	first := steps{r, 1}
+	vote := first.prepare(spanning(writing("0", seampb.Step_DELETE)))
+	r.Lost, r.Closed = Gaps{{After: vote, Until: vote + 100}}, vote+100
+	first.resolve(vote + 2)
+	r.bounds.Start = []byte("a")
+	if reply := (steps{r, 2}).send(seampb.TxnCommand_AWAIT, &seampb.Outcome{Timestamp: vote + 2}, spanning(&seampb.Leg{Key: []byte("a")})); reply.Status != seampb.TxnReply_DONE {
+		t.Errorf("the repeat is answered {%v}", reply)
+	}
+}
