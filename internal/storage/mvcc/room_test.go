@@ -27,6 +27,16 @@ const (
 type meteredDisk struct {
 	vfs.FS
 	size, peak atomic.Int64
+	// measuring keeps what was used before leave from becoming the peak after it.
+	measuring sync.RWMutex
+}
+
+// leave shrinks the disk until that much is free, and forgets the peak.
+func (d *meteredDisk) leave(free int64) {
+	d.measuring.Lock()
+	defer d.measuring.Unlock()
+	d.size.Store(d.used() + free)
+	d.peak.Store(0)
 }
 
 func (d *meteredDisk) used() (bytes int64) {
@@ -40,6 +50,8 @@ func (d *meteredDisk) used() (bytes int64) {
 }
 
 func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	d.measuring.RLock()
+	defer d.measuring.RUnlock()
 	used, size := d.used(), d.size.Load()
 	for peak := d.peak.Load(); used > peak && !d.peak.CompareAndSwap(peak, used); {
 		peak = d.peak.Load()
@@ -90,8 +102,7 @@ func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
 	}
 	e.janitor.release()
 	e.db.TestOnlyWaitForCleaning()
-	disk.size.Store(disk.used() + free)
-	disk.peak.Store(0)
+	disk.leave(free)
 	return e, disk
 }
 
