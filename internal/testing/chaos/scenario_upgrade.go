@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "32e98a8621ab1f881b018cb3acb4760972cefca1"
+const earlierCommit = "9aead32ece4b20ecc85a8f70e31953fa43cd75d1"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
