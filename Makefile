@@ -17,8 +17,10 @@ test:
 	$(GOTEST) ./...
 
 # Also needs a C compiler. It leaves the longest runs of models to "make test".
+# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
 test-race:
-	$(GOTEST) -race -short ./...
+	$(GOTEST) -race -short $$(go list ./... | grep -v '/testing/chaos$$')
+	$(GOTEST) -race -short ./internal/testing/chaos
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.

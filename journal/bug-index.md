@@ -107,5 +107,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
-| [Two system tests failed on a crowded machine](bug-two-system-tests-on-a-crowded-machine.md) | |
+| [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

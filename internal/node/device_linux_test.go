@@ -182,6 +182,18 @@ func (c *onDevices) check() {
 	}
 }
 
+// remountIfReadOnly is the operator's part if the journal happened to meet the fault, after which ext4 takes no write.
+func (c *onDevices) remountIfReadOnly() {
+	for i, d := range c.devices {
+		if errors.Is(os.WriteFile(filepath.Join(d.dir, "probe"), nil, 0o600), unix.EROFS) {
+			c.Kill(i)
+			d.run("umount", d.dir)
+			d.mount()
+			c.Restart(i)
+		}
+	}
+}
+
 // refuseWritesForAMoment has every device refuse writes for a moment, as shared storage may.
 func refuseWritesForAMoment(t *testing.T, nodes int) {
 	c := startOnDevices(t, nodes, false)
@@ -198,6 +210,7 @@ func refuseWritesForAMoment(t *testing.T, nodes int) {
 	for _, d := range c.devices {
 		d.refuseWrites(false)
 	}
+	c.remountIfReadOnly()
 	time.Sleep(10 * time.Second)
 	for i, id := range before {
 		select {

@@ -1,0 +1,24 @@
+# Tests that failed on a crowded machine
+
+These failed beside much other work, at a load of 60 to 140 on 32 cores.
+
+## `TestFailedSyncThenPowerCutLosesNoWrite`
+
+Its set-up wants one sync to give EIO, and got "read-only file system": ext4's journal had met the refusing device. A sync whose data fails never reaches the journal, so by inference another file's sync fell in the same moment.
+Other syncs now wait for that moment to pass. The fault, the load and the checks are as they were.
+
+## `TestDisksThatRefuseWritesForAMomentKeepTheirStores`
+
+Once, a lone node's store did not open again. The kernel's log shows that ext4 had aborted its journal and become read-only, and no store was set aside. In that case the test now mounts the disk again and restarts
+the node, as an operator would. It still requires the same store, and every write.
+
+## `TestNearlyEmptyAccountsGetOverOneBurst`
+
+147 transfers still failed 40 s after the burst. The cluster answered 540 to 1,300 a second of the 1,000 that were offered, and the failures had fallen from 2,800 in five seconds, so it was short of CPU and not in [the livelock](f36-nearly-empty-accounts.md).
+The test is unchanged. CI no longer runs the system tests beside the others.
+
+## The scenario `elastic`, under the race detector
+
+For 30 s it could not count the whole keyspace through the etcd API, while ranges split and merged about 15 times a second. Other requests were served, and no answer was wrong. The error does not name the call, so that it
+was the count is an inference. It failed so in one run of CI, and again at a load of 137. It had been [seen before](black-box-check.md), but [a stalled scan is now kept away for longer](f59-shares-by-certificate.md), which may have made it likelier.
+That was not measured, and **the cause is not shown**. The test is unchanged. Under the race detector the storms now run alone.
