@@ -792,3 +792,28 @@ that CI runs shows that a node which was given up on and filled again gets its l
 
 Another reader has since checked the narrower form of the span deletes, by reading. It changes no demand and no checker, and sends nothing new before the first ordinary span delete or in a run with a duration.
 It does change the workload: a brief storm now tries until one succeeds through each API, so it would no longer fail by chance if only most of them were refused. One in which they never succeed still fails.
+
+## The last changes
+
+A second reader who had written none of these judged them by reading, and ran none of them.
+
+**Other syncs wait for the failed one** (`ddf59e4`). This is **as strict** for what the test claims: one failed fsync, a power cut, and no write lost. It does change the timing, since a second sync
+can no longer meet the fault by chance. But the failure was in the set-up, which still demands EIO, and no check changed. That another sync caused it is an inference.
+
+**A read-only disk is mounted again** (`1b45f20`). This is **less strict** in the runs where it acts. The test used to demand that a node recover unaided, and now restarts it, which also forgets whether it had given up.
+No node could write to such a disk, so the old demand was wrong there, and the same store and every write are still demanded. But the node is killed at once, not after the 10 s,
+so the test no longer shows that a node which stays on a read-only disk keeps its store. Nor does it log that it took this path. Waiting before the remount would restore the first.
+
+**CI runs the system tests, and the storms under the race detector, alone** (`ddf59e4`, `1b45f20`). The same tests run with the same limits, workloads and seeds, so the rule's letter is kept.
+But the conditions were eased because tests failed, and that fixes nothing. The failure of `elastic` has no shown cause and may be a regression, which a pass alone does not rule out.
+
+**A disk below what is kept free is expected to fail** (`01c5191`). This is **less strict**, and no replacement that the rule allows: a test that had to pass now cannot fail CI. Its body is unchanged, and the README lists the bug,
+so it is an open failure, declared. The mark also excuses any other failure, such as lost keys or an overfilled disk, and it is not proved that the hangs are that bug's.
+
+**Level 0 is judged by its depth** (`41fbf14`). This is a fix to the engine, with a new test, and no test's limit changed. Tests that ask `Overloaded` or `sublevels` now get a count that can be lower,
+which is what the fix means to do. Nothing bounds the number of sublevels any more, as long as they are shallow.
+
+**The lock in the disk's meter** (`9aead32`). This is **as strict**. It keeps out only a measurement that began before the disk was shrunk, and every later one counts toward the same limit.
+The race is real by reading. That it caused the peak that was seen is not shown.
+
+**Reading back after a repeat gets no answer** (`6846e3f`). This is **as strict**, and tells more. The repeat's error is kept and still fails the run, and the checker now gets the final reads too.
