@@ -817,3 +817,5 @@ which is what the fix means to do. Nothing bounds the number of sublevels any mo
 The race is real by reading. That it caused the peak that was seen is not shown.
 
 **Reading back after a repeat gets no answer** (`6846e3f`). This is **as strict**, and tells more. The repeat's error is kept and still fails the run, and the checker now gets the final reads too.
+
+The remount now comes after the wait and its checks, as the reader asked, and is logged.

@@ -186,6 +186,7 @@ func (c *onDevices) check() {
 func (c *onDevices) remountIfReadOnly() {
 	for i, d := range c.devices {
 		if errors.Is(os.WriteFile(filepath.Join(d.dir, "probe"), nil, 0o600), unix.EROFS) {
+			c.t.Logf("node %d's file system has become read-only", i)
 			c.Kill(i)
 			d.run("umount", d.dir)
 			d.mount()
@@ -210,18 +211,22 @@ func refuseWritesForAMoment(t *testing.T, nodes int) {
 	for _, d := range c.devices {
 		d.refuseWrites(false)
 	}
-	c.remountIfReadOnly()
-	time.Sleep(10 * time.Second)
-	for i, id := range before {
-		select {
-		case err := <-c.Node(i).Failed():
-			t.Errorf("node %d has given up: %v", i, err)
-		default:
-			if c.Node(i).StoreID() != id {
-				t.Errorf("node %d has set its store aside, and is empty", i)
+	expectSameStores := func() {
+		for i, id := range before {
+			select {
+			case err := <-c.Node(i).Failed():
+				t.Errorf("node %d has given up: %v", i, err)
+			default:
+				if c.Node(i).StoreID() != id {
+					t.Errorf("node %d has set its store aside, and is empty", i)
+				}
 			}
 		}
 	}
+	time.Sleep(10 * time.Second)
+	expectSameStores()
+	c.remountIfReadOnly()
+	expectSameStores()
 	c.check()
 }
 
