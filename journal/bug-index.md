@@ -29,7 +29,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F18 | [An old disk that was its range's only voter](f18-sole-voters-old-disk.md) | `F18` |
 | F19 | [A recovery lost writes that it did not show](f19-recovery-and-transactions.md) | `dated-after-recovery`, `repeat-at-the-gap` |
 | F20 | [`seam init` on a wiped node](f20-init-on-a-wiped-node.md) | `F20` |
-| F21 | [A damaged store was gone without its successors](f21-damaged-store-without-its-successors.md) | |
+| F21 | [A damaged store was gone without its successors](f21-damaged-store-without-its-successors.md) | `replaced-but-not-gone` |
 | F22 | [An ousted original in a wide quorum](f22-ousted-original-in-a-wide-quorum.md) | `F22` |
 | F23 | [A snapshot of a left half cleared the last copy of the right](f23-last-copy-of-a-right-half.md) | |
 | F24 | [A recovery rebuilt what it had not shown, and reused timestamps](f24-recovery-as-shown.md) | |
@@ -99,6 +99,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | `dated-after-recovery`, `repeat-at-the-gap` |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
+| [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | `replaced-but-not-gone` |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
 | [A disk that was restored after another was shut out](bug-second-restore-shut-out.md) | |
