@@ -97,3 +97,54 @@ which the missing receipt would have explained. A run now reads back even if a r
 | N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
 | N8 | **Open.** In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). |
 | N9 | **Open.** The same check failed in `copies`, at a different moment in each run. No answer was wrong. | Probably starvation. Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
+
+## The check after the last fixes
+
+A third reader ran all four lanes of `scripts/promises.sh` side by side, once, on twenty cores of a crowded machine whose load average was 23 to 110.
+All 28 runs finished, and 24 passed. None showed a lost write or a wrong answer.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 4f0f4ca | `every-fault` | 305606909 | 297,665 | passed |
+| 4f0f4ca | `every-fault-tls` | 925605645 | 245,528 | passed |
+| 4f0f4ca | `copies` | 833444718 | 61,041 | **failed**: N10, and see below |
+| 4f0f4ca | `tangle` | 489567435 | 50,369 | passed |
+| 4f0f4ca | `mixed` | 312357732 | 10,932 + 26,404 | **failed**: N10 |
+| 4f0f4ca | `limited` | 612975883 | 12,799 + 13,747 | passed |
+| 4f0f4ca | `clocks` | 983966533 | 11,302 + 12,780 | passed |
+| 4f0f4ca | `recover` | 561691484 | 15,084 + 15,578 | passed |
+| 4f0f4ca | `power` | 215747873 | 17,695 + 24,764 | passed |
+| 4f0f4ca | `slow-syncs` | 878587876 | 8,703 + 5,795 | **failed**: N11 |
+| 4f0f4ca | `fsync` | 839341747 | 438 | passed |
+| 4f0f4ca | `corrupt` | 846093827 | 4,038 | passed |
+| 4f0f4ca | `disk-needed` | 906917842 | 278 | passed |
+| 4f0f4ca | `disk-all-full` | 330092356 | 780 | passed |
+| 4f0f4ca | `space` | 606418739 | 32,278 | passed |
+| 4f0f4ca | `kept` | 128381281 | 24,988 | passed |
+| 4f0f4ca | `access` | 999088106 | 42,756 | passed |
+| 4f0f4ca | `alone` | 183186632 | 9,633 | passed |
+| 4f0f4ca | `bank` | 244790026 | 29,292 | passed |
+| 4f0f4ca | `dated-ids` | 162187271 | 8,018 | passed |
+| 4f0f4ca | `dead-callers` | 476566835 | 1,750 | passed |
+| 4f0f4ca | `deposed` | 14364498 | 17,194 | passed |
+| 4f0f4ca | `elastic` | 336325372 | 215,103 | passed |
+| 4f0f4ca | `fold-one-down` | 625675105 | 44,569 | passed |
+| 4f0f4ca | `forgetful-reboot` | 682683208 | 20,010 | passed |
+| 4f0f4ca | `reboot-in-turn` | 196806173 | 41,396 | passed |
+| 4f0f4ca | `undecided` | 908823018 | 2,180 | passed |
+| 4f0f4ca | `wide` | 226233006 | 121,902 | **failed**: N4 |
+
+In `mixed`, after the script had waited its minute in vain, the old store of N10 was declared gone by hand. The cluster was whole within 4 s, everything was read back, and only `script` failed.
+
+`copies` was left alone, so it never served again and read nothing back. Besides `script`, `recovery`, `self-check` and `holds`, it failed `durable` (6,441), `balanced` (25), `undecided` (7), `linearizable` (4),
+`exact-at` (3), `floor` (2) and `snapshot` (1). The report prints three cases of each. Those of `durable` were not read back, and those of `undecided` are adds of unknown outcome during the outage.
+The others come down to five transactions of unknown outcome whose receipts had not been read: a transfer of exactly the amount by which the balance differs, and four deletes of the spans that were seen empty.
+Afterwards the nodes were started on their folders, and the old store was declared gone. The cluster was whole within 3 s, and held the receipts of those five, and of all 1,265 acknowledged transactions
+that put one in their first branch. The other keys were not compared, and the cases that the report does not print were not traced.
+
+| | bug | cause |
+| --- | --- | --- |
+| N10 | **Open.** With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. |
+| N11 | **Open.** Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | Not found. Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
+| N12 | **Open.** When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | Not found. The cluster was then in the state of N10, and this was not tried on a sound one. |
+| N4 | **Still open.** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
