@@ -46,7 +46,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F34 | [A slow follower took snapshots for ever](f34-slow-follower.md) | |
 | F35 | [Transfers never got over an outage](f35-backlog-of-an-outage.md) | |
 | F36 | [One burst on nearly empty accounts was a livelock](f36-nearly-empty-accounts.md) | |
-| F37 | [With slow disks, nobody was elected and no write was acknowledged](f37-slow-disks.md) | `slowest-disks` |
+| F37 | [With slow disks, nobody was elected and no write was acknowledged](f37-slow-disks.md) | `slowest-disks`, `equally-slow-disks` |
 | F38 | [A leader whose disk hung was never replaced](f38-hung-leader.md) | |
 | F39 | [Two flipped bits took the majority from every range](f39-two-flipped-bits.md) | `two-stores-cannot-open` |
 | F40 | [A disputed range was never repaired, and stopped for good after two restarts](f40-disputed-range-is-not-repaired.md) | |
@@ -85,6 +85,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
 | [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
 | [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
+| [With three equally slow disks, leadership keeps moving](bug-equally-slow-disks.md) | `equally-slow-disks` |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | `forged-resolve` |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |

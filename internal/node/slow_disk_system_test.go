@@ -150,11 +150,3 @@ func TestSlowLeaderThatIsNeededAcknowledgesWrites(t *testing.T) {
 	slow()
 	writeEachRange(t, kv, 3)
 }
-
-// The same, with every node up, and every disk as slow.
-func TestThreeSlowDisksAcknowledgeWrites(t *testing.T) {
-	t.Parallel()
-	_, kv, slow := slowLogCluster(t, 0, 0, 1, 2)
-	slow()
-	writeEachRange(t, kv, 3)
-}
