@@ -15,9 +15,10 @@ import (
 // block, so a table that has rotted is found before it is needed.
 // rangestate/verdict.go has what follows a difference.
 const (
-	// The ranges that one store leads are checked at this many bytes a second,
-	// and each counts as at least checkMinBytes.
+	// The ranges that one store leads are checked at checkRate bytes a second, or as much faster
+	// as covers all its data in checkRound. Each counts as at least checkMinBytes.
 	checkRate     = 4 << 20
+	checkRound    = time.Hour
 	checkMinBytes = 128 << 10
 	// checkTimeout is how long the replicas have to answer.
 	checkTimeout = time.Minute
@@ -82,8 +83,9 @@ func (ctl *Controller) beginCheck() bool {
 			return false
 		}
 	}
-	cost := max(ctl.data().LiveBytes+ctl.data().GarbageBytes, checkMinBytes) * int64(time.Millisecond) / (checkRate / 1000)
-	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now)+cost) {
+	own, _ := ctl.env.Cluster().Store(ctl.env.Store)
+	cost := checkCost(ctl.data().LiveBytes+ctl.data().GarbageBytes, own.Bytes)
+	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now+cost)) {
 		return false
 	}
 	if !ctl.propose(&wire.Change{Check: true}) {
@@ -94,6 +96,12 @@ func (ctl *Controller) beginCheck() bool {
 		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + checkTimeout, answers: map[uint64]*wire.Digest{},
 	}
 	return true
+}
+
+// checkCost is how long a range's check puts off its store's next.
+func checkCost(rangeBytes, storeBytes int64) time.Duration {
+	rate := max(checkRate, storeBytes/int64(checkRound/time.Second))
+	return time.Duration(max(rangeBytes, checkMinBytes) * int64(time.Millisecond) / (rate / 1000))
 }
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
