@@ -10,7 +10,7 @@ The first of the two ways to disown a store is deleted (`Folder.Disown`, `Curren
 **The test.** `TestDamagedStoreIsNotGoneWithoutItsSuccessors`.
 
 **What it cost.** If one store is damaged and another node of its range reboots before the range has replaced it, the range waits for `seam node remove --force`. That includes a power cut which damages one disk. It looks exactly like
-one damaged disk and one restored, where going on loses writes ([F25](f25-two-doubtful-disks.md)). A node that restarts during its refill leaves the old store, and its folder, to an operator.
+one damaged disk and one restored, where going on loses writes ([F25](f25-two-doubtful-disks.md)). A node that restarted during its refill left the old store to an operator, [which is fixed](bug-replaced-but-not-gone.md).
 
 ## Changed tests
 

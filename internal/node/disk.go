@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/node/membership"
 )
 
 // The data folder holds these, and membership's two small files.
@@ -39,6 +40,7 @@ func (n *Node) takeFolder() error {
 		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
 	}
 	n.lock = lock
+	n.undeclared = loadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.fitToDisk()
 	return nil
 }

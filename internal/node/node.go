@@ -62,8 +62,7 @@ type Node struct {
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
 	lastKept           atomic.Pointer[kept]
-	// undeclared is a store that was set aside, while it may yet be declared gone.
-	undeclared atomic.Pointer[damagedStore]
+	undeclared         *undeclared
 
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError

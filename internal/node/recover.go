@@ -7,14 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/inquiry"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
@@ -112,14 +109,20 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
+	damaged := saved.RanAt(n.addr)
+	if membership.Fences(cause) {
+		damaged = nil
+	} else if damaged != nil {
+		n.undeclared.add(damaged) // first, since the next store will overwrite what the folder knows of this one
+	}
 	aside, err := n.folder().SetAside(verdict)
 	n.halted, n.lostSector = nil, nil
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
 	}
-	if !membership.Fences(cause) && saved.Store() != 0 {
-		n.undeclared.Store(&damagedStore{saved, aside})
+	if aside != "" && damaged != nil && saved.Identity() != nil {
+		_ = n.folder().Label(aside, damaged.Store) // if it fails, the folder is left to an operator
 	}
 	if err != nil {
 		return err
@@ -128,41 +131,6 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		synccounter.Remove(n.cfg.SyncCounterDir, old.id) // if it stays, it is only litter
 	}
 	return nil
-}
-
-// damagedStore is one that was set aside, with what its folder held then.
-type damagedStore struct {
-	saved *membership.Saved
-	path  string
-}
-
-// release lets the store be deleted once its ranges are whole. If it fails, that is left to an operator.
-func (n *Node) release(old *damagedStore) {
-	if old.path != "" {
-		_ = n.folder().Release(old.path, old.saved.Identity().GetCluster())
-	}
-}
-
-// disown declares a damaged store gone, once its ranges have replaced it, and none is disputed.
-func (in *instance) disown() {
-	old := in.n.undeclared.Load()
-	if old == nil {
-		return
-	}
-	var successors []uint64
-	named := func(r *seampb.Route) bool { return r.Range.OnStore(old.saved.Store()) != nil }
-	if !slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // or the ranges need not be troubled
-		if tiling := in.confirmRanges(); inquiry.MayDisown(old.saved.Store(), tiling) == nil {
-			successors = tiling.Stores()
-		}
-	}
-	settled, gone := in.members().Disown(old.saved, successors)
-	if gone {
-		in.n.release(old)
-	}
-	if settled {
-		in.n.undeclared.Store(nil)
-	}
 }
 
 // supervise replaces each instance that fails, until the node closes or gives up.

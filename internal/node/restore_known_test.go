@@ -148,29 +148,3 @@ func TestNodeThatWasOffDuringARestoreAndRemovalsRejoins(t *testing.T) {
 	s.start(away)
 	s.awaitWhole(all...)
 }
-
-// Only the process that set a store aside declares it gone. One that was long ago replaced is thus still asked
-// by a survey, which the forced removal of another store and a reboot then call for.
-func TestDamagedStoreIsNotWaitedForThoughItsNodeRestartedWhileRefilling(t *testing.T) {
-	if knownbug.Shows(t, "replaced-but-not-gone") {
-		return
-	}
-	s := newSite(t)
-	all := s.found(3)
-	damaged, dead, rebooted := all[0], all[1], all[2]
-	s.put("new", all...)
-	damaged.kill()
-	scribble(t, filepath.Join(damaged.dir, "store"))
-	s.start(damaged)
-	damaged.kill()
-	s.start(damaged)
-	s.awaitWhole(all...)
-	time.Sleep(10 * time.Second) // in which it would be declared gone
-
-	lost := dead.node.StoreID()
-	dead.kill()
-	s.powerOff(rebooted)
-	s.start(rebooted)
-	s.removeByForce([]uint64{lost}, damaged, rebooted)
-	s.expect("new", damaged, rebooted)
-}

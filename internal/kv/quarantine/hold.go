@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +16,8 @@ import (
 const (
 	releaseFile = "RELEASE"
 	holdFile    = "HOLD"
+	// labelFile has a damaged store's ID. Its path would not do, as that is used again once it is deleted.
+	labelFile = "STORE"
 )
 
 var errHeld = errors.New("it may hold writes that the cluster does not have, so only an operator may delete it")
@@ -22,6 +25,22 @@ var errHeld = errors.New("it may hold writes that the cluster does not have, so 
 // Release lets a cluster's ranges speak for the damaged store at path. A peer must
 // have shown that it was their member until it was set aside.
 func (f Folder) Release(path, cluster string) error { return f.writeNote(path, releaseFile, cluster) }
+
+// Label notes which damaged store lies at path.
+func (f Folder) Label(path string, store uint64) error {
+	return f.writeNote(path, labelFile, strconv.FormatUint(store, 10))
+}
+
+// ReleaseStore is Release for the first folder that has a store's label, if one is left.
+func (f Folder) ReleaseStore(store uint64, cluster string) error {
+	asides, err := f.asides()
+	for _, a := range asides {
+		if f.noteSays(a.path, labelFile, strconv.FormatUint(store, 10)) {
+			return f.Release(a.path, cluster)
+		}
+	}
+	return err
+}
 
 // Hold marks the running store as the operator's to delete, should it ever be set aside, and its copies too. It is for
 // one in a dispute, which ends when the store is gone though it may have had the only right replica.
@@ -49,11 +68,15 @@ func (f Folder) held(store string) bool {
 
 // released reports whether a cluster's ranges can speak for a store that was set aside.
 func (f Folder) released(path, cluster string) bool {
-	file, err := f.FS.Open(f.FS.PathJoin(path, releaseFile))
+	return f.noteSays(path, releaseFile, cluster) && !f.held(path)
+}
+
+func (f Folder) noteSays(dir, name, text string) bool {
+	file, err := f.FS.Open(f.FS.PathJoin(dir, name))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	named, err := io.ReadAll(file)
-	return err == nil && string(named) == cluster && !f.held(path)
+	says, err := io.ReadAll(file)
+	return err == nil && string(says) == text
 }

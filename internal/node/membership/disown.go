@@ -1,43 +1,86 @@
 package membership
 
+import (
+	"errors"
+	"io/fs"
+)
+
 // A store that its node has set aside as damaged counts as a wiped one: whoever needs its answer waits for it, or for an
 // operator. Only once every range has confirmed that it does without the store does the node declare it gone.
 //
 // The folder may be a bad backup of a store that is well, even if it has run for a while. So the peers must also know
 // the store in the folder's own incarnation and of no later start, and no other process may answer for it.
+//
+// A refill can outlast the process. So the folder keeps each such store's last record of itself in damagedFile, until the
+// matter is settled. That is only the question: a restart, or a copy of the file, still needs all the proof.
+const damagedFile = "DAMAGED"
 
-// admittedIn reports whether a record shows the folder's store in the incarnation that the
-// folder last ran. That of a copy which nobody let in is in no peer's record.
-func (s *Saved) admittedIn(r *Record) bool {
-	return r.GetTenure() != nil && r.Tenure.Incarnation == s.record(s.Store()).GetTenure().GetIncarnation()
+// RanAt returns the last record that the folder's store made of itself, or nil if it ran at another address.
+func (s *Saved) RanAt(addr string) *Record {
+	own := s.record(s.Store())
+	if own.GetFacts().GetAddr() != addr {
+		return nil
+	}
+	return &Record{Store: own.Store, Tenure: own.Tenure, Facts: &Facts{Addr: addr}}
 }
 
-// succeededIn reports whether a record shows the folder's store to have started since, or an
+// Damaged returns what SaveDamaged was last given. If that is lost, those stores are left to an operator.
+func (f Folder) Damaged() []*Record {
+	damaged := new(Records)
+	if readFile(f.FS, f.Dir, damagedFile, damaged) != nil {
+		return nil
+	}
+	return damaged.Records
+}
+
+// SaveDamaged replaces the list of stores that the folder has set aside, and may yet declare gone.
+func (f Folder) SaveDamaged(damaged []*Record) error {
+	if len(damaged) > 0 {
+		return writeFile(f.FS, f.Dir, damagedFile, &Records{Records: damaged})
+	}
+	if err := f.FS.Remove(f.FS.PathJoin(f.Dir, damagedFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// admittedIn reports whether the peers' record shows a store in the incarnation that r
+// has. That of a copy which nobody let in is in no peer's record.
+func (r *Record) admittedIn(now *Record) bool {
+	return now.Tenure != nil && now.Tenure.Incarnation == r.Tenure.GetIncarnation()
+}
+
+// succeededIn reports whether the peers' record shows a store to have started since r, or an
 // operator to have removed it. Either way its ranges may have gone on without some write of its.
-func (s *Saved) succeededIn(r *Record) bool {
-	if r.GetMark().GetKind() == Mark_GONE && !r.Mark.Disowned {
+func (r *Record) succeededIn(now *Record) bool {
+	if now.gone() && !now.Mark.Disowned {
 		return true
 	}
-	last := s.record(s.Store()).GetTenure()
-	return last != nil && r.GetTenure() != nil && r.Tenure.supersedes(last)
+	return r.Tenure != nil && now.Tenure != nil && now.Tenure.supersedes(r.Tenure)
 }
 
-// Disown declares gone a store that this node has set aside. old is what the folder held then. successors are
+// Disown declares gone a store that this node has set aside. old is what RanAt returned then. replacedBy returns
 // the stores that hold the ranges, if those confirm that the old one is not among them, and otherwise nil.
 // Disown reports whether the matter is settled, and whether the store is gone.
-func (m *Membership) Disown(old *Saved, successors []uint64) (settled, gone bool) {
-	m.mu.Lock()
-	now := m.protocol.record(old.Store())
-	m.mu.Unlock()
+func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64) (settled, gone bool) {
+	known := func() *Record {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.protocol.record(old.Store)
+	}
+	var successors []uint64
+	if old.admittedIn(known()) {
+		successors = replacedBy(old.Store)
+	}
 	switch {
-	case old.succeededIn(now) || old.record(old.Store()).GetFacts().GetAddr() != m.self.addr:
+	case old.succeededIn(known()) || old.Store == m.self.store: // a crash came before it was moved, and it has opened again
 		return true, false
-	case !old.admittedIn(now) || successors == nil:
+	case successors == nil:
 		return false, false
-	case m.runsElsewhere(old.Store(), m.self.addr):
+	case m.runsElsewhere(old.Store, old.Facts.GetAddr()):
 		return true, false
 	}
-	news := []*Record{{Store: old.Store(), Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
+	news := []*Record{{Store: old.Store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
 	for _, store := range successors {
 		news = append(news, &Record{Store: store})
 	}

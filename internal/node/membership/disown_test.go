@@ -38,12 +38,28 @@ func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
 		}
 		self.hear([]*Record{{Store: store, Tenure: c.known}})
 		old := &Saved{records: &Records{Store: store, Records: []*Record{{Store: store, Tenure: ran, Facts: &Facts{Addr: c.addr}}}}}
-		if _, gone := self.Disown(old, successors); gone != c.gone {
+		gone := false
+		if own := old.RanAt(self.self.addr); own != nil {
+			_, gone = self.Disown(own, func(uint64) []uint64 { return successors })
+		}
+		if gone != c.gone {
 			t.Errorf("%s: gone is %v", name, gone)
 		}
 	}
 	m.Refresh()
 	if _, known := m.View().Member(successor); !known {
 		t.Error("a survey would not ask the store's successor")
+	}
+}
+
+// The process crashed between noting the damage and moving the store, and the next one has not met the damage.
+func TestNodeDoesNotDisownTheStoreThatItRuns(t *testing.T) {
+	t.Parallel()
+	m := form(newHosts(t, 1))[0]
+	m.mu.Lock()
+	own := m.protocol.record(m.store)
+	m.mu.Unlock()
+	if settled, gone := m.Disown(own, func(uint64) []uint64 { return []uint64{1} }); !settled || gone {
+		t.Errorf("settled is %v, and gone is %v", settled, gone)
 	}
 }

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/inquiry"
+)
+
+// undeclared lists the damaged stores that were set aside, while they may yet be declared gone. It belongs to
+// the running instance's disown, and between instances to supervise.
+type undeclared struct {
+	folder membership.Folder
+	stores []*membership.Record
+	// unsaved is set while the disk refuses the list, which must not hold up a refill.
+	unsaved bool
+}
+
+func loadUndeclared(folder membership.Folder) *undeclared {
+	return &undeclared{folder: folder, stores: folder.Damaged()}
+}
+
+func (u *undeclared) add(old *membership.Record) {
+	same := func(r *membership.Record) bool { return r.Store == old.Store }
+	u.stores = append(slices.DeleteFunc(u.stores, same), old)
+	u.save()
+}
+
+// review drops the stores whose matter is settled.
+func (u *undeclared) review(settle func(*membership.Record) bool) {
+	before := len(u.stores)
+	if u.stores = slices.DeleteFunc(u.stores, settle); u.unsaved || len(u.stores) < before {
+		u.save()
+	}
+}
+
+func (u *undeclared) save() { u.unsaved = u.folder.SaveDamaged(u.stores) != nil }
+
+// disown declares each damaged store gone, once its ranges have replaced it, and none is disputed.
+func (in *instance) disown() {
+	in.n.undeclared.review(func(old *membership.Record) bool {
+		settled, gone := in.members().Disown(old, in.replacedBy)
+		if gone {
+			_ = in.n.folder().ReleaseStore(old.Store, in.members().ClusterID()) // if it fails, the folder is left to an operator
+		}
+		return settled
+	})
+}
+
+// replacedBy returns the stores that hold the ranges, if those confirm that they do without a store.
+func (in *instance) replacedBy(store uint64) []uint64 {
+	named := func(r *seampb.Route) bool { return r.Range.OnStore(store) != nil }
+	if slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // the ranges need not be troubled yet
+		return nil
+	}
+	if tiling := in.confirmRanges(); inquiry.MayDisown(store, tiling) == nil {
+		return tiling.Stores()
+	}
+	return nil
+}

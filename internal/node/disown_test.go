@@ -1,0 +1,75 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// damage spoils the machine's store, and starts it again. It returns the store that is then set aside.
+func (m *machine) damage() uint64 {
+	old := m.node.StoreID()
+	m.kill()
+	scribble(m.site.t, filepath.Join(m.dir, "store"))
+	m.site.start(m)
+	return old
+}
+
+// awaitDisowned waits until some machines count a store as gone.
+func (s *site) awaitDisowned(store uint64, machines ...*machine) {
+	s.t.Helper()
+	for _, m := range machines {
+		eventually(s.t, "the damaged store to be gone", func() bool {
+			return slices.ContainsFunc(m.status().GetDeparted(), func(n *seampb.NodeStatus) bool { return n.Store == store && n.State == seampb.NodeStatus_GONE })
+		})
+	}
+}
+
+// The forced removal of another store and a reboot call for a survey, which asks every store that is not gone.
+func TestDamagedStoreIsNotWaitedForThoughItsNodeRestartedWhileRefilling(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	damaged, dead, rebooted := all[0], all[1], all[2]
+	s.put("new", all...)
+	old := damaged.damage()
+	damaged.kill()
+	s.start(damaged)
+	s.awaitWhole(all...)
+	s.awaitDisowned(old, all...)
+
+	lost := dead.node.StoreID()
+	dead.kill()
+	s.powerOff(rebooted)
+	s.start(rebooted)
+	s.removeByForce([]uint64{lost}, damaged, rebooted)
+	s.expect("new", damaged, rebooted)
+}
+
+func TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	damaged, away := all[0], all[2]
+	away.kill() // so that no refill ends
+	first := damaged.damage()
+	damaged.awaitNode("its peer", func(n *seampb.NodeStatus) bool { return n.Addr == all[1].addr && n.State == seampb.NodeStatus_LIVE })
+	all[1].awaitNode("the second store", func(n *seampb.NodeStatus) bool {
+		return n.Store == damaged.node.StoreID() && n.State == seampb.NodeStatus_LIVE
+	})
+	second := damaged.damage()
+	damaged.kill()
+	damaged.listen = s.address()
+	damaged.addr = damaged.listen
+	s.start(damaged, away)
+	s.awaitDisowned(first, all...)
+	s.awaitDisowned(second, all...)
+	eventually(t, "both folders to be released, and the list to go", func() bool {
+		released, _ := filepath.Glob(filepath.Join(damaged.dir, "store.aside*", "RELEASE"))
+		_, err := os.Stat(filepath.Join(damaged.dir, "DAMAGED"))
+		return len(released) == 2 && os.IsNotExist(err)
+	})
+}
