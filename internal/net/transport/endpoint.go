@@ -209,10 +209,10 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 	return e.admit(lane, c)
 }
 
-// Redial connects to a store wherever it is now. While no attempt has ended it
+// Redial connects to a store at whichever address where gives for it. While no attempt has ended it
 // starts another every so often, since TCP would wait a second and more to
 // repeat a lost SYN. The first to end decides.
-func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64) (*Conn, error) {
+func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where func(store uint64) string) (*Conn, error) {
 	const stagger = 150 * time.Millisecond
 	type outcome struct {
 		conn *Conn
@@ -224,7 +224,7 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64) (*Conn, 
 	defer cancel()
 	outcomes := make(chan outcome)
 	for {
-		addr := e.AddrOf(store)
+		addr := where(store)
 		if addr == "" {
 			return nil, fmt.Errorf("no address is known for store %d", store)
 		}

@@ -200,7 +200,7 @@ func (l *link) run() {
 	for hungUp := false; hungUp && l.judge != nil || !l.retire(); {
 		l.dials.Add(1)
 		began := time.Now()
-		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to)
+		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to, l.e.AddrOf)
 		l.noteDial(err)
 		if err != nil {
 			l.dropQueue()

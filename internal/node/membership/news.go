@@ -80,9 +80,11 @@ func (m *Membership) keepNeighbors() {
 	}
 }
 
+// stayInTouch dials where the failure detector has found a neighbor. The roster
+// may have an older address, which only news would correct.
 func (m *Membership) stayInTouch(ctx context.Context, p place) {
 	for ok := true; ok; ok = sleep.For(ctx, tick/2) {
-		if c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store); err == nil {
+		if c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store, func(uint64) string { return p.addr }); err == nil {
 			m.exchangeNews(ctx, c)
 		} else {
 			// It may have been wiped, or know that we are gone. The failure detector
