@@ -106,6 +106,7 @@ func everyRead(t *testing.T, e *Engine) map[string]string {
 
 // An engine outlives a bad page, so nothing but each reader's own care keeps it from taking an error for the end of the data.
 func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
+	t.Parallel()
 	sound := layered(t)
 	open := func() (vfs.FS, *Engine) {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})

@@ -37,6 +37,7 @@ func writeTwice(fs vfs.FS) (synced int, err error) {
 }
 
 func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
+	t.Parallel()
 	for nth := int32(1); ; nth++ {
 		var syncs, manifests atomic.Int32
 		disk := vfs.NewCrashableMem()

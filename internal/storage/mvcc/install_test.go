@@ -61,6 +61,7 @@ func (c *crashingFS) arm(armed bool) {
 }
 
 func TestInstallIsAtomicInACrash(t *testing.T) {
+	t.Parallel()
 	for _, flushed := range []bool{false, true} { // an ingest takes another path if it misses the memtable
 		t.Run(fmt.Sprint("flushed=", flushed), func(t *testing.T) {
 			eachPairOfSizes(t, func(t *testing.T, old, incoming int) { testInstallCrashes(t, old, incoming, flushed) })

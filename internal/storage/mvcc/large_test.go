@@ -36,6 +36,7 @@ func starve(t *testing.T, e *Engine) {
 }
 
 func TestFiltersAreWidestWhereTheyAreAsked(t *testing.T) {
+	t.Parallel()
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 2 << 10, MemTableBytes: 8 << 20}))
 	defer e.Close()
 	fill(t, e, "k", 200_000, 1)
@@ -54,6 +55,7 @@ func TestFiltersAreWidestWhereTheyAreAsked(t *testing.T) {
 
 // These levels are too alike in size to share them well.
 func TestLookupsStayCheapWithFarMoreDataThanMemory(t *testing.T) {
+	t.Parallel()
 	const accounts = 60_000
 	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 2 << 10, MemTableBytes: 8 << 20}))
 	defer e.Close()
@@ -196,6 +198,7 @@ func TestDirectScanDoesNotOvertakeADeletion(t *testing.T) {
 // Many small tables, versions that fill blocks, installs that leave parts of tables, and a
 // listing that is sometimes stale.
 func TestDirectScanAgreesWithPebble(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		e, rnd := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 256 << 10})), rand.New(rand.NewPCG(seed, 0))
 		someSpan := func() (s [2][]byte) {

@@ -214,8 +214,12 @@ var stormSeeds = flag.Uint64("storm.seeds", 3, "how many seeds TestSpansUsedAtOn
 // Real threads write, scan, collect, clear and install, with keys and values of every size, while
 // Pebble compacts beneath them. The engine is opened again with other sizes, after a crash or not.
 func TestSpansUsedAtOnceMatchTheirModels(t *testing.T) {
+	t.Parallel()
 	for seed := range *stormSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { storm(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			storm(t, seed)
+		})
 	}
 }
 

@@ -44,8 +44,11 @@ func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.M
 // Pebble's goroutine for statistics races with Open to the table.
 func TestUnreadableTableIsDamagedWhoeverFindsIt(t *testing.T) {
 	t.Parallel()
-	whole := largeValues(t, "abcde", false)
-	for i := range 500 {
+	whole, tries := largeValues(t, "abcde", false), 500
+	if testing.Short() { // each copies every table, which is slow under the race detector
+		tries = 50
+	}
+	for i := range tries {
 		disk := whole.CrashClone(vfs.CrashCloneCfg{})
 		for _, name := range tables(disk) {
 			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[len(b)-1]++; return b })
