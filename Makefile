@@ -20,7 +20,7 @@ test:
 # The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
 test-race:
 	$(GOTEST) -race -short $$(go list ./... | grep -v '/testing/chaos$$')
-	$(GOTEST) -race -short ./internal/testing/chaos
+	SEAM_ROOM_FOR_STORMS=1 $(GOTEST) -race -short ./internal/testing/chaos
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
@@ -29,7 +29,7 @@ tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1
 tagged = -run '^($(call tagged_tests,$(1)))$$' $(sort $(dir $(call tagged_files,$(1))))
 test-system:
 	.ci/install-system-packages
-	PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call tagged,system)
+	SEAM_ROOM_FOR_STORMS=1 PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call tagged,system)
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
 test-known-bugs:

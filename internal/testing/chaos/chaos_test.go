@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -14,8 +15,15 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// clusters bounds how many run at once, as other packages' tests run too.
-var clusters = make(chan struct{}, 3)
+// clusters bounds how many run at once. They are few, as other packages' tests run too,
+// unless the Makefile says that they have most of the machine.
+var clusters = func() chan struct{} {
+	const few, coresEach = 3, 5
+	if os.Getenv("SEAM_ROOM_FOR_STORMS") == "" {
+		return make(chan struct{}, few)
+	}
+	return make(chan struct{}, max(few, runtime.GOMAXPROCS(0)/coresEach))
+}()
 
 func takeTurn(t *testing.T) {
 	t.Parallel()
