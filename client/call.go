@@ -46,7 +46,8 @@ type callState struct {
 	branches int
 	target   target
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
-	covering bool
+	// uncovered is set once a round has failed to bring enough of them.
+	covering, uncovered bool
 	// batch is the one that started it, if any.
 	batch *Batch
 
@@ -88,6 +89,9 @@ func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {
 	r.Key, r.Shape, r.Mode, r.Timestamp, r.Confirmed = key, shape, o.mode, o.timestamp, o.confirmed
 	k.req.Read, k.target = r, o.target
 	r.Fresh, k.covering = o.covering, o.covering
+	if o.coveredAt {
+		k.insistOnCover()
+	}
 }
 
 func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
@@ -173,6 +177,9 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	}
 	if abandoned {
 		return
+	}
+	if resp.GetChanged() && k.req.Read.GetIfUnchanged() {
+		resp, err = nil, ErrProvisional
 	}
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {

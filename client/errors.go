@@ -18,6 +18,10 @@ var (
 	// ErrTooBusy means that a current scan found no instant at which all its ranges
 	// stood still. A [Snapshot] scan needs none. It is also an ErrUnavailable.
 	ErrTooBusy = scan.ErrTooBusy
+	// ErrProvisional means that a [Covering] read at a [Provisional] timestamp found later writes, which may have been
+	// acknowledged before that was given out. Begin again with a current read. It is also an ErrUnavailable.
+	ErrProvisional = fmt.Errorf("%w: the timestamp was given out while some range was out of reach, "+
+		"and these keys have later writes; begin again with a current read", ErrUnavailable)
 	// ErrOverloaded means that the request was refused for lack of capacity.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrNoReplica means that the node named by OnNode cannot serve the range.

@@ -302,10 +302,11 @@ const fakeChunk = 7
 
 func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 	resp := &seampb.Response{Timestamp: r.last}
-	if read.Mode == seampb.Read_AT {
+	if read.Mode == seampb.Read_AT || read.IfUnchanged {
 		resp.Timestamp = read.Timestamp
 	}
 	if read.Shape == seampb.Read_GET {
+		resp.Changed = read.IfUnchanged && f.itemAt(string(read.Key), f.clock) != f.itemAt(string(read.Key), resp.Timestamp)
 		if resp.Item = f.itemAt(string(read.Key), resp.Timestamp); read.Witnessed {
 			resp.Claim = r.claim()
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
 
 // A covering read must be no earlier than any write that has been acknowledged, in any range. Such a write is at or
@@ -15,15 +17,11 @@ import (
 // has heard from half of every range's voters, and reads no earlier than the highest. That trusts no clock.
 //
 // If a range's majority does not answer in two rounds, it may still be acknowledging writes, and no answer can show
-// how far they have got. To refuse would stop the reads of every other range. The read is then made at a time that
-// no range can have reached, unless the nodes' clocks differ by more than clockSkew.
-const (
-	// marksWithin is how long a store that is not known to be down is waited for.
-	marksWithin = time.Second
-	// clockMargin is how far ahead of its leader's clock a range may be. It is peers.Margin.
-	clockMargin = 500 * time.Millisecond
-	clockSkew   = 250 * time.Millisecond
-)
+// how far they have got. To refuse would stop the reads of every other range. The read is then made at a
+// provisional timestamp, and a covering read at that is answered only if it shows nothing that has been overwritten.
+
+// marksWithin is how long a store that is not known to be down is waited for.
+const marksWithin = time.Second
 
 var errNoMarks = &seampb.Error{Message: "too few nodes can say how far the cluster's writes have got"}
 
@@ -73,10 +71,10 @@ func (m *markRounds) run(c *Client) {
 			switch read := k.req.Read; {
 			case covered:
 				read.NotBefore, ready = round.mark, append(ready, k)
-			case read.NotBefore != 0:
-				read.NotBefore, ready = max(read.NotBefore, round.mark), append(ready, k)
-			default: // it would wait for the clock anyway, so there is time for another round
-				read.NotBefore, again = round.byTheClock(), append(again, k)
+			case k.uncovered && round.now != 0:
+				go k.goOnUncovered(scan.Uncovered{Floor: max(round.mark, round.now)})
+			default: // a node that was down may be back
+				k.uncovered, again = true, append(again, k)
 			}
 		}
 		go c.attemptAll(ready)
@@ -89,6 +87,35 @@ func (m *markRounds) run(c *Client) {
 func (m *markRounds) rejoin(calls []*call) {
 	for _, k := range endExpired(calls) {
 		m.join(k)
+	}
+}
+
+// goOnUncovered has a read of one key made at a provisional timestamp. A scan must see to that itself.
+func (k *call) goOnUncovered(u scan.Uncovered) {
+	read := k.req.Read
+	if read.Shape != seampb.Read_GET {
+		k.finish(nil, u)
+		return
+	}
+	at, err := u.Fix(scanner{c: k.c, ctx: k.ctx, target: k.target}, keys.Only(read.Key))
+	if err != nil {
+		k.finish(nil, err)
+		return
+	}
+	k.mu.Lock()
+	read.Mode, read.Timestamp, read.Confirmed, read.Fresh = seampb.Read_AT, at, true, false
+	k.mu.Unlock()
+	k.attempt()
+}
+
+// Provisional reports whether a timestamp that a [Covering] read returned may be earlier than an acknowledged write.
+func Provisional(timestamp int64) bool { return scan.Provisional(timestamp) }
+
+// insistOnCover makes a read at a provisional timestamp prove that it misses no acknowledged write. Only the leader can,
+// by finding that what is read has not been written to since.
+func (k *call) insistOnCover() {
+	if read := k.req.Read; read.Mode == seampb.Read_AT && read.Shape != seampb.Read_BOUNDS && Provisional(read.Timestamp) {
+		read.Mode, read.IfUnchanged, read.Relay, k.target = seampb.Read_CURRENT, true, false, target{leader: true}
 	}
 }
 
@@ -166,14 +193,6 @@ func (r *markRound) run(meanwhile func()) (covered bool) {
 		}
 	}
 	return false
-}
-
-// byTheClock stands in for the marks that the round did not get. It is 0 if no node was sure of the time.
-func (r *markRound) byTheClock() int64 {
-	if r.now == 0 {
-		return 0
-	}
-	return max(r.mark, r.now+int64(clockSkew+clockMargin))
 }
 
 func (r *markRound) askVoters(ctx context.Context, sets *seampb.VoterSets) {

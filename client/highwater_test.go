@@ -2,18 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/peers"
 )
 
-// coveringFloor returns what a covering read asks of its range. Each of five nodes has a mark, and says that the
-// ranges are on some voter sets. One with no sets is down, and one with a negative mark is not sure of its disk.
-func coveringFloor(t *testing.T, marks [5]int64, sets [5][][]uint64) int64 {
+// withMarks returns a client of five nodes. Each has a mark, and says that the ranges are on some
+// voter sets. One with no sets is down, and one with a negative mark is not sure of its disk.
+func withMarks(t *testing.T, marks [5]int64, sets [5][][]uint64) (*fake, *Client) {
 	f := newFake(t, len(marks))
 	c := f.warm(Config{})
 	for i, n := range f.nodes {
@@ -28,15 +28,27 @@ func coveringFloor(t *testing.T, marks [5]int64, sets [5][][]uint64) int64 {
 			n.stop()
 		}
 	}
-	if _, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil {
+	return f, c
+}
+
+// provisional stands for a timestamp that claims to cover nothing.
+const provisional = -1
+
+// coveringFloor returns what a covering read asks of its range.
+func coveringFloor(t *testing.T, marks [5]int64, sets [5][][]uint64) int64 {
+	f, c := withMarks(t, marks, sets)
+	got, err := c.Get(testContext(t), []byte("k"), Covering())
+	if err != nil {
 		t.Fatal(err)
+	} else if Provisional(got.Timestamp) {
+		return provisional
 	}
 	reads := slices.DeleteFunc(f.sightings(), func(s sighting) bool { return !s.req.Read.GetFresh() })
 	return reads[0].req.Read.NotBefore
 }
 
 func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
-	const ahead, byTheClock = fakeEpoch + int64(time.Hour), fakeEpoch + peers.Margin + int64(clockSkew)
+	const ahead = fakeEpoch + int64(time.Hour)
 	one, both := [][]uint64{{1, 2, 3}}, [][]uint64{{1, 2, 3}, {3, 4, 5}}
 	for name, test := range map[string]struct {
 		marks [5]int64
@@ -48,17 +60,38 @@ func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
 		"one may have forgotten":   {[5]int64{3: -1, 4: ahead}, [5][][]uint64{both, both, both, both, both}, ahead},
 		"one missed a move":        {[5]int64{3: ahead, 4: ahead}, [5][][]uint64{one, both, both, both, both}, ahead},
 		"two are down, harmlessly": {[5]int64{7, 0, 7, 7}, [5][][]uint64{both, nil, both, both, nil}, 7},
-		"a majority is down":       {[5]int64{}, [5][][]uint64{both, both, both, nil, nil}, byTheClock},
-		"or cannot say":            {[5]int64{3: -1}, [5][][]uint64{both, both, both, both, nil}, byTheClock},
+		"a majority is down":       {[5]int64{}, [5][][]uint64{both, both, both, nil, nil}, provisional},
+		"or cannot say":            {[5]int64{3: -1}, [5][][]uint64{both, both, both, both, nil}, provisional},
 	} {
-		if got := coveringFloor(t, test.marks, test.sets); got < test.want || got > test.want+int64(time.Millisecond) {
+		if got := coveringFloor(t, test.marks, test.sets); got != test.want {
 			t.Errorf("%s: read from %d, and not from %d", name, got, test.want)
 		}
 	}
 }
 
+// Stores 4 and 5 are cut off, and their clocks are two seconds ahead. They are a range's majority, and have acknowledged a write.
+func TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks(t *testing.T) {
+	const written = fakeEpoch + int64(2*time.Second)
+	both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
+	f, c := withMarks(t, [5]int64{3: written, 4: written}, [5][][]uint64{both, both, both, nil, nil})
+	first, err := c.Get(ctx, []byte("k"), Covering())
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.locked(func() { // the partition heals, and the write comes to light
+		f.clock = written - 1
+		f.put("z", []byte("100"))
+	})
+	if got, err := c.Get(ctx, []byte("z"), At(first.Timestamp), Covering()); !got.Found && !errors.Is(err, ErrProvisional) {
+		t.Errorf("a read %v before an acknowledged write missed it: %v", time.Duration(written-first.Timestamp), err)
+	}
+	if got, err := c.Get(ctx, []byte("k"), At(first.Timestamp), Covering()); !got.Found {
+		t.Errorf("a key that has not changed: %v", err)
+	}
+}
+
 // A client notices that a node is back only when it next has a use for it.
-func TestCoveringReadAsksNodesThatWereDownBeforeItGoesByTheClock(t *testing.T) {
+func TestCoveringReadAsksNodesThatWereDownBeforeItDoesWithout(t *testing.T) {
 	const ahead = fakeEpoch + int64(time.Hour)
 	f := newFake(t, 3)
 	c := f.warm(Config{})

@@ -20,6 +20,7 @@ type readOptions struct {
 	forPaging bool
 	snapshot  bool
 	covering  bool
+	coveredAt bool // Covering was given with a timestamp
 }
 
 // target says which replica a request should go to.
@@ -36,6 +37,7 @@ func readOptionsOf(options []ReadOption) (o readOptions) {
 		}
 	}
 	o.target.leader = o.mode == seampb.Read_CURRENT
+	o.coveredAt = o.covering && o.mode == seampb.Read_AT
 	o.covering = o.covering && o.target.leader
 	return o
 }
@@ -82,8 +84,10 @@ func Snapshot() ReadOption {
 
 // Covering makes the timestamp of a current read good for other keys too: it is no earlier than any write
 // that was acknowledged before the call, in any range. That costs a question to the nodes, and often
-// an entry in the range's log. While the majority of some other range is out of reach, the read takes
-// a quarter of a second longer, and relies on the nodes' clocks to agree within that.
+// an entry in the range's log.
+//
+// While the majority of some other range is out of reach, that cannot be known, and the timestamp is [Provisional].
+// So give Covering to the later reads [At] it as well. They then miss no such write, or fail with [ErrProvisional].
 func Covering() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.covering = true

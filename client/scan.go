@@ -129,7 +129,7 @@ func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadO
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
-		Cluster: scanner{c, ctx, o.target, o.covering}, Span: span, Shape: seampb.Read_SCAN,
+		Cluster: scanner{c, ctx, o.target, o.covering, o.coveredAt}, Span: span, Shape: seampb.Read_SCAN,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
 	}
 	if o.keysOnly {
@@ -170,5 +170,5 @@ func (c *Client) instant(ctx context.Context, spans []Span, covering bool) (int6
 	if len(checked) == 0 {
 		checked = append(checked, keys.Only([]byte{0})) // the timestamp must still be a real one
 	}
-	return scan.Fix(scanner{c, ctx, target{leader: true}, covering}, covering, checked...)
+	return scan.Fix(scanner{c: c, ctx: ctx, target: target{leader: true}, covering: covering}, covering, checked...)
 }

@@ -19,11 +19,16 @@ type scanner struct {
 	target target
 	// covering makes a read that must be fresh also cover all the cluster's writes.
 	covering bool
+	// coveredAt makes the reads at a timestamp insist that it covers them.
+	coveredAt bool
 }
 
 func (s scanner) newRead(ctx context.Context, read *seampb.Read) *call {
 	k := s.c.newRead(ctx, read, s.target)
 	k.covering = s.covering && read.Fresh
+	if s.coveredAt {
+		k.insistOnCover()
+	}
 	return k
 }
 

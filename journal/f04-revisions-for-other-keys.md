@@ -36,34 +36,53 @@ range's last. So it now waits for a sync. The Go client's reads of a key are as 
 A node that serves such reads asks every store that votes, so in a large cluster it keeps a connection to each. A store reads the unapplied part of
 its logs once more as it starts. Batches, reads and the call for routes have new fields.
 
-**What is left.** If a range's majority is cut off from the node that is asked, it goes on acknowledging writes, and no message can say how far their
-timestamps have got. No revision can then be proved to cover them, so the choice is between a clock and refusing the reads of every healthy range, against P40.
-The read is made beyond any time that a range may have reached by a clock that is a quarter of a second ahead, and takes that much longer. A read of
-another key at that revision can miss an acknowledged write only if such a partition comes together with clocks that differ by more, and only if it is
-made on the other side, or after the partition has healed.
-`TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks` shows that, under the tag `knownbugs`.
-
 ## A second reader
 
 Three things were found, and fixed.
 
 - [An STM's second attempt still missed acknowledged writes](bug-revision-of-a-failed-txn.md).
 - A read went by the clock with no partition at all. A client notices that a node is back only when it next has a use for it, so after two nodes had restarted
-  in turn, one round took both to be down. The clock now decides only after a second round, a tenth of a second later, which fits in the wait for the clock
-  (`TestCoveringReadAsksNodesThatWereDownBeforeItGoesByTheClock`, mutant `marks-twice`). If a majority is silent and not yet known to be down, a read waits for both rounds.
+  in turn, one round took both to be down. A read now does without the marks only after a second round, a tenth of a second later
+  (`TestCoveringReadAsksNodesThatWereDownBeforeItDoesWithout`, mutant `marks-twice`). If a majority is silent and not yet known to be down, a read waits for both rounds.
 - The reads of one round went to the local node as one batch, which was charged to the first one's certificate. One caller could thus have others refused (P45).
   Only calls that came together now go together (`TestReadsThatShareARoundAreChargedToTheirOwnCallers`).
 
 Held keys, scans, counts, `RangeStream`, restarts and a directory with gaps were read through, and nothing was found. A store vouches only once it knows the range of every key.
 
-**No choice of revision closes what is left.** Take two sides that cannot hear each other, each with a range's majority, and let each serve a read and then a write.
-Neither can tell which side went first, unless by a clock. If A did, B's read must cover A's write, and B's write comes after that read, so it is the later write.
-If B did, A's write must be the later. Both sides give the same answers either way, so one order is answered wrongly.
-
-**Nor does making the later read wait.** The write that it misses already has its timestamp. The read could only be refused, and its range cannot tell it from
-any other read at that timestamp, which must be served (P18): the revision is a bare number, and may be used on the side that never heard of it. A pattern in
-its low bits could tell. But every write would have to avoid that pattern, a current read would have to be answered at just such a timestamp, and while any range was lost, paging and STMs
-would fail on every key that had since changed (P40). That was not built.
-
-One machine whose monotonic clock runs fast can be a second ahead of the others, so one wrong clock is enough, together with the partition.
 The round uses the nodes' directories, which show a move only once it is applied. A range that moves on twice before the old voters that answer have applied either move could be missed. That was not reproduced.
+
+## While a majority is cut off
+
+A range whose majority is cut off from the node that is asked goes on acknowledging writes, and no message can say how far their timestamps have got. At first the read was then made
+three quarters of a second ahead of the clock. With clocks that differed by more than a quarter, a read of that range at the revision missed an acknowledged write.
+
+**No choice of revision closes that.** Take two sides that cannot hear each other, each with a range's majority, and let each serve a read and then a write.
+Neither can tell which side went first, unless by a clock. If A did, B's read must cover A's write, and B's write comes after that read, so it is the later write.
+If B did, A's write must be the later. Both sides give the same answers either way, so one order is answered wrongly. Nor does making the later read wait, since the write that it misses already has its timestamp.
+
+**So the later read is refused, if it would pass over a write.** It must be able to tell such a revision from any other, on the side that never heard of it.
+
+| | |
+| --- | --- |
+| refuse the first read | stops every healthy range (P40) |
+| have nodes remember the revision | the side that matters never hears of it |
+| a high bit | etcd's STM compares the revision with `mod_revision`, and would see no conflict |
+| odd revisions, with all writes even | refuses the common read at `mod_revision - 1` |
+| one pattern of the low 24 bits | keeps the order, moves the read by at most 17 ms, and is met by chance once in 16 million |
+
+The last was built. A read that cannot be covered is made at the next such **provisional** timestamp. For one key, a current read finds the range's timestamp, and the range is then raised past the
+provisional one. A span is looked at, fenced and sealed, even within one range. A `Txn` whose compare failed is run again as one that only reads. A read through the etcd API at a provisional revision becomes a
+current read with `if_unchanged`, and fails with `Unavailable` if any key that it covers has a later version, deletions included. "Compacted" would make more programs begin again by themselves, but would be untrue.
+The Go client's `At` is as it was, unless `Covering` is given too. The guess by the clock is gone.
+
+**The tests** are `TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks`, `TestReadSaysWhetherWhatItCoversHasChanged` and those in `etcdapi/provisional_test.go`. The mutants are `provisional-unchanged`, `provisional-scan` and `provisional-else`.
+
+**The cost.** While any range has no majority within reach, an STM or a later page fails if its keys have changed since its first read, even in a healthy range. A range cannot know that it was among
+those that answered. Such reads need the leader, and a scan within one range may hold back its writes for a moment. Current reads then wait a tenth of a second, and no longer a quarter. With no fault, one revision in 16 million
+looks provisional, and a read at it is refused if its keys have changed. `Read` has a new field.
+
+## Changed tests
+
+- `TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks` asked for a revision above a write that nobody could hear of, which is impossible, as shown above. With the same partition and clocks, it now
+  reads the key at the revision, and demands the write or a refusal.
+- Two cases of `TestCoveringReadHearsFromEveryMajority` expected the guess by the clock, and now expect a provisional timestamp. The others now demand exactly the mark.

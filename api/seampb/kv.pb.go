@@ -1080,7 +1080,10 @@ type Read struct {
 	// than a twentieth of history.keep. Otherwise it may be as old as half. This may cost an entry in the log.
 	Fresh bool `protobuf:"varint,80,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The timestamp of a current read must be no earlier than this. It waits for the clock, if need be.
-	NotBefore     int64 `protobuf:"fixed64,81,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore int64 `protobuf:"fixed64,81,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// Has a current read of data answer as of timestamp, and say whether what it covers has been
+	// written to since. If not, the answer is current too. The timestamp is judged as for AT.
+	IfUnchanged   bool `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1221,13 @@ func (x *Read) GetNotBefore() int64 {
 		return x.NotBefore
 	}
 	return 0
+}
+
+func (x *Read) GetIfUnchanged() bool {
+	if x != nil {
+		return x.IfUnchanged
+	}
+	return false
 }
 
 // Fix is one step in finding a timestamp that describes several ranges as they all
@@ -1411,6 +1421,7 @@ type Response struct {
 	// LOOK: nanoseconds for which the range's writers should be spared a fence.
 	Rest int64 `protobuf:"varint,22,opt,name=rest,proto3" json:"rest,omitempty"`
 	// SEAL: the range may have been written to, so the scan must begin again.
+	// With Read.if_unchanged: a key that the answer covers may have been written to.
 	Changed bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
 	// The answer to a step of a transaction. With it, resume is the range's end.
 	Txn           *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -2733,7 +2744,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\x9f\x04\n" +
+	"\x06_floor\"\xc2\x04\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -2750,7 +2761,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\twitnessed\x18\x1f \x01(\bR\twitnessed\x12\x14\n" +
 	"\x05fresh\x18P \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
-	"not_before\x18Q \x01(\x10R\tnotBefore\"'\n" +
+	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
+	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +

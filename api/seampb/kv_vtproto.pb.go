@@ -261,6 +261,7 @@ func (m *Read) CloneVT() *Read {
 	r.Witnessed = m.Witnessed
 	r.Fresh = m.Fresh
 	r.NotBefore = m.NotBefore
+	r.IfUnchanged = m.IfUnchanged
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1088,6 +1089,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.NotBefore != that.NotBefore {
+		return false
+	}
+	if this.IfUnchanged != that.IfUnchanged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2393,6 +2397,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfUnchanged {
+		i--
+		if m.IfUnchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.NotBefore != 0 {
 		i -= 8
@@ -4149,6 +4165,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.NotBefore != 0 {
 		n += 10
+	}
+	if m.IfUnchanged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6498,6 +6517,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NotBefore = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfUnchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11691,6 +11730,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NotBefore = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfUnchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

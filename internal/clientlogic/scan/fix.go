@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -42,9 +43,24 @@ type piece struct {
 // between the two. If none has, all stood still at the instant between the rounds.
 // That proof needs no fence. Fences only keep busy ranges still, so that it succeeds.
 func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
+	timestamp, err := fix(c, spans, aim{fresh: fresh})
+	if u, ok := errors.AsType[Uncovered](err); ok {
+		return u.Fix(c, spans...)
+	}
+	return timestamp, err
+}
+
+// An aim is what a timestamp must be, besides current.
+type aim struct {
+	fresh bool
+	// provisionalFloor, unless it is 0, asks for a provisional one that is no earlier.
+	provisionalFloor int64
+}
+
+func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 	first := c.Now()
 	for attempt := range maxAttempts {
-		timestamp, ok, err := try(c, spans, fresh, first, attempt)
+		timestamp, ok, err := try(c, spans, want, first, attempt)
 		if ok || err != nil {
 			return timestamp, err
 		}
@@ -52,14 +68,14 @@ func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
 	return 0, ErrTooBusy
 }
 
-func try(c Cluster, spans []keys.Span, fresh bool, first int64, attempt int) (timestamp int64, ok bool, err error) {
+func try(c Cluster, spans []keys.Span, want aim, first int64, attempt int) (timestamp int64, ok bool, err error) {
 	began := c.Now()
-	pieces, rest, err := look(c, spans, fresh)
+	pieces, rest, err := look(c, spans, want.fresh)
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
 	}
-	if len(pieces) == 1 { // one current read is enough, unless the range has just split
+	if len(pieces) == 1 && want.provisionalFloor == 0 { // one current read is enough, unless the range has just split
 		resp, err := askOne(c, bounds(pieces[0].Span))
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
@@ -75,6 +91,9 @@ func try(c Cluster, spans []keys.Span, fresh bool, first int64, attempt int) (ti
 	pieces = append(busy, quiet...) // so that the fences are lifted first
 	for _, p := range pieces {
 		timestamp = max(timestamp, p.closed)
+	}
+	if want.provisionalFloor != 0 {
+		timestamp = provisionalFrom(max(timestamp, want.provisionalFloor))
 	}
 	ok, err = seal(c, pieces, timestamp)
 	return timestamp, ok, err

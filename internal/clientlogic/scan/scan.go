@@ -60,6 +60,9 @@ func (s *Scan) Run() error {
 		s.Shape = seampb.Read_BOUNDS
 		resp, err := askOne(s.Cluster, s.request(keys.Span{Start: s.Span.Start}))
 		s.Timestamp = resp.GetTimestamp()
+		if u, ok := errors.AsType[Uncovered](err); ok {
+			s.Timestamp, err = u.Fix(s.Cluster, keys.Only(s.Span.Start))
+		}
 		return err
 	}
 	if s.Mode == seampb.Read_AT {
@@ -68,6 +71,9 @@ func (s *Scan) Run() error {
 	}
 	for restarts := 0; ; restarts++ {
 		err := s.pickAndRead(restarts == 0)
+		if u, ok := errors.AsType[Uncovered](err); ok {
+			err = s.readProvisionally(u)
+		}
 		switch {
 		case !errors.Is(err, ErrTooOld) && !errors.Is(err, ErrFuture), s.Streaming && s.taken.Load() > 0:
 			return err
@@ -114,6 +120,16 @@ func (s *Scan) pickAndRead(first bool) error {
 		}
 	}
 	return nil
+}
+
+// readProvisionally takes the place of an attempt whose first read could not cover all writes.
+func (s *Scan) readProvisionally(u Uncovered) error {
+	timestamp, err := u.Fix(s.Cluster, s.Span)
+	if err != nil {
+		return err
+	}
+	s.restart(timestamp)
+	return s.read(s.Span.End)
 }
 
 // pick finds the timestamp for a part of the span. A snapshot scan's is the largest

@@ -66,7 +66,7 @@ func (r *replica) read(at int64, read *seampb.Read) *seampb.Response {
 	r.t.Helper()
 	check(r.t, r.batch.Commit())
 	out := new(seampb.Response)
-	if read.Shape == seampb.Read_GET {
+	if read.Shape == seampb.Read_GET && !read.IfUnchanged {
 		item, err := r.engine.Get(read.Key, at, r.Tombstones)
 		check(r.t, err)
 		return &seampb.Response{Timestamp: at, Item: item}

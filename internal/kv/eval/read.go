@@ -24,12 +24,25 @@ func SpanOf(read *seampb.Read) keys.Span {
 	return keys.Span{Start: read.Key, End: read.End}
 }
 
-// Scan answers a read of any shape but GET, as far as a range's bounds. The view
-// is of SpanOf(read).Intersect(bounds), and may be nil for BOUNDS.
-func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seampb.Response) error {
+// Scan answers a read, as far as a range's bounds. The view is of SpanOf(read).Intersect(bounds),
+// and may be nil for BOUNDS. A GET seldom needs one, and is quicker without.
+func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seampb.Response) (err error) {
 	out.Timestamp, out.Resume = at, resumeAfter(bounds, SpanOf(read))
 	out.Whole = out.Resume == nil
+	if err = gather(v, at, read, out); err == nil && read.IfUnchanged {
+		out.Changed, err = v.WrittenAfter(at, out.Resume)
+	}
+	return err
+}
+
+func gather(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) error {
 	switch read.Shape {
+	case seampb.Read_GET:
+		return v.Scan(at, func(item *seampb.Item) bool {
+			out.Item = item.CloneVT()
+			out.Item.Key = nil
+			return false
+		})
 	case seampb.Read_SCAN, seampb.Read_KEYS:
 		return list(v, at, read, out)
 	case seampb.Read_COUNT, seampb.Read_DIGEST:

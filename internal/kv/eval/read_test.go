@@ -35,6 +35,40 @@ func TestScans(t *testing.T) {
 	}
 }
 
+func TestReadSaysWhetherWhatItCoversHasChanged(t *testing.T) {
+	r := newReplica(t)
+	for i := range 2 * maxPointDeletes {
+		r.do("x"+numbered(i), put("v"))
+	}
+	for _, key := range []string{"a", "b", "c", "e"} {
+		r.do(key, put("v"))
+	}
+	at := r.Closed
+	r.do("c", put("w"))
+	r.do("d", put("v"))
+	r.do("d", mutation(t, `kind: DELETE`))
+	r.do("x", mutation(t, `kind: DELETE_SPAN end: "y"`))
+
+	for text, want := range map[string]bool{
+		`key: "a"`:                       false,
+		`key: "c"`:                       true,
+		`key: "d"`:                       true,
+		`key: "x1"`:                      true,
+		`shape: SCAN end: "c"`:           false,
+		`shape: SCAN limit: 2`:           false,
+		`shape: SCAN limit: 3`:           true,
+		`shape: COUNT key: "d" end: "e"`: true,
+		`shape: COUNT key: "e" end: "x"`: false,
+		`shape: COUNT key: "e"`:          true,
+	} {
+		read := &seampb.Read{}
+		check(t, prototext.Unmarshal([]byte(text), read))
+		if read.IfUnchanged = true; r.read(at, read).Changed != want {
+			t.Errorf("%s: changed is not %v", text, want)
+		}
+	}
+}
+
 func TestScanIsCappedWhateverItAsks(t *testing.T) {
 	r := newReplica(t)
 	for i := range 4 {

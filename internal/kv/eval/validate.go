@@ -126,10 +126,12 @@ func validateRead(r *seampb.Read) *seampb.Error {
 		return invalid("unknown mode of read %d", r.Mode)
 	case r.Shape < seampb.Read_GET || r.Shape > seampb.Read_BOUNDS:
 		return invalid("unknown shape of read %d", r.Shape)
-	case r.Mode == seampb.Read_AT && r.Timestamp < 0:
+	case (r.Mode == seampb.Read_AT || r.IfUnchanged) && r.Timestamp < 0:
 		return invalid("the timestamp %d is negative", r.Timestamp)
 	case r.Fix != nil && (r.Mode != seampb.Read_CURRENT || r.Shape != seampb.Read_BOUNDS || r.Relay):
 		return invalid("only a current read of bounds that is not relayed can fix a timestamp")
+	case r.IfUnchanged && (r.Mode != seampb.Read_CURRENT || r.Shape == seampb.Read_BOUNDS || r.Relay):
+		return invalid("only a current read of data that is not relayed can ask whether that has changed")
 	case r.Fix.GetStep() < seampb.Fix_LOOK || r.Fix.GetStep() > seampb.Fix_SEAL:
 		return invalid("unknown step of a scan %d", r.Fix.Step)
 	case r.Shape == seampb.Read_GET:

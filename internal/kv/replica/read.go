@@ -55,6 +55,9 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if !ok {
 		return Reading{}, true, nil
 	}
+	if read.IfUnchanged {
+		at = read.Timestamp
+	}
 	reading = Reading{
 		Call:     c,
 		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v,
@@ -62,10 +65,10 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if !c.Fetched {
 		r.count(v, read, at, now)
 	}
-	switch read.Shape {
-	case seampb.Read_GET:
+	switch {
+	case read.Shape == seampb.Read_GET && !read.IfUnchanged:
 		err = reading.get(r.env.Engine)
-	case seampb.Read_BOUNDS:
+	case read.Shape == seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span(), at, read, reading.Response)
 		if read.Describe {
 			reading.Response.Replica = r.info(v)
@@ -78,7 +81,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 
 // check says why waiting would not help a read, or "".
 func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
-	if read.Mode != seampb.Read_AT || !v.State.HasData() || !v.Span().Contains(read.Key) {
+	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span().Contains(read.Key) {
 		return 0, ""
 	}
 	keep, wait := r.env.Settings.HistoryKeep, int64(0)
@@ -130,6 +133,9 @@ func (r *Replica) oldestCurrent(read *seampb.Read, now int64) int64 {
 
 // earliestFor returns the earliest timestamp at which a current read may be answered.
 func (r *Replica) earliestFor(read *seampb.Read, now int64) int64 {
+	if read.IfUnchanged {
+		return read.Timestamp
+	}
 	return max(r.oldestCurrent(read, now), read.NotBefore)
 }
 

@@ -50,7 +50,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 	case "Range":
 		r := new(pb.RangeRequest)
 		if proto.Unmarshal(request, r) == nil && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
-			var when [2]client.ReadOption
+			var when [3]client.ReadOption
 			in.s.getStep(r, in.s.consistency(when[:0], r)).start(call, in.Batch)
 			return true
 		}

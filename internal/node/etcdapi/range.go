@@ -53,7 +53,7 @@ func checkRange(r *pb.RangeRequest) error {
 func (s *kvServer) consistency(options []client.ReadOption, r *pb.RangeRequest) []client.ReadOption {
 	switch {
 	case r.Revision > 0:
-		options = append(options, client.At(r.Revision))
+		options = append(options, client.At(r.Revision), client.Covering())
 	case r.Serializable:
 		options = append(options, client.Recent())
 	default: // callers go on to read other keys at the header's revision
@@ -195,6 +195,9 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 // countBeyond counts the keys that a limit left out, up to maxBeyond. Kubernetes takes
 // a count that is no more than the keys returned for the end of a list.
 func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb.RangeResponse, when []client.ReadOption) (n int64, _ error) {
+	if r.Revision <= 0 && !r.Serializable { // the page's revision is current for the whole span, even if it is provisional
+		when = nil
+	}
 	after := append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
 	options := slices.Concat(when, []client.ReadOption{client.AtConfirmed(page.Header.Revision), client.KeysOnly(), client.Limit(maxBeyond)})
 	for p, err := range s.c.Pages(ctx, after, endOf(r.Key, r.RangeEnd), options...) {

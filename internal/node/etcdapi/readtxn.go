@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -13,6 +14,9 @@ import (
 
 // maxTxnSpans bounds the different keys and spans of a Txn, with all that are nested in it.
 const maxTxnSpans = 4 * maxTxnOps
+
+// errComesToAWrite ends a readTxn whose compares lead to a put or a delete.
+var errComesToAWrite = errors.New("the Txn has to write")
 
 // A readTxn is a Txn that writes nothing, on any keys and spans. It finds one instant
 // for all that either branch names, and reads everything as of then.
@@ -94,6 +98,9 @@ func (t *readTxn) compare(ctx context.Context, c *pb.Compare) (bool, error) {
 }
 
 func (t *readTxn) runOp(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, error) {
+	if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil {
+		return nil, errComesToAWrite
+	}
 	r := op.GetRequestRange()
 	if r == nil {
 		resp, err := t.run(ctx, op.GetRequestTxn())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -64,20 +65,27 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if t.key == nil || t.several && !t.writes {
 		return s.readTxn(ctx, r)
 	}
-	resp, err := s.runTxn(ctx, t, r)
-	if err != nil || !t.writes {
-		return resp, err
+	for {
+		resp, err := s.runTxn(ctx, t, r)
+		if err != nil || !t.writes {
+			return resp, err
+		}
+		key, wrote := readKey(r, resp)
+		if wrote || key == nil {
+			return resp, nil
+		}
+		// It only read after all, and etcd's STM goes on to read other keys at its revision. Nothing
+		// has changed, so it can run again, once one of its ranges is past every acknowledged write.
+		if at, err := s.c.CoveringInstant(ctx, spanOf(key, nil)); err != nil {
+			return nil, statusOf(ctx, err)
+		} else if !client.Provisional(at) {
+			return s.runTxn(ctx, t, r)
+		}
+		// Its revision must be provisional too, as only that of a read can be.
+		if resp, err := s.readTxn(ctx, r); !errors.Is(err, errComesToAWrite) {
+			return resp, err
+		}
 	}
-	key, wrote := readKey(r, resp)
-	if wrote || key == nil {
-		return resp, nil
-	}
-	// It only read after all, and etcd's STM goes on to read other keys at its revision. Nothing
-	// has changed, so it can run again, once one of its ranges is past every acknowledged write.
-	if _, err := s.c.CoveringInstant(ctx, spanOf(key, nil)); err != nil {
-		return nil, statusOf(ctx, err)
-	}
-	return s.runTxn(ctx, t, r)
 }
 
 // readKey returns a key that a Txn has read as of its own revision, if any, and whether it came to a write.
@@ -144,7 +152,7 @@ func (s *kvServer) runTxn(ctx context.Context, t txn, r *pb.TxnRequest) (*pb.Txn
 func (s *kvServer) readPast(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	resp, err := s.read(ctx, r, s.consistency(nil, r))
 	if r.Serializable && status.Code(err) == codes.Unavailable {
-		return s.read(ctx, r, []client.ReadOption{client.At(r.Revision)})
+		return s.read(ctx, r, []client.ReadOption{client.At(r.Revision), client.Covering()})
 	}
 	return resp, err
 }

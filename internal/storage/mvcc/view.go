@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -87,10 +88,7 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	if v.gap != nil {
 		v.gap.used.Store(v.e.gaps.ticks.Load())
 	}
-	c, before := cursor{it: v.it.Iterator}, v.steps()
-	if v.merge != nil {
-		c.it = v.merge
-	}
+	c, before := v.cursor(), v.steps()
 	inGap := true
 	err := c.eachKey(from, at, func(key []byte, version Version) bool {
 		live := v.tombstones.visible(key, version, at).Live()
@@ -110,6 +108,28 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 		v.e.gaps.learn(v.gap, lower, upper, at)
 	}
 	return err
+}
+
+// WrittenAfter reports whether a key before end may have been put or deleted after a timestamp,
+// which must not be behind the GC threshold. An empty end is the view's own.
+func (v *View) WrittenAfter(at int64, end []byte) (written bool, err error) {
+	span := v.span.Intersect(keys.Span{End: end})
+	if slices.ContainsFunc(v.tombstones.between(at, never), func(t tombstone) bool { return t.span.Overlaps(span) }) {
+		return true, nil
+	}
+	c := v.cursor()
+	err = c.eachKey(v.lower, at, func(key []byte, _ Version) bool {
+		written = c.newer && span.Contains(key)
+		return !written && span.Contains(key)
+	})
+	return written, err
+}
+
+func (v *View) cursor() cursor {
+	if v.merge != nil {
+		return cursor{it: v.merge}
+	}
+	return cursor{it: v.it.Iterator}
 }
 
 // steps counts the entries that were passed, with those that were collected and are not yet compacted away.
