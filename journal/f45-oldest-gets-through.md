@@ -7,7 +7,7 @@ a caller that kept scanning its two ranges (F45; P35).
 
 ## The causes, and the fixes
 
-**A request that waited claimed only the keys that were held just then.** Younger transfers kept taking the others. It now claims all its own keys, or for more than eight legs the span that covers them.
+**A request that waited claimed only the keys that were held just then.** Younger transfers kept taking the others. It now claims all its own keys, [and no others](bug-claims-on-others-keys.md).
 When the list of claims is full, the youngest makes room, where the newest used to be left out.
 
 **A fence had every hold recovered, whatever its age.** A fence now carries the time at which its scan began. It spares a holder that is older than that and has already had to begin again.

@@ -51,6 +51,14 @@ func (c *Call) waitsForRange() bool {
 	return c.Request.Write != nil || c.waiting != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
 }
 
+// Certificate returns whose share the call counts against, or nil if its responder does not say.
+func (c *Call) Certificate() any {
+	if to, ok := c.To.(interface{ Certificate() any }); ok {
+		return to.Certificate()
+	}
+	return nil
+}
+
 // Respond answers the call.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag = c.Request.Tag

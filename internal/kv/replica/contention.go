@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
@@ -38,9 +37,8 @@ const (
 	// A Close that is answered before it is proposed is in no budget, so they must be few and small.
 	maxEarlyCloses, earlyCloseBytes = 32, 32 << 10
 
-	// A request with more than maxClaims legs claims the one span that covers them.
-	maxClaims  = 8
-	maxWaiters = 64
+	// maxStuck bounds the overdue holds whose keys one request claims.
+	maxStuck = 8
 	// A home is lost if lostHolds of its attempts' holds have outlasted their patience by lostAfter.
 	// More than lostHomes such homes share what that many would be allowed.
 	lostHolds, lostHomes, lostAfter = 32, 32, time.Second
@@ -55,19 +53,13 @@ type Recoverer interface {
 
 // contention is not replicated, and goes with the leadership.
 type contention struct {
-	// waiters are the parked calls that younger Prepares must stay behind.
-	waiters []waiter
+	claims claims
 	// asked is when the recovery of each attempt's holds was last asked for.
 	asked map[holds.ID]time.Duration
 	// overdue counts, for each home range, the holds whose recovery has long gone unanswered.
 	overdue map[uint64]int
 	// decisionsAt is when the decisions are next looked over.
 	decisionsAt time.Duration
-}
-
-type waiter struct {
-	leg   *seampb.Leg
-	since int64
 }
 
 // waiting is what a call keeps while it waits for holds.
@@ -107,7 +99,7 @@ func (q *requests) admitStep(c Call) bool {
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
 	case step.Kind == seampb.TxnCommand_PREPARE && q.homeIsLost(step): // its holds would stay, and leave no room for others'
 		q.refuse(c, seampb.Error_OVERLOADED, "the range that is to decide the transaction does not answer")
-	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.outranked(step):
+	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.claims.outrank(step):
 		q.noteConflict(&c)
 		r.clock.WakeIn(grace) // the other may give up
 		q.park(c, "an older request waits for the key")
@@ -247,38 +239,17 @@ func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
 			if q.isOverdue(h) {
 				stuck = append(stuck, h.Leg)
 			}
-			return len(stuck) < maxClaims
+			return len(stuck) < maxStuck
 		})
 	}
 	if len(stuck) > 0 {
+		slices.SortFunc(stuck, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
 		return stuck
 	}
-	return claimOf(w)
-}
-
-// claimOf returns all the keys that a write needs. If it claimed only those that are held,
-// younger Prepares would keep taking the others.
-func claimOf(w *seampb.Write) []*seampb.Leg {
-	switch legs := w.Txn.GetLegs(); {
-	case w.Txn == nil:
+	if w.Txn == nil {
 		return []*seampb.Leg{eval.LegOf(w)}
-	case len(legs) <= maxClaims:
-		return legs
 	}
-	all := &seampb.Leg{Key: w.Txn.Legs[0].Key, End: keys.Next(w.Txn.Legs[0].Key)}
-	for _, l := range w.Txn.Legs {
-		end := l.End
-		if !l.IsSpan() {
-			end = keys.Next(l.Key)
-		}
-		if bytes.Compare(l.Key, all.Key) < 0 {
-			all.Key = l.Key
-		}
-		if keys.CompareEnds(end, all.End) > 0 {
-			all.End = end
-		}
-	}
-	return []*seampb.Leg{all}
+	return w.Txn.Legs // if it claimed only those that are held, younger Prepares would keep taking the others
 }
 
 func (q *requests) noteConflict(c *Call) {
@@ -292,37 +263,11 @@ func (q *requests) noteConflict(c *Call) {
 func (q *requests) contend(c Call, legs ...*seampb.Leg) bool {
 	r := q.replica
 	if q.hurry(); r.host.Now()-c.since >= grace/4 {
-		for _, l := range legs {
-			r.leading.contention.add(waiter{l, c.waiting.since})
-		}
+		r.leading.contention.claims.add(c.Certificate(), claim{legs, c.waiting.since})
 	} else {
 		r.clock.WakeAt(c.since + grace/4)
 	}
 	return r.clock.Due(c.since + q.commits.hold(grace))
-}
-
-// add makes room by dropping the youngest.
-func (n *contention) add(w waiter) {
-	covered := func(o waiter) bool {
-		return o.since <= w.since && !o.leg.IsSpan() && !w.leg.IsSpan() && o.leg.Meets(w.leg)
-	}
-	if slices.ContainsFunc(n.waiters, covered) {
-		return
-	}
-	if len(n.waiters) < maxWaiters {
-		n.waiters = append(n.waiters, w)
-		return
-	}
-	youngest := slices.MaxFunc(n.waiters, func(a, b waiter) int { return cmp.Compare(a.since, b.since) })
-	if w.since < youngest.since {
-		n.waiters[slices.Index(n.waiters, youngest)] = w
-	}
-}
-
-func (n *contention) outranked(prepare *seampb.TxnCommand) bool {
-	return slices.ContainsFunc(n.waiters, func(w waiter) bool {
-		return w.since < prepare.Since && slices.ContainsFunc(prepare.Legs, w.leg.Meets)
-	})
 }
 
 // wound has a hold recovered if it is younger than a call that waits for it. Reserved adds seldom wait

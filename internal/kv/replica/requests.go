@@ -149,7 +149,7 @@ func (q *requests) unpark() {
 	calls := q.parked
 	q.parked = nil
 	if l := q.replica.leading; l != nil && len(calls) > 0 {
-		l.contention.waiters = nil // each will say so again
+		l.contention.claims = nil // each will say so again
 	}
 	for _, c := range calls {
 		q.handle(c)

@@ -27,12 +27,8 @@ const (
 	maxPinnedScans = 32
 )
 
-// A Responder may tell whose requests it takes, and by which of that certificate's streams
-// they came, in values that can be compared.
-type (
-	certified interface{ Certificate() any }
-	caller    interface{ Caller() any }
-)
+// A Responder may tell by which of a certificate's streams its requests came, in a value that can be compared.
+type caller interface{ Caller() any }
 
 // scanQueue has the scans that wait. Certificates take turns, and so do the streams of each.
 type scanQueue struct {
@@ -87,10 +83,7 @@ func (s *Store) scan(reading replica.Reading) {
 
 // add queues a scan. If that makes too many, it gives up the last of a lane that has more than its share.
 func (q *scanQueue) add(scan waitingScan) (excess waitingScan, full bool) {
-	var path [2]any
-	if c, ok := scan.Call.To.(certified); ok {
-		path[0] = c.Certificate()
-	}
+	path := [2]any{scan.Call.Certificate()}
 	if c, ok := scan.Call.To.(caller); ok {
 		path[1] = c.Caller()
 	}

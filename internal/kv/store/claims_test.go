@@ -1,0 +1,79 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A holder is a caller with a certificate of its own.
+type holder struct {
+	c        *stepped
+	s        *steppedStore
+	prepared int
+	nonce    uint64
+}
+
+func (h *holder) Certificate() any { return h }
+
+func (h *holder) Respond(r *seampb.Response) {
+	if r.Error == nil {
+		h.prepared++
+	}
+}
+
+// prepare asks to hold some keys, and claims an age.
+func (h *holder) prepare(since int64, keys ...string) {
+	step := &seampb.TxnCommand{Home: []byte(keys[0]), Since: since, Patience: int64(time.Minute)}
+	for i, key := range keys {
+		step.Legs = append(step.Legs, &seampb.Leg{Key: []byte(key), Index: uint32(i), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}})
+	}
+	h.nonce++
+	h.s.Submit([]*seampb.Request{{Write: &seampb.Write{Key: step.Home, Nonce: h.nonce, Born: h.s.Now(), Mutation: &seampb.Mutation{}, Txn: step}}}, h)
+}
+
+func twoHolders(t *testing.T) (guest, honest *holder) {
+	c, s := leaderWithKey(t)
+	s.env.Recoverer = noRecovery{}
+	return &holder{c: c, s: s}, &holder{c: c, s: s, nonce: 1 << 32}
+}
+
+// A client that may write "a/" and "z/" waits for a hold of its own, with many keys of both.
+func TestWaitingTransactionClaimsNoKeyBetweenItsOwn(t *testing.T) {
+	guest, honest := twoHolders(t)
+	wait := func() { guest.c.run(50 * time.Millisecond) }
+	guest.prepare(1, "a/0")
+	wait()
+	guest.prepare(1, "a/0", "a/1", "a/2", "a/3", "a/4", "z/0", "z/1", "z/2", "z/3", "z/4")
+	wait()
+	honest.prepare(honest.s.Now(), "m")
+	if wait(); honest.prepared != 1 {
+		t.Fatal("a key that nobody else needs could not be held")
+	}
+	honest.prepare(honest.s.Now(), "n", "z/3")
+	if wait(); honest.prepared != 1 {
+		t.Error("a younger transaction took a key that an older one waits for")
+	}
+}
+
+// A client says that all its transactions are ancient. Others' must still keep their own order, on their own keys.
+func TestClaimedAgeTakesNoOthersPlaceInLine(t *testing.T) {
+	guest, honest := twoHolders(t)
+	wait := func() { guest.c.run(50 * time.Millisecond) }
+	began := honest.s.Now()
+	honest.prepare(began, "m")
+	for range 2 { // the first hold the keys, and the second wait for them
+		for i := range 200 {
+			guest.prepare(1, fmt.Sprint("guest/", i))
+		}
+		wait()
+	}
+	honest.prepare(began+1, "m", "n")
+	wait()
+	honest.prepare(began+2, "n")
+	if wait(); honest.prepared != 1 {
+		t.Errorf("%d transactions hold keys, where the youngest should wait", honest.prepared)
+	}
+}
