@@ -31,5 +31,5 @@ One hash of 16 bytes for each step. An admin can no longer resolve a hold by han
 ## A second reader
 
 Both APIs were read for another way to name an attempt, and none was found. Framed and gRPC streams pass the same check. The client in a node hashes nothing, whether it goes to its own store,
-to another, or through a tunnel, and an etcd caller cannot choose a nonce. A limited client's Prepare may leave out its home, and its recovery then leaves a bar at the empty key.
-That was left: the key can hold no value, the bar goes with the history, and it gives no power over any other attempt.
+to another, or through a tunnel, and an etcd caller cannot choose a nonce. A limited client's Prepare could leave out its home, and its recovery then left a bar at the empty key, in a range that need not be that client's.
+Such a Prepare's own key is now its home, which `TestLimitedClientsHoldIsDecidedWithinItsPrefix` shows.

@@ -56,6 +56,20 @@ func putting(key string) []*seampb.Leg {
 	return []*seampb.Leg{{Key: []byte(key), Report: seampb.Leg_VALUE, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("paid")}}}}
 }
 
+func TestLimitedClientsHoldIsDecidedWithinItsPrefix(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
+	_, guest := s.issue(certs.Client, []byte("guest/"))
+	born, err := root.Put(t.Context(), []byte("k"), nil)
+	must(t, err)
+	s.stepper(guest).send("guest/k", 1, born.Timestamp, &seampb.TxnCommand{Legs: putting("guest/k"), Patience: int64(time.Minute)})
+	holds, err := root.Holds(t.Context(), nil, nil)
+	if must(t, err); len(holds) != 1 || string(holds[0].Home) != "guest/k" {
+		t.Errorf("a Prepare with no home left %v", holds)
+	}
+}
+
 // A reader lists a transaction's hold, and a client that is limited to "guest/" sends steps under its nonce.
 // The transaction's home is even one of that client's keys. It must still happen wholly or not at all.
 func TestLimitedClientCannotHalveAnothersTransfer(t *testing.T) {

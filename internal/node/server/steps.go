@@ -27,6 +27,10 @@ func (st *stream) admitStep(w *seampb.Write) error {
 	} else if w.Txn.Kind == seampb.TxnCommand_INQUIRE {
 		return errInquire
 	}
+	// A hold's recovery leaves a bar at its home, and the empty key is within nobody's prefix.
+	if w.Txn.Kind == seampb.TxnCommand_PREPARE && len(w.Txn.Home) == 0 && !st.grant.SeesAll() {
+		w.Txn.Home = w.Key
+	}
 	w.Nonce = publicNonce(w.Nonce, w.Born)
 	for _, closed := range w.Txn.Closed {
 		closed.Nonce = publicNonce(closed.Nonce, closed.Born)
