@@ -23,5 +23,8 @@ Such a node accepts a certificate that is not yet valid, or that has expired sin
 
 ## What is left
 
-A clock that is past the certificates' expiry still shuts its node out. So, towards one peer, does a clock that is between the making of its own certificate and of that peer's newer one.
-The node cannot tell either from a certificate that is really not valid, and it has no cluster's time before it has a connection. No test shows these yet, and a refused handshake is still not logged.
+A clock that is past the certificates' expiry shuts its node out for as long as it is wrong, and no longer: `TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight` shows that it needs no restart. Connections that were open stay open.
+So, towards one peer, does a clock that is between the making of its own certificate and of that peer's newer one. A refused handshake is still not logged.
+
+That cannot be helped at a start. In one history the clock is years ahead, and the peer is honest. In the other the clock is right, the machine was off for those years, and the peer is a stranger with an expired key.
+The node sees the same disk, clock and handshake, and has no cluster's time before it has a connection. P39 wants the first let in, and P56 the second kept out. To refuse costs one node, which the cluster can do without.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -283,4 +284,22 @@ func TestNodeWhoseClockIsYearsBehindStillKnowsItsPeers(t *testing.T) {
 	}
 	peer := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.cert.Leaf}}
 	node.Watch(peer, func() { t.Error("a peer's connection was dropped") })()
+}
+
+func TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight(t *testing.T) {
+	dir, _ := generated(t)
+	node, err := Load(dir, Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	peer := tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.cert.Leaf}}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(node.cert.Leaf.NotAfter) + time.Hour)
+		if node.Peer().VerifyConnection(peer) == nil {
+			t.Error("a certificate that may have expired was accepted")
+		}
+	})
+	if _, err := handshake(t, node, node.Peer(), "localhost"); err != nil {
+		t.Errorf("with its clock put right: %v", err)
+	}
 }
