@@ -78,6 +78,8 @@ type Config struct {
 	// Detour is for such a client too. It returns a way to a node that cannot be
 	// reached directly, or nil.
 	Detour func(addr string) Dialer
+	// Share is too. It says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
+	Share func(context.Context) uint16
 }
 
 // Local is a shortcut to the node that a client runs in.

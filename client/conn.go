@@ -53,7 +53,7 @@ type conn struct {
 	full    [][]byte // closed batches
 	batch   []byte   // the open one
 	queued  int      // bytes in both
-	windows windows
+	windows shares
 	watch   watch
 
 	questions questions
@@ -80,7 +80,11 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	cn.tag++
 	kind := kindOf(&k.req)
 	k.req.Tag = cn.tag*kinds + kind
-	window := &cn.windows[kind]
+	if shareOf := cn.n.c.config.Share; shareOf != nil {
+		k.req.Tag |= uint64(shareOf(k.ctx)) << shareShift
+	}
+	windows := cn.windows.of(k.req.Tag)
+	window := &windows[kind]
 	size := k.req.SizeVT()
 	switch {
 	case size > maxRequestBytes:
@@ -90,7 +94,7 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 		}
 	case cn.closed != nil:
 		return cn.closed
-	case cn.windows.room(kind) <= 0:
+	case windows.room(kind) <= 0:
 		window.held = append(window.held, k)
 		cn.watch.expect()
 		return errHeld
@@ -226,7 +230,7 @@ func (cn *conn) read() error {
 		for _, resp := range batch.Responses {
 			calls = append(calls, cn.pending[resp.Tag])
 			delete(cn.pending, resp.Tag)
-			cn.windows.answered(resp, cn.watch.roundTrip)
+			cn.windows.of(resp.Tag).answered(resp, cn.watch.roundTrip)
 			cn.timeAnswer(resp.Tag)
 		}
 		released := cn.windows.release()

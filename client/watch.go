@@ -144,7 +144,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	late := cn.open && overdue >= lateAfter
 	if late {
 		cn.n.shunned.Store(true)
-		cn.windows[otherKind].letGo() // most of these can be answered elsewhere
+		cn.windows.letGo(otherKind) // most of these can be answered elsewhere
 	}
 	switch silent := overdue > minSilence+w.earned; {
 	case silent && cn.open:

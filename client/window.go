@@ -24,8 +24,8 @@ const (
 )
 
 // Each kind of request has a window of its own, so that writes which wait for a
-// disk, or current reads for a majority, hold up nothing else. A tag's remainder
-// by kinds names it, which outlasts a call that has given up.
+// disk, or current reads for a majority, hold up nothing else. A tag names it,
+// which outlasts a call that has given up.
 const (
 	writeKind = iota
 	// finishKind is the steps that release a transaction's holds, for which others wait.
@@ -93,7 +93,7 @@ func (ws *windows) yields(kind uint64) bool { return kind > finishKind && len(ws
 // answered takes a response. A refusal for overload is quick, but is no reason to
 // send more.
 func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
-	kind, worth := resp.Tag%kinds, 2*roundTrip
+	kind, worth := resp.Tag%(1<<shareShift)%kinds, 2*roundTrip
 	w := &ws[kind]
 	if w.owed = max(w.owed-1, 0); resp.Error.GetCode() == seampb.Error_OVERLOADED {
 		return
@@ -129,9 +129,50 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	return refused
 }
 
-func (ws *windows) reset() {
-	for i := range ws {
-		ws[i].letGo()
+// shareShift puts a call's share in the top bits of its tag.
+const shareShift = 48
+
+// shares gives each caller of a client in a node the windows that a client of its own would have.
+// So calls that wait, however many and however new, hold back only their own caller's.
+type shares map[uint16]*windows
+
+// of returns the windows of a call with that tag.
+func (s *shares) of(tag uint64) *windows {
+	share := uint16(tag >> shareShift)
+	if *s == nil {
+		*s = shares{}
 	}
-	*ws = windows{}
+	ws := (*s)[share]
+	if ws == nil {
+		ws = new(windows)
+		(*s)[share] = ws
+	}
+	return ws
+}
+
+func (s shares) release() (calls []*call) {
+	for _, ws := range s {
+		calls = append(calls, ws.release()...)
+	}
+	return calls
+}
+
+func (s shares) age(now, passed time.Duration) (refused []*call) {
+	for _, ws := range s {
+		refused = append(refused, ws.age(now, passed)...)
+	}
+	return refused
+}
+
+func (s shares) letGo(kind uint64) {
+	for _, ws := range s {
+		ws[kind].letGo()
+	}
+}
+
+func (s shares) reset() {
+	for kind := range uint64(kinds) {
+		s.letGo(kind)
+	}
+	clear(s)
 }

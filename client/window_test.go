@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +72,32 @@ func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
 	cancel()
 	if soon, later := cn.reap(time.Second+checkEvery, false), cn.reap(time.Second+1+maxReapGap, false); len(soon) != 0 || len(later) != 999 {
 		t.Errorf("of the canceled calls, %d were found at once and %d later", len(soon), len(later))
+	}
+}
+
+type shareKey struct{}
+
+func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
+	f := newFake(t, 1)
+	c := f.warm(Config{Share: func(ctx context.Context) uint16 {
+		share, _ := ctx.Value(shareKey{}).(uint16)
+		return share
+	}})
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		if string(req.Key()) == "held" {
+			return noAnswer
+		}
+		return nil
+	})
+	guest := context.WithValue(testContext(t), shareKey{}, uint16(7))
+	for range 2 * minWindow {
+		c.Go(guest, OpGet([]byte("held")), func(Result, error) {})
+	}
+	if _, err := c.Get(testContext(t), []byte("k")); err != nil {
+		t.Fatal(err)
+	}
+	seen := f.sightings()
+	if before := slices.IndexFunc(seen, func(s sighting) bool { return string(s.req.Key()) == "k" }); before > minWindow+1 {
+		t.Errorf("the read waited while %d of another caller's were sent", before)
 	}
 }

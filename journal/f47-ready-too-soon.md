@@ -26,10 +26,22 @@ replica that was removed counts until its tombstone is.
 ## What it cost
 
 A restarted node is ready only once it has the whole directory, and has been filled with every range that names it. After a reboot its
-follower reads begin one sync later. If the whole cluster restarts while all three replicas of some range are away, no node can tell that
-it is not one of that range's voters, and none is ready until one of them returns or the range is recovered. They serve all the same.
+follower reads begin one sync later.
 
 ## A second reader
 
-The mutants are caught. That no node is ready while a range is away is still open, and `TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway` is expected to fail.
-It must not be cured by a timer in `Store.Unrecorded`, since a store's high-water mark and the vetting of its disk rest on that count too. For the same reason no store is sure of its mark meanwhile.
+The mutants are caught, but the fix had a bug of its own.
+
+## Never ready
+
+If the whole cluster restarted while all three replicas of some range were away, no node could tell that it was not one of that range's voters, and none was ready, though the other ranges served.
+
+Keys that the directory lacks no longer count against readiness, once each of the node's neighbors has passed on all the routes that it knows. No running replica can then be known for those keys, and so no reboot
+can stop their range. If the range turns up with a voter on this node, the node is not ready until that is recorded. No timer is involved. The store's high-water mark and the vetting of its disk still wait for every key,
+so etcd's revisions are [provisional](f04-revisions-for-other-keys.md) meanwhile, as they must be with a range away.
+
+The tests are `TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway`, and `TestNodesThatServeAreReadyThoughARangeIsUnheardOf` under the tag `system`. While a whole cluster is starting, a node may now be ready, and then not, before all the others are up.
+
+## Changed tests
+
+The first of those, once an expected failure, asks the store for the count that `/readyz` now uses. It also checks that the store does not vouch for its mark.

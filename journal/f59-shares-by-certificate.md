@@ -38,7 +38,7 @@ That may be a real loss, and it needs runs on a quiet machine. `overload` served
 
 ## A second reader
 
-Two of the queues that are not divided were made to fail another client: [a range's fences](bug-full-list-of-fences.md), which is fixed, and [the window for etcd calls that are passed on](bug-shared-window.md), which is open.
+Two of the queues that are not divided were made to fail another client: [a range's fences](bug-full-list-of-fences.md), which is fixed, and [the window for etcd calls that are passed on](bug-shared-window.md), which is too.
 Sending a range 20,000 reads of a held key did not stop another client's transfers. Beside a reader that never stopped fencing a busy range, a current scan took four seconds.
 
 Reading found no cause for a loss in `overload-etcd`. Its calls are of one key, so they make no walk, and with one certificate or none the shedder and the budget's limit are as they were.

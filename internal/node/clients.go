@@ -34,7 +34,8 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
-		Local: local{n.server}, Dial: n.dial, Detour: n.detour, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
+		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn,
+		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
 
@@ -102,6 +103,27 @@ func writing(key string, kind seampb.Step_Kind) *seampb.Leg {
 func spanning(l *seampb.Leg) *seampb.Leg {
 	l.End = []byte("z")
 	return l
+}
+
+// A caller holds a key in each of two ranges, and tells one that it has committed and the other that it has not.
+// It gets no more than from two honest attempts, of which one was given up.
+func TestCallerGainsNothingByHalvingItsOwnTransaction(t *testing.T) {
+	play := func(secondNonce uint64) (outcome []*seampb.Response) {
+		left, right := steps{newReplica(t), 1}, steps{newReplica(t), secondNonce}
+		left.bounds, right.bounds = keys.Span{End: []byte("m")}, keys.Span{Start: []byte("m")}
+		left.resolve(1 + max(left.prepare(writing("debit", seampb.Step_PUT)), right.prepare(writing("savings", seampb.Step_PUT))))
+		right.send(seampb.TxnCommand_RESOLVE, nil)
+		for _, r := range []steps{left, right} {
+			if r.Holds.Holds() != nil {
+				t.Error("a hold is left")
+			}
+			outcome = append(outcome, r.read(r.Closed, &seampb.Read{Shape: seampb.Read_SCAN}))
+		}
+		return outcome
+	}
+	if forged, honest := play(1), play(2); !slices.EqualFunc(forged, honest, (*seampb.Response).EqualVT) || len(honest[0].Items) != 1 {
+		t.Errorf("the forgery left %v, and the two attempts %v", forged, honest)
+	}
 }
 
 func TestStepsThatWriteAKeyTwiceChangeNothing(t *testing.T) {

@@ -167,9 +167,6 @@ func (s *Store) Stats() Stats {
 	}
 	for _, r := range s.index.unordered() {
 		v := r.View()
-		if v.Unrecorded && v.State != replica.Cleared { // until then a restart would bring it back
-			stats.Unrecorded++
-		}
 		if v.State >= replica.Destroyed {
 			continue
 		}
@@ -195,8 +192,17 @@ func (s *Store) Stats() Stats {
 			stats.Load += r.Load()
 		}
 	}
-	stats.Unrecorded = max(stats.Unrecorded, s.unrecorded.count(s.recordedAt))
+	stats.Unrecorded = max(s.unrecordedReplicas(), s.unrecorded.count(s.recordedAt))
 	return stats
+}
+
+func (s *Store) unrecordedReplicas() (n int) {
+	for _, r := range s.index.unordered() {
+		if v := r.View(); v.Unrecorded && v.State != replica.Cleared { // until then a restart would bring it back
+			n++
+		}
+	}
+	return n
 }
 
 // Unrecorded is that of Stats.

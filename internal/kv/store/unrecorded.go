@@ -1,6 +1,11 @@
 package store
 
-import "sync"
+import (
+	"slices"
+	"sync"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
 
 // unrecordedKeys are the keys whose ranges are not yet known, since the store started, to have
 // recorded its incarnation or to have no use for it (R19). At first that is all of them.
@@ -39,4 +44,19 @@ func (s *Store) recordedAt(key []byte) (end []byte, ok bool) {
 	}
 	desc := s.env.Directory.Lookup(key).GetRange()
 	return desc.GetEnd(), desc != nil && desc.OnStore(s.env.Store) == nil
+}
+
+// UnrecordedAsFarAsKnown is Unrecorded, but for the keys of which the directory knows no range. It is for
+// readiness alone, since it rises again if such a range turns out to have a voter here.
+func (s *Store) UnrecordedAsFarAsKnown() int {
+	s.unrecorded.mu.Lock()
+	rest := unrecordedKeys{remain: s.unrecorded.remain, from: s.unrecorded.from}
+	s.unrecorded.mu.Unlock()
+	gaps := s.env.Directory.Gaps(keys.Span{Start: rest.from})
+	return max(s.unrecordedReplicas(), rest.count(func(key []byte) (end []byte, ok bool) {
+		if i := slices.IndexFunc(gaps, func(gap keys.Span) bool { return gap.Contains(key) }); i >= 0 {
+			return gaps[i].End, true
+		}
+		return s.recordedAt(key)
+	}))
 }

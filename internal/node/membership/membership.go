@@ -90,6 +90,8 @@ type Membership struct {
 	spread   chan struct{}     // closed when records should go out
 	seeds    map[string]uint64 // the store found at each, or 0
 	cursors  map[uint64]*Cursor
+	// informedBy has the stores whose news has once been read to its end.
+	informedBy map[uint64]bool
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -110,7 +112,7 @@ func newMembership(cfg Config) *Membership {
 		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
-		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, neighbors: map[place]context.CancelFunc{},
+		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
 	}
 	m.roster = m.protocol.roster
 	m.ctx, m.cancel = context.WithCancel(context.Background())

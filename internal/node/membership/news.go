@@ -174,7 +174,21 @@ func (m *Membership) receiveNews(c *transport.Conn) {
 		}
 		m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
 		m.mu.Lock()
-		m.cursors[c.Peer.Store] = news.Reached
+		if m.cursors[c.Peer.Store] = news.Reached; len(news.Routes) < routesPerMessage {
+			m.informedBy[c.Peer.Store] = true
+		}
 		m.mu.Unlock()
 	}
+}
+
+// Informed reports whether the node has neighbors, and each has passed on all the routes that it knew at some time since the node started.
+func (m *Membership) Informed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p := range m.neighbors {
+		if !m.informedBy[p.store] {
+			return false
+		}
+	}
+	return len(m.neighbors) > 0
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
@@ -32,6 +33,8 @@ const (
 // A caller is one certificate, over all of its connections and both APIs. Shares and turns
 // go by it, so more connections or streams buy none. Without certificates everyone is one caller.
 type caller struct {
+	// share is a hash of its serial number, which it does not choose.
+	share uint16
 	// requests is its part of the budget.
 	requests atomic.Int64
 	shedder  rpc.Shedder
@@ -70,7 +73,9 @@ func (cs *callers) enter(state *tls.ConnectionState, plan memory.Plan) *caller {
 	serial := serialOf(state)
 	c := cs.bySerial[serial]
 	if c == nil {
-		c = newCaller(plan)
+		if c = newCaller(plan); serial != "" {
+			c.share = uint16(xxhash.Sum64String(serial))
+		}
 		cs.bySerial[serial] = c
 		cs.count.Add(1)
 	}
@@ -126,6 +131,9 @@ func (s *Server) callerIn(ctx context.Context) *caller {
 	}
 	return s.self
 }
+
+// ShareIn tells apart the callers for whom the node's own client works.
+func (s *Server) ShareIn(ctx context.Context) uint16 { return s.callerIn(ctx).share }
 
 // awaitTurn waits until the caller may have a report built.
 func (s *Server) awaitTurn(ctx context.Context, r report) (done func(), _ error) {

@@ -43,6 +43,8 @@ type Store interface {
 	Stalled() bool
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
 	Unrecorded() int
+	// UnrecordedAsFarAsKnown does not count the ranges that the directory lacks.
+	UnrecordedAsFarAsKnown() int
 	// Inspect fills in all but the address and the latencies.
 	Inspect(*seampb.InspectRequest) (*seampb.InspectResponse, error)
 }
@@ -263,9 +265,15 @@ func (s *Server) Ready() error {
 	if err != nil {
 		return err
 	}
+	// A range of which not even the neighbors have heard has no replica running, so no reboot could stop it.
 	stalled, unrecorded := false, 0
+	running := s.withStore(func(st Store) {
+		if stalled, unrecorded = st.Stalled(), st.Unrecorded(); !stalled && unrecorded > 0 && members.Informed() {
+			unrecorded = st.UnrecordedAsFarAsKnown()
+		}
+	})
 	switch {
-	case !s.withStore(func(st Store) { stalled, unrecorded = st.Stalled(), st.Unrecorded() }):
+	case !running:
 		return errNoStore
 	case stalled:
 		return errHung
@@ -273,7 +281,7 @@ func (s *Server) Ready() error {
 		return status.Errorf(codes.Unavailable, "%d ranges have yet to record that the node restarted", unrecorded)
 	case s.Draining() || s.closing.Err() != nil:
 		return status.Error(codes.Unavailable, "the node is draining")
-	case s.cfg.Directory.Lookup(nil) == nil:
+	case s.cfg.Directory.Lookup(nil) == nil && !members.Informed():
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
 	var self uint64

@@ -45,6 +45,8 @@ func (f *fakeStore) Hung() bool          { return f.hung.Load() }
 func (f *fakeStore) Stalled() bool       { return false }
 func (f *fakeStore) Unrecorded() int     { return 0 }
 
+func (f *fakeStore) UnrecordedAsFarAsKnown() int { return 0 }
+
 func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
 	for _, req := range reqs {
 		answer := func() { to.Respond(&seampb.Response{Tag: req.Tag, Item: &seampb.Item{Value: f.value}}) }

@@ -21,21 +21,3 @@ func TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds(t *testing.T) {
 		t.Errorf("%s%s", got, do(t, s, "run 10s", "stored A a"))
 	}
 }
-
-// A, B and C have all of the left range, and none of the right. No node that runs has heard of the right one.
-func TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway(t *testing.T) {
-	if knownbug.Shows(t, "never-ready") {
-		return
-	}
-	s := start(t, Config())
-	do(t, s, "split m", "settle", `drop left ^.>[DEF] r1\b`, "join", "join", "join", "leave A", "leave B", "leave C", "until-no ^[ABC] r2")
-	do(t, s, "stay A", "stay B", "stay C", "run 1m", "crash A,B,C,D,E,F kill", "start A,B,C", "run 1m")
-	if got := do(t, s, "put a 1", "get a"); got != "a=1\n" {
-		t.Fatalf("the left range does not serve: %s", got)
-	}
-	for _, n := range s.Nodes[:3] {
-		if n.Store().Unrecorded() > 0 {
-			t.Errorf("every range on %s serves, and it is not ready", n.Name)
-		}
-	}
-}
