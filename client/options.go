@@ -175,7 +175,8 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 // client, it changes nothing and returns the first result. Names are kept for
 // the cluster's request.keep setting; using one for a different write to the
 // same key is [ErrInvalid]. An empty id names nothing. A transaction that
-// "seam range recover" may have undone in part gets [ErrUnknownOutcome] for good.
+// "seam range recover" may have undone in part gets [ErrUnknownOutcome] for good,
+// or applies again if its name was lost too, which [DatedRequestID] prevents.
 //
 // A key that holds request.max-bytes of names, by default over two million, answers
 // new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].
@@ -185,7 +186,8 @@ func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
 // before its first use, which must be saved with it and given unchanged every time.
 // Such a write never applies twice, however late it is repeated. It fails with
 // [ErrUnknownOutcome] if the name may have been forgotten, which is after
-// request.keep, or sooner on a key with request.max-bytes of newer ones.
+// request.keep, or sooner on a key with request.max-bytes of newer ones. So does
+// a transaction that "seam range recover" may have made the cluster forget.
 func DatedRequestID(id string, date int64) WriteOption {
 	return WriteOption{requestID: id, date: max(date, 1)}
 }

@@ -40,7 +40,7 @@ Two tests of `eval` looked at the one gap. They now ask as a repeat does, and al
 Both tests of recovery on real processes passed, and so did a replay of 60 s with eight recoveries. In `eval`, a hold that outlasted a recovery was confirmed to a repeat and to a second Resolve,
 whether it was an add, a request ID, a read or a span. By reading, a Resolve in the survivor's tail ends before the gap begins, and the gaps and the records come from replicated state alone, so replicas cannot differ.
 
-Two cases are open. Each has an expected failure in `eval`, and neither was shown on a cluster.
+Two cases were left, and [have since been fixed](bug-vote-that-a-recovery-lost.md). Neither was shown on a cluster.
 
 - **`proof-is-shared`, a wrong answer.** The record names a key and a timestamp, and no transaction, since a repeat does not know the first attempt. Two adds to one key, from two homes, may have one timestamp.
   If only one's hold outlasted the recovery, both are confirmed. The one gap did that too.

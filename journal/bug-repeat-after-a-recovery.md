@@ -31,16 +31,10 @@ The last two scripts of `recover_with_transactions`, with three mutants, and `Te
 - An answer that is on its way during a recovery, or whose Resolve comes before the hold is dropped, can still be of a write that is lost. That write is in a rebuilt span, and after the time that was shown.
 - A Resolve says only whether it found any hold. If two ranges merge between the dropping of one's hold and the other's, a coordinator that is still paused is misled as before.
 
-## Two cases are open, and why
+## Two cases were left open
 
-A recovery whose survivor was up to date loses nothing, and every caller must then be able to learn its transaction's fate. The stricter rules that were tried broke that.
-
-**`repeat-at-the-gap`.** The gap first began at the time that the command shows, which is sound. But a replay with the fault `recover` then never ended: transactions that were under way at the loss were whole, and "unknown" for good.
-So the gap begins at the end of the log, and gives way when a hold from before is resolved. A transaction that was under way just as a lagging survivor was cut off can therefore still be confirmed with a leg lost.
-To close this, a range must record by key which holds from before the recovery it has resolved. The test on real processes was narrowed with the fix: it leaves out the first two seconds after the time shown.
-
-**`dated-after-recovery`.** Where the record was lost, a transfer with a dated ID applies again in the ranges that still have it, against P25. Under the load above, 336 did. One line in `lookUpName` stops it, by calling an ID forgotten if its date is not after the gap.
-But every dated transaction that waited out the loss then gets "outcome unknown" for good, even if nothing was lost. The rebuilt range has the same disk whether such an ID committed on the lost stores or never arrived, so it must do one or the other.
+Rules that were stricter left whole transactions unknown for good, so `repeat-at-the-gap` and `dated-after-recovery` were left as wrong answers.
+[Both are now fixed](bug-vote-that-a-recovery-lost.md), at that cost, and the gap is no longer a stretch of time.
 
 ## A second reader
 

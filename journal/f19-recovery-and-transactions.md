@@ -42,7 +42,7 @@ computed from it since. Only logging every leg in every range that a transaction
 **A hold whose home is lost cannot be decided.** L holds a credit for a transfer whose debit is at its home R. In one history R commits it. In the
 other R declines it, for want of funds. Neither entry reaches C, and the caller dies. What is left is the same, so the hold is dropped and shown.
 
-At first a caller that was paused through a recovery, or repeated afterwards, could be told of success for a transaction that had been dropped. [That is mostly mended](bug-repeat-after-a-recovery.md).
+At first a caller that was paused through a recovery, or repeated afterwards, could be told of success for a transaction that had been dropped. That was mended [in part](bug-repeat-after-a-recovery.md), and then [by proof](bug-vote-that-a-recovery-lost.md).
 
 ## Tests
 

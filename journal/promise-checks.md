@@ -59,7 +59,7 @@ unanswered writes that are missing from the model. The others were not examined,
 | with TLS | After two recoveries, a node whose clock was a year behind rebooted and refused every certificate, so its ranges waited and nothing was read back. The checks that need that failed. The three lost values among them that were traced each have an unanswered span delete. |
 | without TLS | Every check held, with two recoveries. |
 
-Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-are-open-and-why).
+Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-were-left-open).
 
 ## The second check, after the fixes
 

@@ -2256,7 +2256,9 @@ type Rebuild struct {
 	// The store's replica whose data it takes over.
 	From *Descriptor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Or else the file of a remnant. With neither, it starts empty.
-	Remnant       string `protobuf:"bytes,3,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Remnant string `protobuf:"bytes,3,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	// The time up to which that replica was shown to have every write.
+	Complete      int64 `protobuf:"fixed64,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2310,6 +2312,13 @@ func (x *Rebuild) GetRemnant() string {
 		return x.Remnant
 	}
 	return ""
+}
+
+func (x *Rebuild) GetComplete() int64 {
+	if x != nil {
+		return x.Complete
+	}
+	return 0
 }
 
 type RecoverResponse struct {
@@ -2547,11 +2556,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06INVITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06FOLLOW\x10\x02\"w\n" +
+	"\x06FOLLOW\x10\x02\"\x93\x01\n" +
 	"\aRebuild\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\x12\x18\n" +
-	"\aremnant\x18\x03 \x01(\tR\aremnant\"\x11\n" +
+	"\aremnant\x18\x03 \x01(\tR\aremnant\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\x10R\bcomplete\"\x11\n" +
 	"\x0fRecoverResponse2\xa4\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +

@@ -676,6 +676,7 @@ func (m *Rebuild) CloneVT() *Rebuild {
 	r.Range = m.Range.CloneVT()
 	r.From = m.From.CloneVT()
 	r.Remnant = m.Remnant
+	r.Complete = m.Complete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1728,6 +1729,9 @@ func (this *Rebuild) EqualVT(that *Rebuild) bool {
 		return false
 	}
 	if this.Remnant != that.Remnant {
+		return false
+	}
+	if this.Complete != that.Complete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3671,6 +3675,12 @@ func (m *Rebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Complete != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Remnant) > 0 {
 		i -= len(m.Remnant)
 		copy(dAtA[i:], m.Remnant)
@@ -4462,6 +4472,9 @@ func (m *Rebuild) SizeVT() (n int) {
 	l = len(m.Remnant)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Complete != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9283,6 +9296,16 @@ func (m *Rebuild) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Remnant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			m.Complete = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14231,6 +14254,16 @@ func (m *Rebuild) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Remnant = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			m.Complete = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

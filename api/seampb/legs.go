@@ -71,7 +71,7 @@ func (o *Outcome) Merge(other *Outcome) {
 	if other == nil {
 		return
 	}
-	o.Timestamp = max(o.Timestamp, other.Timestamp)
+	o.Timestamp, o.Rebuilt = max(o.Timestamp, other.Timestamp), max(o.Rebuilt, other.Rebuilt)
 	for _, id := range other.Failed {
 		o.Fail(id)
 	}

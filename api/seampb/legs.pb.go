@@ -38,7 +38,7 @@ const (
 	TxnCommand_INQUIRE TxnCommand_Kind = 3
 	// Lets a range forget decisions whose holds have all been resolved.
 	TxnCommand_CLOSE TxnCommand_Kind = 4
-	// Waits until no hold on the legs that voted before the outcome's timestamp is undecided. It changes nothing.
+	// Waits until the outcome's holds on the legs are resolved, and says if a recovery may have undone any. It changes nothing.
 	TxnCommand_AWAIT TxnCommand_Kind = 5
 )
 
@@ -159,17 +159,19 @@ const (
 	TxnReply_REPLAY TxnReply_Status = 4
 	// Its record is of a different transaction.
 	TxnReply_REUSED TxnReply_Status = 5
-	// Its date is older than the range's records, or it was asked for before they were last forgotten.
+	// Its date is older than the range's records or than a recovery of its keys, or it was asked for before records were last forgotten.
 	TxnReply_FORGOTTEN TxnReply_Status = 6
 	// The range has no room for another that is not dated.
 	TxnReply_NAMES_FULL TxnReply_Status = 7
 	// An add cannot be reserved, so its key had better be the home.
 	TxnReply_TIGHT TxnReply_Status = 8
-	// The last two answer only a RESOLVE or an AWAIT of an attempt that has committed, and mean DONE too.
-	// The range was rebuilt, and may lack writes of the outcome's time.
+	// The attempt began without knowing of a recovery of the range, and so may have votes that are lost.
+	TxnReply_REBUILT TxnReply_Status = 11
+	// The last two are of an attempt that has committed, and mean DONE too.
+	// To an AWAIT: a recovery may have undone some of the legs.
 	TxnReply_LOST TxnReply_Status = 9
-	// The attempt's holds were gone already.
-	TxnReply_UNHELD TxnReply_Status = 10
+	// To a RESOLVE: some holds may have been gone already. An AWAIT can tell what became of them.
+	TxnReply_UNSURE TxnReply_Status = 10
 )
 
 // Enum value maps for TxnReply_Status.
@@ -184,8 +186,9 @@ var (
 		6:  "FORGOTTEN",
 		7:  "NAMES_FULL",
 		8:  "TIGHT",
+		11: "REBUILT",
 		9:  "LOST",
-		10: "UNHELD",
+		10: "UNSURE",
 	}
 	TxnReply_Status_value = map[string]int32{
 		"DONE":       0,
@@ -197,8 +200,9 @@ var (
 		"FORGOTTEN":  6,
 		"NAMES_FULL": 7,
 		"TIGHT":      8,
+		"REBUILT":    11,
 		"LOST":       9,
-		"UNHELD":     10,
+		"UNSURE":     10,
 	}
 )
 
@@ -312,7 +316,11 @@ type TxnCommand struct {
 	// Comes with a leg that has a name. It is for the node that checks access, and goes no further.
 	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Comes with it too: when the caller asked for the transaction. Unset, it is the attempt's birth.
-	Asked         int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asked int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
+	// PREPARE and COMMIT: the highest generation of any range that the coordinator knew before the attempt began.
+	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
+	// COMMIT: that of the transaction's request ID, if it has one.
+	Date          int64 `protobuf:"fixed64,23,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +442,20 @@ func (x *TxnCommand) GetScope() *Scope {
 func (x *TxnCommand) GetAsked() int64 {
 	if x != nil {
 		return x.Asked
+	}
+	return 0
+}
+
+func (x *TxnCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TxnCommand) GetDate() int64 {
+	if x != nil {
+		return x.Date
 	}
 	return 0
 }
@@ -898,7 +920,12 @@ type Outcome struct {
 	// The legs whose spans have checks, and some live key.
 	Occupied []uint32 `protobuf:"varint,5,rep,packed,name=occupied,proto3" json:"occupied,omitempty"`
 	// The sightings came to more than MaxSeen, and were dropped. That declines the transaction.
-	SawTooMuch    bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
+	SawTooMuch bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
+	// In a vote: when a recovery last rebuilt any key of its legs.
+	Rebuilt int64 `protobuf:"fixed64,21,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	// In a decision: its COMMIT's generation and, if any leg was held, its attempt's nonce.
+	Generation    uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +1000,27 @@ func (x *Outcome) GetSawTooMuch() bool {
 		return x.SawTooMuch
 	}
 	return false
+}
+
+func (x *Outcome) GetRebuilt() int64 {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return 0
+}
+
+func (x *Outcome) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Outcome) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Obstacle is a write that cannot be done. It declines the transaction if its guard holds.
@@ -1110,7 +1158,9 @@ type TxnReply struct {
 	Status  TxnReply_Status        `protobuf:"varint,1,opt,name=status,proto3,enum=seam.v1.TxnReply_Status" json:"status,omitempty"`
 	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// With TIGHT: the index of the add's leg.
-	Leg           uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
+	Leg uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
+	// With REBUILT: the generation that the next attempt must know.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1212,13 @@ func (x *TxnReply) GetOutcome() *Outcome {
 func (x *TxnReply) GetLeg() uint32 {
 	if x != nil {
 		return x.Leg
+	}
+	return 0
+}
+
+func (x *TxnReply) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -1360,7 +1417,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xf5\x03\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xa9\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1378,7 +1435,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"unrepeated\x18\t \x01(\bR\n" +
 	"unrepeated\x12$\n" +
 	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\x12\x14\n" +
-	"\x05asked\x18\x15 \x01(\x10R\x05asked\"O\n" +
+	"\x05asked\x18\x15 \x01(\x10R\x05asked\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x16 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04date\x18\x17 \x01(\x10R\x04date\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -1423,7 +1484,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x05 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\rR\x04stepB\b\n" +
-	"\x06_floor\"\xf1\x01\n" +
+	"\x06_floor\"\xc1\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -1431,7 +1492,12 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\tsightings\x18\x04 \x03(\v2\x11.seam.v1.SightingR\tsightings\x12\x1a\n" +
 	"\boccupied\x18\x05 \x03(\rR\boccupied\x12 \n" +
 	"\fsaw_too_much\x18\x14 \x01(\bR\n" +
-	"sawTooMuch\"\x7f\n" +
+	"sawTooMuch\x12\x18\n" +
+	"\arebuilt\x18\x15 \x01(\x10R\arebuilt\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x16 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\"\x7f\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05guard\x18\x01 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12/\n" +
@@ -1440,11 +1506,14 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\x8d\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xba\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
-	"\x03leg\x18\x03 \x01(\rR\x03leg\"\x90\x01\n" +
+	"\x03leg\x18\x03 \x01(\rR\x03leg\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\x9d\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1458,10 +1527,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\tFORGOTTEN\x10\x06\x12\x0e\n" +
 	"\n" +
 	"NAMES_FULL\x10\a\x12\t\n" +
-	"\x05TIGHT\x10\b\x12\b\n" +
+	"\x05TIGHT\x10\b\x12\v\n" +
+	"\aREBUILT\x10\v\x12\b\n" +
 	"\x04LOST\x10\t\x12\n" +
 	"\n" +
-	"\x06UNHELD\x10\n" +
+	"\x06UNSURE\x10\n" +
 	"\"\xae\x02\n" +
 	"\x04Hold\x12&\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x12.seam.v1.Hold.ModeR\x04mode\x12\x14\n" +

@@ -11,8 +11,8 @@ import (
 // Until a hold is resolved, only the home knows that its write has committed, and the write would be
 // lost with the home's majority. So a caller is answered only once each write is in its own range (R30).
 //
-// A hold that is gone was either resolved by someone else, or dropped on the word of a home that a recovery has rebuilt.
-// The home can tell which, but only if it is asked afterwards.
+// A hold that is gone was either resolved by someone else, or undone by a recovery of its range or of its home's.
+// Those ranges can tell which, but only if they are asked afterwards.
 
 var errLost = errors.New("a recovery may have undone some of it")
 
@@ -38,8 +38,8 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 	r := &round{co: co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: a.caller}
 	r.start(held, func(err error) {
 		closeIf(err == nil) // or else the leaders will finish it
-		if err = r.verdict(err); err == nil && r.unheld.Load() {
-			a.await(result, []*seampb.Leg{{Key: a.home}}, a.answerWith(result))
+		if err == nil && r.unsure.Load() {
+			a.await(outcome, a.legs, a.answerWith(result))
 		} else {
 			a.answerWith(result)(err)
 		}
@@ -50,35 +50,37 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 func (a *attempt) replayed(outcome *seampb.Outcome) {
 	result := a.resultOf(outcome, true)
 	written := slices.DeleteFunc(slices.Clone(a.legs), func(l *seampb.Leg) bool { return len(l.Writes) == 0 })
-	if len(written) == 0 || outcome.Declined() != nil {
-		a.done(result, nil)
-		return
-	}
-	a.await(result, written, func(err error) {
+	confirm := func(err error) {
 		if err != nil {
 			a.answerWith(result)(err)
 		} else {
-			a.await(result, a.legs, a.answerWith(result))
+			a.await(outcome, a.legs, a.answerWith(result))
 		}
-	})
+	}
+	switch {
+	case len(written) == 0:
+		a.done(result, nil)
+	case outcome.Declined() != nil: // which a recovery may have put in the place of a commit
+		confirm(nil)
+	default:
+		a.await(outcome, written, confirm)
+	}
 }
 
-// await gives then nil once nothing that voted before a result holds some legs, and none of their ranges has lost writes of that time.
-func (a *attempt) await(result *seampb.TxnResult, legs []*seampb.Leg, then func(error)) {
+// await gives then nil once a decision holds none of some legs, unless a recovery may have undone any.
+func (a *attempt) await(decided *seampb.Outcome, legs []*seampb.Leg, then func(error)) {
 	places := make([]*seampb.Leg, len(legs))
 	for i, l := range legs {
 		places[i] = &seampb.Leg{Key: l.Key, End: l.End, Index: l.Index}
 	}
-	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: &seampb.Outcome{Timestamp: result.Timestamp}, caller: a.caller}
-	r.start(places, func(err error) { then(r.verdict(err)) })
-}
-
-// verdict adds what the ranges have said to how a round has ended.
-func (r *round) verdict(err error) error {
-	if r.lost.Load() {
-		return errLost
-	}
-	return err
+	which := &seampb.Outcome{Timestamp: decided.Timestamp, Generation: decided.Generation, Nonce: decided.Nonce}
+	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: which, caller: a.caller}
+	r.start(places, func(err error) {
+		if r.lost.Load() {
+			err = errLost
+		}
+		then(err)
+	})
 }
 
 // leavesMark reports whether resolving a leg may store anything.

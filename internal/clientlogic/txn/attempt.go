@@ -46,6 +46,8 @@ type attempt struct {
 	*transaction
 	id
 	began time.Duration
+	// generation is the coordinator's from before the first Prepare.
+	generation uint64
 	// These are as the transaction had them when the attempt began.
 	since     int64
 	patience  time.Duration
@@ -76,6 +78,7 @@ func (t *transaction) attempt() {
 		return
 	}
 	a.id = id{nonce: max(cluster.Random(), 1), born: max(cluster.Now(), t.goodBirth)}
+	a.generation = t.co.generation.Load()
 	if t.since == 0 {
 		t.since = a.born
 	}
@@ -105,6 +108,7 @@ func (a *attempt) chooseHome() bool {
 		if r == nil {
 			return false
 		}
+		a.co.hearOf(r.Generation)
 		score := a.co.heat.score(l)
 		if l == a.tight {
 			score, a.insists = math.MaxInt, true
@@ -131,7 +135,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		var part []*seampb.Leg
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
-		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists = part, a.home, a.since, a.insists
+		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists, w.Txn.Generation = part, a.home, a.since, a.insists, a.generation
 		a.explainName(w.Txn)
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)
@@ -200,6 +204,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	}
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
+	w.Txn.Generation, w.Txn.Date = a.generation, a.txn.Date
 	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
 	a.explainName(w.Txn)
 	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
@@ -227,7 +232,7 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 	if len(a.txn.RequestId) > 0 && len(o.Sightings) > 0 {
 		return o.CloneVT()
 	}
-	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch}
+	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch, Generation: o.Generation, Nonce: o.Nonce}
 }
 
 // refused takes a range's word that the attempt will never commit.
@@ -241,7 +246,7 @@ func (a *attempt) refused(resp *seampb.Response) {
 		return
 	case seampb.TxnReply_FORGOTTEN:
 		if a.txn.Date != 0 || a.doubtedClock {
-			a.done(nil, fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome))
+			a.done(nil, fmt.Errorf("%w: the transaction is older than the range's memory of request IDs, or than a recovery of its keys", ErrUnknownOutcome))
 			return
 		}
 		a.goodBirth, a.doubtedClock = resp.Timestamp, true
@@ -254,6 +259,8 @@ func (a *attempt) refused(resp *seampb.Response) {
 				a.tight = l
 			}
 		}
+	case seampb.TxnReply_REBUILT:
+		a.co.hearOf(resp.Txn.Generation)
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
 	case seampb.TxnReply_BARRED:

@@ -61,6 +61,9 @@ type Coordinator struct {
 	pace       pace
 	// finishing counts the steps in flight that no caller waits for.
 	finishing atomic.Int64
+	// generation is the highest of any range that it has heard of. An attempt that
+	// begins with a recovery's generation can have no vote from before that (R30).
+	generation atomic.Uint64
 }
 
 // New returns a coordinator.
@@ -83,6 +86,12 @@ func (co *Coordinator) Flush() (idle bool) {
 	idle = co.finishing.Load() == 0
 	co.flushCloses(true)
 	return idle && co.finishing.Load() == 0
+}
+
+func (co *Coordinator) hearOf(generation uint64) {
+	for known := co.generation.Load(); known < generation && !co.generation.CompareAndSwap(known, generation); {
+		known = co.generation.Load()
+	}
 }
 
 // finish sends a step that no caller waits for. If it fails, the leaders will do the rest.

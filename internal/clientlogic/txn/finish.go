@@ -55,7 +55,7 @@ type round struct {
 	awaited atomic.Int32
 	failure atomic.Pointer[error]
 	// These are set once some range has answered so.
-	lost, unheld atomic.Bool
+	lost, unsure atomic.Bool
 	// then is given nil if every range has answered.
 	then func(error)
 }
@@ -93,8 +93,8 @@ func (r *round) send(legs []*seampb.Leg) {
 			switch resp.GetTxn().GetStatus() {
 			case seampb.TxnReply_LOST:
 				r.lost.Store(true)
-			case seampb.TxnReply_UNHELD:
-				r.unheld.Store(true)
+			case seampb.TxnReply_UNSURE:
+				r.unsure.Store(true)
 			}
 			r.send(beyond(part, resp.GetResume()))
 		}

@@ -30,6 +30,9 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		}
 		return false, nil
 	}
+	if a.w.Replay && a.s.Lost.mayHide(a.w.Key, c.Generation) {
+		return false, a.refuseAsTooOld(out)
+	}
 	var few [4]ballot
 	ballots := few[:0]
 	for _, l := range c.Legs {
@@ -53,6 +56,8 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		held := slices.ContainsFunc(ballots, func(b ballot) bool { return b.held })
 		if held || forged(appendLegs(slices.Clip(c.Legs), beside, math.MaxInt64), decided) { // no coordinator sends these (R26)
 			reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
+		} else if c.Date != 0 && c.Date <= decided.Rebuilt { // its request ID has no record, but may have had one (R32)
+			reply.Status, reply.Outcome = seampb.TxnReply_FORGOTTEN, nil
 		}
 	}
 	if reply.Status != seampb.TxnReply_DONE {
@@ -61,7 +66,10 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 	}
 
 	a.tick(decided.Timestamp)
-	decided.Timestamp = s.Closed
+	decided.Timestamp, decided.Generation, decided.Rebuilt = s.Closed, c.Generation, 0
+	if len(c.Held) > 0 {
+		decided.Nonce = a.w.Nonce
+	}
 	if len(beside) > 0 {
 		if err := a.release(s.Holds.Take(holds.IDOf(a.w), nil), decided); err != nil {
 			return false, err

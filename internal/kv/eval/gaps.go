@@ -11,17 +11,35 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// A recovery may have taken a span's part of any transaction that committed after its survivor's last
-// entry (R30). Such a transaction is confirmed only on proof: its hold outlasted the recovery, and the
-// Resolve that applied it left a record under the key. A gap never shrinks, and is never forgotten.
+// A recovery may have taken a span's part of any transaction. So a rebuilt span confirms its part only
+// on one of three proofs, and none of them rests on a clock (R30):
+//
+//   - The transaction committed by the time up to which the survivor had every write.
+//   - Its attempt began in the knowledge of the recovery, so that no vote of it can be lost.
+//     The span votes for no other attempt.
+//   - Its hold outlasted the recovery, and the Resolve that applied it noted that.
+//
+// A gap never shrinks, and is never forgotten.
 
-// maxGaps bounds what a range saves with every entry.
-const maxGaps = 16
+// maxGaps and maxProofs bound what a range saves with every entry.
+const maxGaps, maxProofs = 16, 16
 
-// A Gap is the time between the last that a span's survivor knew of and the span's recovery.
+// A Gap is what a span remembers of a recovery.
 type Gap struct {
 	keys.Span
+	// Generation is the rebuilt range's. No range had one so high until the lost stores had stopped.
+	Generation uint64
+	// The survivor had every write up to After, and the rebuilt range's history begins at Until.
 	After, Until int64
+}
+
+// doubts reports whether a decision has neither of the first two proofs.
+func (g Gap) doubts(decided *seampb.Outcome) bool {
+	return decided.GetTimestamp() > g.After && decided.GetGeneration() < g.Generation
+}
+
+func (g Gap) includes(o Gap) bool {
+	return g.After <= o.After && o.Until <= g.Until && o.Generation <= g.Generation && g.Covers(o.Span)
 }
 
 // Gaps are never changed in place.
@@ -31,13 +49,14 @@ type Gaps []Gap
 func (gaps Gaps) Join(others ...Gap) Gaps {
 	all := slices.Clone(gaps)
 	for _, o := range others {
-		if !slices.ContainsFunc(all, func(g Gap) bool { return g.After <= o.After && o.Until <= g.Until && g.Covers(o.Span) }) {
+		if !slices.ContainsFunc(all, func(g Gap) bool { return g.includes(o) }) {
 			all = append(all, o)
 		}
 	}
 	for ; len(all) > maxGaps; all = all[1:] {
 		first, second := all[0], &all[1]
 		second.After, second.Until = min(first.After, second.After), max(first.Until, second.Until)
+		second.Generation = max(first.Generation, second.Generation)
 		if bytes.Compare(first.Start, second.Start) < 0 {
 			second.Start = first.Start
 		}
@@ -53,50 +72,114 @@ func (gaps Gaps) Within(span keys.Span) Gaps {
 	return slices.DeleteFunc(slices.Clone(gaps), func(g Gap) bool { return g.Intersect(span).Empty() })
 }
 
-func (g Gap) has(ts int64) bool { return g.After < ts && ts <= g.Until }
-
-// places returns a key for each gap that has some of a leg at a timestamp: the first that they share.
-func (a *attempt) places(l *seampb.Leg, ts int64) (places [][]byte) {
-	for _, g := range a.s.Lost {
-		if part := l.Clip(g.Intersect(a.bounds)); part != nil && g.has(ts) {
-			places = append(places, part.Key)
-		}
+// generation returns that of the latest recovery, or 0.
+func (gaps Gaps) generation() (latest uint64) {
+	for _, g := range gaps {
+		latest = max(latest, g.Generation)
 	}
-	return places
+	return latest
 }
 
-func outlastedRecord(ts int64) mvcc.RecordID {
+// until returns when any key of a leg was last rebuilt, or 0.
+func (gaps Gaps) until(l *seampb.Leg) (latest int64) {
+	for _, g := range gaps {
+		if l.Overlaps(g.Span) {
+			latest = max(latest, g.Until)
+		}
+	}
+	return latest
+}
+
+// mayHide reports whether the lost stores can have decided an attempt that began at a generation.
+func (gaps Gaps) mayHide(home []byte, generation uint64) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return generation < g.Generation && g.Contains(home) })
+}
+
+// A Proof shows that a leg's hold on a span outlasted a recovery, and was applied.
+// That of a single key is a record under it, but a span's must be cut when its range splits.
+type Proof struct {
+	keys.Span
+	Timestamp int64
+	Nonce     uint64
+	Leg       uint32
+}
+
+// Proofs are never changed in place.
+type Proofs []Proof
+
+// Join returns the proofs of both, or the last of them if they are too many.
+func (proofs Proofs) Join(others ...Proof) Proofs {
+	all := slices.Concat(proofs, others)
+	return all[max(len(all)-maxProofs, 0):]
+}
+
+// Clip returns what the proofs say of a span.
+func (proofs Proofs) Clip(span keys.Span) (within Proofs) {
+	for _, p := range proofs {
+		if p.Span = p.Intersect(span); !p.Empty() {
+			within = append(within, p)
+		}
+	}
+	return within
+}
+
+// cover reports whether a decision has a proof for every key of a leg.
+func (proofs Proofs) cover(l *seampb.Leg, decided *seampb.Outcome) bool {
+	proven := keys.NewMap[bool]()
+	for _, p := range proofs {
+		if p.Timestamp == decided.Timestamp && p.Nonce == decided.Nonce && p.Leg == l.Index {
+			proven = proven.Assign(p.Span, true)
+		}
+	}
+	for piece := range proven.Overlapping(keys.Span{Start: l.Key, End: l.End}) {
+		if !piece.Value {
+			return false
+		}
+	}
+	return true
+}
+
+func proofRecord(ts int64, nonce uint64) mvcc.RecordID {
 	id := mvcc.RecordID{Kind: mvcc.NamedRecord} // whose other IDs are hashes
 	binary.BigEndian.PutUint64(id.ID[:], uint64(ts))
+	binary.BigEndian.PutUint64(id.ID[8:], nonce)
 	return id
 }
 
-// noteOutlasted leaves the proof for those of a committed transaction's holds that are in a gap.
-func (a *attempt) noteOutlasted(taken []holds.Hold, ts int64) {
+// noteOutlasted leaves the proofs of the holds that a decision is about to be applied to. A span that begins
+// at its own home gets none: if its range has lost the decision, the other holds may have been dropped.
+func (a *attempt) noteOutlasted(taken []holds.Hold, decided *seampb.Outcome) {
 	for _, h := range taken {
-		for _, key := range a.places(h.Leg, ts) {
-			if h.Timestamp < ts {
-				a.putRecord(key, outlastedRecord(ts), max(a.s.Closed, a.proposed.Latest), newRecord(0, 0))
-			}
+		l, ts := h.Leg, decided.Timestamp
+		switch outlasted := func(g Gap) bool { return h.Timestamp < min(g.Until, ts) && g.doubts(decided) && l.Overlaps(g.Span) }; {
+		case !slices.ContainsFunc(a.s.Lost, outlasted):
+		case !l.IsSpan():
+			a.putRecord(l.Key, proofRecord(ts, h.Nonce), max(a.s.Closed, a.proposed.Latest), newRecord(0, 0))
+		case !bytes.Equal(l.Key, h.Home):
+			a.s.Proofs = a.s.Proofs.Join(Proof{keys.Span{Start: l.Key, End: l.End}, ts, h.Nonce, l.Index})
 		}
 	}
 }
 
-// admitLoss says so if a recovery may have taken this range's part of a transaction, or its decision.
-// An Await names the legs. A Resolve has only its key to stand for them.
-func (a *attempt) admitLoss(ts int64, reply *seampb.TxnReply) error {
-	var places [][]byte
-	for _, l := range a.w.Txn.Legs {
-		places = append(places, a.places(l, ts)...)
-	}
-	if len(a.w.Txn.Legs) == 0 && slices.ContainsFunc(a.s.Lost, func(g Gap) bool { return g.has(ts) }) {
-		places = append(places, a.w.Key)
-	}
-	for _, key := range places {
-		if _, found, err := a.b.Record(key, outlastedRecord(ts), a.s.RequestThreshold); !found || err != nil {
-			reply.Status = seampb.TxnReply_LOST
-			return err
+// admitLoss says so if a recovery may have taken this range's part of some legs, or their decision.
+func (a *attempt) admitLoss(decided *seampb.Outcome, reply *seampb.TxnReply) error {
+	for _, g := range a.s.Lost {
+		for _, whole := range a.w.Txn.Legs {
+			if l := whole.Clip(g.Intersect(a.bounds)); l != nil && g.doubts(decided) {
+				if proven, err := a.outlasted(l, decided); !proven || err != nil {
+					reply.Status = seampb.TxnReply_LOST
+					return err
+				}
+			}
 		}
 	}
 	return nil
+}
+
+func (a *attempt) outlasted(l *seampb.Leg, decided *seampb.Outcome) (bool, error) {
+	if l.IsSpan() {
+		return a.s.Proofs.cover(l, decided), nil
+	}
+	_, found, err := a.b.Record(l.Key, proofRecord(decided.Timestamp, decided.Nonce), a.s.RequestThreshold)
+	return found, err
 }

@@ -20,6 +20,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.Tombstones, other.Tombstones = s.Tombstones.Clip(left), s.Tombstones.Clip(right)
 	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
 	s.Lost, other.Lost = s.Lost.Within(left), s.Lost.Within(right)
+	s.Proofs, other.Proofs = s.Proofs.Clip(left), s.Proofs.Clip(right)
 	return other
 }
 
@@ -28,7 +29,8 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
-	s.CallThreshold, s.Lost = max(s.CallThreshold, o.CallThreshold), s.Lost.Join(o.Lost...)
+	s.CallThreshold = max(s.CallThreshold, o.CallThreshold)
+	s.Lost, s.Proofs = s.Lost.Join(o.Lost...), s.Proofs.Join(o.Proofs...)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -29,8 +29,9 @@ type State struct {
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
-	// Lost is what recoveries of these keys may have taken.
-	Lost Gaps
+	// Lost is what recoveries of these keys may have taken, and Proofs the held spans that they did not.
+	Lost   Gaps
+	Proofs Proofs
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -67,7 +68,12 @@ func (s *State) Digest() uint64 {
 	for _, g := range s.Lost {
 		h.bytes(g.Start)
 		h.bytes(g.End)
-		h.numbers(g.After, g.Until)
+		h.numbers(int64(g.Generation), g.After, g.Until)
+	}
+	for _, p := range s.Proofs {
+		h.bytes(p.Start)
+		h.bytes(p.End)
+		h.numbers(p.Timestamp, int64(p.Nonce), int64(p.Leg))
 	}
 	return h.sum
 }

@@ -34,14 +34,14 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 		err = a.inquire(&reply)
 	case seampb.TxnCommand_AWAIT:
 		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
-		err = a.admitLoss(a.w.Txn.Outcome.GetTimestamp(), &reply)
+		err = a.admitLoss(a.w.Txn.Outcome, &reply)
 	}
 	if !blocked {
 		a.close()
 	}
 	if out != nil && !blocked {
 		out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, keys.Span{})
-		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome, Leg: reply.Leg}
+		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome, Leg: reply.Leg, Generation: reply.Generation}
 	}
 	return blocked, err
 }
@@ -98,13 +98,13 @@ func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error
 		// Even a leg that only read must keep later writes from landing beneath the transaction.
 		a.s.Closed = max(a.s.Closed+1, outcome.Timestamp)
 	}
-	if outcome != nil && !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp }) {
-		reply.Status = seampb.TxnReply_UNHELD
-		if err := a.admitLoss(outcome.Timestamp, reply); err != nil {
-			return err
+	if outcome != nil {
+		unheld := !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp })
+		if unheld || slices.ContainsFunc(a.s.Lost, func(g Gap) bool { return g.doubts(outcome) }) {
+			reply.Status = seampb.TxnReply_UNSURE
 		}
+		a.noteOutlasted(taken, outcome)
 	}
-	a.noteOutlasted(taken, outcome.GetTimestamp())
 	return a.release(taken, outcome)
 }
 
@@ -151,13 +151,18 @@ func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (mo
 		for h := range set.On(l) {
 			blocks := h.Blocks(holds.IDOf(w), mode)
 			if w.Txn.Kind == seampb.TxnCommand_AWAIT {
-				blocks = h.Undecided() && h.Timestamp < w.Txn.Outcome.GetTimestamp()
+				blocks = awaited(h, w.Txn.Outcome)
 			}
 			if blocks && !fn(h) {
 				return
 			}
 		}
 	}
+}
+
+// awaited reports whether a decision has yet to be applied to a hold. One that names no attempt may be any's.
+func awaited(h holds.Hold, decided *seampb.Outcome) bool {
+	return h.Undecided() && h.Timestamp < decided.GetTimestamp() && (decided.GetNonce() == 0 || decided.Nonce == h.Nonce)
 }
 
 // LegOf returns the keys of a write that is no step of a transaction.

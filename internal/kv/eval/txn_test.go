@@ -87,34 +87,3 @@ func TestRepeatIsNotRefusedWhileTheFirstHoldsItsID(t *testing.T) {
 		t.Errorf("after the Resolve, the repeat is answered %v", reply)
 	}
 }
-
-func TestMergedRangeLacksWhatAnyOfItsPartsLost(t *testing.T) {
-	r := newReplica(t)
-	for i := range int64(3 * maxGaps) {
-		key := []byte{byte(1 + i)}
-		r.Join(&State{Lost: Gaps{{Span: keys.Only(key), After: 10 * i, Until: 10*i + 5}}})
-	}
-	for i := range int64(3 * maxGaps) {
-		if !isLost(r, string([]byte{byte(1 + i)}), 10*i+5) {
-			t.Errorf("gap %d is forgotten", i)
-		}
-	}
-	if len(r.Lost) > maxGaps || isLost(r, "z", 5) {
-		t.Errorf("the gaps are %v", r.Lost)
-	}
-}
-
-func isLost(r *replica, key string, ts int64) bool {
-	return steps{r, 99}.send(seampb.TxnCommand_AWAIT, &seampb.Outcome{Timestamp: ts}, &seampb.Leg{Key: []byte(key)}).Status == seampb.TxnReply_LOST
-}
-
-// Its home committed it while the range had no majority. Nothing of it is lost, so its caller must learn that.
-func TestTransactionWhoseHoldOutlastedARecoveryIsConfirmed(t *testing.T) {
-	r := newReplica(t)
-	first := steps{r, 1}
-	vote := first.prepare(writing("a", seampb.Step_PUT))
-	r.Lost, r.Closed = Gaps{{After: vote, Until: vote + 100}}, vote+100
-	if first.resolve(vote + 2); isLost(r, "a", vote+2) || !isLost(r, "a", vote+1) || !isLost(r, "a", vote+3) || !isLost(r, "b", vote+2) {
-		t.Error("the commit must be confirmed, and nothing else in the gap")
-	}
-}

@@ -26,6 +26,10 @@ type ballot struct {
 
 // poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
 func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, err error) {
+	if rebuilt := a.s.Lost.generation(); a.w.Txn.Generation < rebuilt {
+		reply.Status, reply.Generation = seampb.TxnReply_REBUILT, rebuilt
+		return false, nil
+	}
 	set := a.s.Holds.Holds()
 	if set != nil && Blocked(set, a.w, false) {
 		return true, nil
@@ -41,6 +45,7 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 	found := new(seampb.Outcome)
 	for i := range ballots {
 		b := &ballots[i]
+		found.Rebuilt = max(found.Rebuilt, a.s.Lost.until(b.leg))
 		if b.mode = holds.ModeOf(b.leg); !b.leg.IsSpan() {
 			blocked, err = a.pollKey(set, b, found)
 		}

@@ -54,7 +54,7 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		if err != nil {
 			return nil, err
 		}
-		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild.Range, survivors[i], data, req)
+		createSuccessor(env, hostOf(rebuild.Range.Id), b, rebuild, survivors[i], data, req)
 	}
 	if err := b.Commit(); err != nil {
 		return nil, err
@@ -170,14 +170,16 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 // createSuccessor writes the records of a new range. Its history begins now: reads at an earlier
 // time may have seen writes that are lost, and must not be answered differently. data is
 // its state if it has no survivor.
-func createSuccessor(env *Env, host Host, b *mvcc.Batch, desc *seampb.Descriptor, old *Replica, data eval.State, req *seampb.RecoverRequest) {
+func createSuccessor(env *Env, host Host, b *mvcc.Batch, rebuild *seampb.Rebuild, old *Replica, data eval.State, req *seampb.RecoverRequest) {
+	desc := rebuild.Range
 	state := rangestate.Founded(desc, env.Incarnation)
 	if old != nil {
 		data, state.NextRangeId, state.RequestMarks = old.data, old.rangeState.NextRangeId, old.rangeState.RequestMarks
 		data.Tombstones, data.SizeStale, data.Divided = data.Tombstones.Clip(desc.Span()), true, true
-		data.Holds = data.Holds.Clip(desc.Span())
+		data.Holds, data.Proofs = data.Holds.Clip(desc.Span()), data.Proofs.Clip(desc.Span())
 	}
-	gap := eval.Gap{Span: desc.Span(), After: data.Closed, Until: max(data.Closed, req.Now)}
+	// The tail proves nothing: it may be a deposed leader's, and the lost stores may have committed other entries.
+	gap := eval.Gap{Span: desc.Span(), Generation: desc.Generation, After: min(rebuild.Complete, data.Closed), Until: max(data.Closed+1, req.Now)}
 	data.Lost, data.Closed = data.Lost.Within(gap.Span).Join(gap), gap.Until
 	data.GCThreshold = data.Closed
 	if state.NextRangeId = max(state.NextRangeId, req.HighestRangeId) + req.RangeIdLeap; desc.Id != rangestate.FirstRange {

@@ -75,8 +75,9 @@ func (r *Replica) progress() wire.Progress {
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
-		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(), Lost: encodeGaps(d.Lost),
+		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
+		Lost: encodeGaps(d.Lost), Proofs: encodeProofs(d.Proofs),
 	}
 }
 
@@ -87,22 +88,40 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
-		Lost: decodeGaps(p.Lost),
+		Lost: decodeGaps(p.Lost), Proofs: decodeProofs(p.Proofs),
 	}
 }
 
 func encodeGaps(gaps eval.Gaps) (encoded []*wire.Gap) {
 	for _, g := range gaps {
-		encoded = append(encoded, &wire.Gap{Start: g.Start, End: g.End, After: g.After, Until: g.Until})
+		encoded = append(encoded, &wire.Gap{Start: g.Start, End: g.End, Generation: g.Generation, After: g.After, Until: g.Until})
 	}
 	return encoded
 }
 
 func decodeGaps(encoded []*wire.Gap) (gaps eval.Gaps) {
 	for _, g := range encoded {
-		gaps = append(gaps, eval.Gap{Span: keys.Span{Start: slices.Clone(g.Start), End: slices.Clone(g.End)}, After: g.After, Until: g.Until})
+		gaps = append(gaps, eval.Gap{Span: cloneSpan(g.Start, g.End), Generation: g.Generation, After: g.After, Until: g.Until})
 	}
 	return gaps
+}
+
+func encodeProofs(proofs eval.Proofs) (encoded []*wire.Proof) {
+	for _, p := range proofs {
+		encoded = append(encoded, &wire.Proof{Start: p.Start, End: p.End, Timestamp: p.Timestamp, Nonce: p.Nonce, Leg: p.Leg})
+	}
+	return encoded
+}
+
+func decodeProofs(encoded []*wire.Proof) (proofs eval.Proofs) {
+	for _, p := range encoded {
+		proofs = append(proofs, eval.Proof{Span: cloneSpan(p.Start, p.End), Timestamp: p.Timestamp, Nonce: p.Nonce, Leg: p.Leg})
+	}
+	return proofs
+}
+
+func cloneSpan(start, end []byte) keys.Span {
+	return keys.Span{Start: slices.Clone(start), End: slices.Clone(end)}
 }
 
 // readRecord passes a record to decode, if it exists; or each of them, if there are many.

@@ -70,7 +70,7 @@ func (x Change_Dispute) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Dispute.Descriptor instead.
 func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type MemberChange_Kind int32
@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Identity is a store's first record.
@@ -586,6 +586,7 @@ type Progress struct {
 	DatedThreshold   int64                  `protobuf:"fixed64,50,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	Lost             []*Gap                 `protobuf:"bytes,63,rep,name=lost,proto3" json:"lost,omitempty"`
+	Proofs           []*Proof               `protobuf:"bytes,68,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -696,6 +697,13 @@ func (x *Progress) GetLost() []*Gap {
 	return nil
 }
 
+func (x *Progress) GetProofs() []*Proof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 func (x *Progress) GetLiveBytes() int64 {
 	if x != nil {
 		return x.LiveBytes
@@ -787,13 +795,14 @@ func (x *Progress) GetVacantAt() int64 {
 	return 0
 }
 
-// Gap is the time of which a span may lack writes, since a recovery.
+// Gap is what a span remembers of a recovery.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	After         int64                  `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
 	Until         int64                  `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
+	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +865,90 @@ func (x *Gap) GetUntil() int64 {
 	return 0
 }
 
+func (x *Gap) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Proof shows that a transaction's hold on a span outlasted a recovery, and was applied.
+type Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Timestamp     int64                  `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Leg           uint32                 `protobuf:"varint,5,opt,name=leg,proto3" json:"leg,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Proof) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Proof) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Proof) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Proof) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Proof) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
+}
+
 // Lineage lists the stores that a replica's data has been copied from, since a
 // consistency check last found all the replicas alike.
 type Lineage struct {
@@ -867,7 +960,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +972,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +985,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lineage) GetSources() []uint64 {
@@ -915,7 +1008,7 @@ type ReplicaTombstone struct {
 
 func (x *ReplicaTombstone) Reset() {
 	*x = ReplicaTombstone{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1020,7 @@ func (x *ReplicaTombstone) String() string {
 func (*ReplicaTombstone) ProtoMessage() {}
 
 func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1033,7 @@ func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTombstone.ProtoReflect.Descriptor instead.
 func (*ReplicaTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaTombstone) GetReplica() uint64 {
@@ -970,7 +1063,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1075,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1088,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -1034,7 +1127,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1139,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1152,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -1100,7 +1193,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1205,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1218,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -1153,7 +1246,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1258,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1271,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -1212,7 +1305,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1317,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1330,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1307,7 +1400,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1412,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1425,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1473,7 +1566,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1578,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1591,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1534,7 +1627,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1639,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1652,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1596,7 +1689,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1701,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1714,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1667,7 +1760,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1772,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1785,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -1740,7 +1833,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1845,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1858,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1792,7 +1885,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1897,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1967,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xee\x05\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x9b\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1884,7 +1977,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12'\n" +
 	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12%\n" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12%\n" +
-	"\x04lost\x18? \x03(\v2\x11.seam.wire.v1.GapR\x04lost\x12\x1d\n" +
+	"\x04lost\x18? \x03(\v2\x11.seam.wire.v1.GapR\x04lost\x12+\n" +
+	"\x06proofs\x18D \x03(\v2\x13.seam.wire.v1.ProofR\x06proofs\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
@@ -1903,12 +1997,21 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
 	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
-	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"Y\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"y\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x10R\x05after\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x10R\x05until\"#\n" +
+	"\x05until\x18\x04 \x01(\x10R\x05until\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"u\n" +
+	"\x05Proof\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x10\n" +
+	"\x03leg\x18\x05 \x01(\rR\x03leg\"#\n" +
 	"\aLineage\x12\x18\n" +
 	"\asources\x18\x01 \x03(\x04R\asources\"W\n" +
 	"\x10ReplicaTombstone\x12\x18\n" +
@@ -2011,7 +2114,7 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
@@ -2023,62 +2126,64 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*AgeMark)(nil),             // 7: seam.wire.v1.AgeMark
 	(*Progress)(nil),            // 8: seam.wire.v1.Progress
 	(*Gap)(nil),                 // 9: seam.wire.v1.Gap
-	(*Lineage)(nil),             // 10: seam.wire.v1.Lineage
-	(*ReplicaTombstone)(nil),    // 11: seam.wire.v1.ReplicaTombstone
-	(*OpenSplit)(nil),           // 12: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 13: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 14: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 15: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 16: seam.wire.v1.Writes
-	(*Change)(nil),              // 17: seam.wire.v1.Change
-	(*Split)(nil),               // 18: seam.wire.v1.Split
-	(*Commit)(nil),              // 19: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 20: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 21: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 22: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 23: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 24: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 25: seam.v1.Write
+	(*Proof)(nil),               // 10: seam.wire.v1.Proof
+	(*Lineage)(nil),             // 11: seam.wire.v1.Lineage
+	(*ReplicaTombstone)(nil),    // 12: seam.wire.v1.ReplicaTombstone
+	(*OpenSplit)(nil),           // 13: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 14: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 15: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 16: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 17: seam.wire.v1.Writes
+	(*Change)(nil),              // 18: seam.wire.v1.Change
+	(*Split)(nil),               // 19: seam.wire.v1.Split
+	(*Commit)(nil),              // 20: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 21: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 22: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 23: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 24: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 25: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 26: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	7,  // 0: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	24, // 1: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	12, // 2: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	14, // 3: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	15, // 4: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	25, // 1: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	13, // 2: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	15, // 3: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	16, // 4: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
 	6,  // 5: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
 	5,  // 6: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	23, // 7: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	24, // 7: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
 	9,  // 8: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
-	24, // 9: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	24, // 10: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	3,  // 11: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	13, // 12: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	13, // 13: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	3,  // 14: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	25, // 15: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	18, // 16: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	24, // 17: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	13, // 18: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	19, // 19: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	13, // 20: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	13, // 21: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	13, // 22: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	20, // 23: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	21, // 24: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	22, // 25: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	6,  // 26: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 27: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	5,  // 28: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	15, // 29: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	24, // 30: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 31: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	7,  // 32: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	10, // 9: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
+	25, // 10: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	25, // 11: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	3,  // 12: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	14, // 13: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	14, // 14: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	3,  // 15: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	26, // 16: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	19, // 17: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	25, // 18: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	14, // 19: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	20, // 20: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	14, // 21: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	14, // 22: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	14, // 23: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	21, // 24: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	22, // 25: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	23, // 26: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	6,  // 27: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 28: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	5,  // 29: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	16, // 30: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	25, // 31: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 32: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	7,  // 33: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2092,7 +2197,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,7 +121,6 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 
 // The coordinators live through the recovery, and then repeat every transfer. None that the survivor missed may be said to be done.
 func TestTransferThatARecoveryDividedIsNotConfirmed(t *testing.T) {
-	const underWay = 2 * time.Second // those that were when the survivor was cut off are the known bug repeat-at-the-gap
 	type transfer struct {
 		*client.Txn
 		receipts []string
@@ -163,7 +162,7 @@ func TestTransferThatARecoveryDividedIsNotConfirmed(t *testing.T) {
 					t.Errorf("%v was acknowledged at %d, and %v is lost", x.receipts, x.at, lost)
 				}
 				switch result, err := commit(r, x); {
-				case result.Replayed && slices.ContainsFunc(lost, func(key string) bool { return mayLose(shown, key, result.Timestamp-int64(underWay)) }):
+				case result.Replayed && len(lost) > 0:
 					t.Errorf("a repeat of %v is said to be done, and %v is lost", x.receipts, lost)
 				case err != nil && x.at != 0 && !slices.ContainsFunc(x.receipts, func(key string) bool { return mayLose(shown, key, x.at) }):
 					t.Errorf("a repeat of %v, which the recovery left alone: %v", x.receipts, err)

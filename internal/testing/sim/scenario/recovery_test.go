@@ -54,3 +54,35 @@ func TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge(t *testing.T) {
 		t.Errorf("the repeat is answered %s", got)
 	}
 }
+
+// Only the lost stores have X's vote on k, and its home commits it after the recovery.
+func TestTransactionWhoseVoteARecoveryLostIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	s := startApart(t)
+	do(t, s, deafenSurvivor, "delay commit X commit", "delay inquire inquire", "begin X "+acrossBoth, "until-held commit")
+	do(t, s, "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "release commit")
+	if got := do(t, s, "wait X"); strings.Contains(got, "committed") {
+		t.Errorf("its caller is told: %s", got)
+	}
+	expectUnconfirmed(t, s)
+}
+
+// The same, but X still waits for another vote, which the rebuilt range gives. So it can begin again, and be whole.
+func TestTransactionThatWaitedForARecoveryDropsItsOldVotes(t *testing.T) {
+	t.Parallel()
+	s := startApart(t)
+	do(t, s, "split m", "settle", "drop deaf ^[AB]>C r[2-9]", "delay prepare X prepare n", "delay inquire inquire")
+	do(t, s, "begin X "+acrossBoth+" put n 11", "run 100ms", "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "release prepare")
+	if got := do(t, s, "wait X", "get k", "get n"); got != "committed\nk=11\nn=11\n" {
+		t.Errorf("it must be whole:\n%s", got)
+	}
+}
+
+// The survivor has X's hold and a later write, but not the Resolve. The home has closed the decision, so the hold is dropped.
+func TestTransactionUnderWayAsTheSurvivorFellBehindIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	s := startApart(t)
+	do(t, s, "delay resolve resolve|inquire", "begin X "+acrossBoth, "until-held resolve", "put i 1", "run 200ms")
+	do(t, s, deafenSurvivor, "release resolve", "wait X", "run 5s", "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s")
+	expectUnconfirmed(t, s)
+}

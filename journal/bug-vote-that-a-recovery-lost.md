@@ -1,0 +1,64 @@
+# A transaction committed on a vote that a recovery had lost
+
+## How it showed
+
+`TestTransferThatARecoveryDividedIsNotConfirmed` failed once on a crowded machine: a repeat was told that a transfer was done, and one of its three writes was missing.
+The transfer had committed well after the time that was shown, so it was none of the four known cases, `repeat-at-the-gap`, `proof-is-shared`, `proof-is-split-off` and `dated-after-recovery`.
+That run left no trace of the transfer's steps. The cause below gives the same report in the simulator, from a script and from 4 of 12 random runs.
+
+## The cause
+
+A rebuilt range doubted a stretch of time, which ended at the recovery. But a vote can wait. One range voted, on the two stores that were then lost. Another Prepare of the attempt waited out the
+outage, and was granted by a rebuilt range. A home that had lived committed it, at a timestamp after the stretch. The Resolve found no hold, and nothing doubted that timestamp, so
+even the first caller was told of success. No leader had barred the attempt, since the only hold had gone with the stores.
+
+The known cases have the same root. A timestamp does not say when a transaction's votes were given, nor which transaction it is.
+
+## The fix
+
+A rebuilt span confirms its part of a transaction only on one of three proofs, and none rests on a clock.
+
+- **The survivor had it.** The transaction committed by the time that the command showed, which is no later than the survivor's first undecided vote. The tail of the log no longer counts, as it may be a deposed leader's.
+- **It began afterwards.** Each attempt names the highest generation that its coordinator had heard of before the first Prepare, and the decision keeps that. A rebuilt range's generation is above all that came before.
+  Such a range refuses an attempt that names less, so the transfer above now begins again, and is whole.
+- **Its hold outlasted the recovery.** The proof names the attempt, whose nonce is now in the decision. A span's proof is in the range's state, and is cut by a split.
+
+A Resolve no longer judges. If it finds no hold, or its range doubts the decision, the coordinator asks all the transaction's ranges, as a repeat does. So does the repeat of a declined transaction.
+
+Each vote says when its keys were last rebuilt, and the home does not commit a transaction that is dated before that. It is not enough to ask the range of the request ID, which may have lived, and dropped its hold.
+
+## What was weighed
+
+If every written leg kept a record of the request ID, each whole transaction could be confirmed, and none would apply twice, with or without a date. But a house account would then have a record of every transfer for `request.keep`,
+under one key, which no split can divide.
+
+## Tests
+
+`TestTransactionWhoseVoteARecoveryLostIsNotConfirmed`, `TestTransactionThatWaitedForARecoveryDropsItsOldVotes` and `TestTransactionUnderWayAsTheSurvivorFellBehindIsNotConfirmed` fail without the fix.
+`TestRepeatsAfterARecoveryAreAnsweredTruly` plays recoveries in the simulator under transactions, paused callers, splits and merges, and then repeats everything. Without the fix it finds
+this bug, `repeat-at-the-gap` and `dated-after-recovery` by itself. `eval/gaps_test.go` has the four known cases, and there are nine new mutants. A deposed leader's tail is by reading: no script has produced one.
+
+## What it cost
+
+- **More transactions stay unknown for good**, even where the survivor lacked nothing: those that committed in a rebuilt span after the time shown, unless their holds outlasted the recovery, and every dated one that
+  touches a rebuilt span and had not committed by then. That includes dates up to half a second after the rebuilding began. The runbook says what to do.
+- A range keeps the proofs of 16 spans. A span that begins at its own home gets none.
+- A coordinator whose routes are from before a recovery makes one attempt in vain. If that attempt's Commit had to be sent twice to a rebuilt home, its outcome is unknown until it is repeated.
+- The repeat of a declined transaction waits for one more commit, and needs all its ranges.
+- `TxnCommand`, `Outcome`, `TxnReply`, `Rebuild` and `Progress` have new fields, and there is a status `REBUILT`. A decision, and the record of a request ID, grow by about 13 bytes.
+
+## What cannot be had
+
+A request ID with no date applies again if its record was lost. The rebuilt range has the same disk whether the ID was used on the lost stores or is new, and new ones must be served.
+
+An answer that is on its way during a recovery can be of a write that is lost, as that of a single write can. So can the answer to a coordinator that had its decision before the home was lost, and then finds all its holds in ranges that lived.
+Those writes are in what the command shows, and a repeat is not confirmed.
+
+A date is compared with the time of the recovery, so that rule does rest on the survivors' clocks, as the rebuilt range's history does.
+
+## Changed tests
+
+`TestTransferThatARecoveryDividedIsNotConfirmed` no longer excuses the first two seconds: any confirmed repeat with a lost write fails it.
+
+The tests of gaps in `eval` give their gaps a generation and their decisions a nonce, as the protocol now does, and each asks at least what it did. The test of dated IDs expects the refusal from the Commit, not the Prepare.
+That of the dropped hold sets the gap as a recovery now does, and a script checks that it does.
