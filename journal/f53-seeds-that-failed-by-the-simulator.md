@@ -10,4 +10,5 @@ The first was [F31](f31-restored-disk-never-rejoins.md) in disguise, and has tha
 
 ## The tests
 
-Both seeds pass, but that proves little: the simulator has gained faults since, so each now tells another story. The guard has no test of its own, and was not seen to be needed again.
+Both seeds pass, but that proves little: the simulator has gained faults since, so each now tells another story. So `TestImpatientOperatorPassesOverANodeWithNoStore`
+plays the second story itself: the folders of the nodes that the operator is about to name are swapped for empty ones. Without the guard it ends in the same panic. The first story is that of `TestOldDiskRejoinsAfterItsPeersWereReplaced`.

@@ -108,11 +108,16 @@ func (s *storm) swapFolders(a *Node) func() {
 	}
 	a.Crash(s.anyCrash())
 	b.Crash(s.anyCrash())
-	a.Disarm()
-	b.Disarm()
-	a.disk, b.disk, a.identity, b.identity = b.disk, a.disk, b.identity, a.identity
+	a.swapFolderWith(b)
 	s.restart(a)
 	return func() { s.restart(b) }
+}
+
+// swapFolderWith is for two nodes that are down.
+func (n *Node) swapFolderWith(other *Node) {
+	n.Disarm()
+	other.Disarm()
+	n.disk, other.disk, n.identity, other.identity = other.disk, n.disk, other.identity, n.identity
 }
 
 // foreignFolder adds a node that was in another cluster. The operator has deleted the file
