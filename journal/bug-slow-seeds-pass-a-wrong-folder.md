@@ -12,4 +12,4 @@
 
 ## Changed tests
 
-`TestStartRefusesWithAClearError` takes the same error from a node that exits just after its start.
+`TestStartRefusesWithAClearError` takes the same error from a node that exits just after its start, but only if that start has waited the full 500 ms.

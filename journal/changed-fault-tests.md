@@ -819,3 +819,21 @@ The race is real by reading. That it caused the peak that was seen is not shown.
 **Reading back after a repeat gets no answer** (`6846e3f`). This is **as strict**, and tells more. The repeat's error is kept and still fails the run, and the checker now gets the final reads too.
 
 The remount now comes after the wait and its checks, as the reader asked, and is logged.
+
+## Changes that had no verdict
+
+A second reader who had written none of these compared each with its form at `59bf68e`.
+
+| change | verdict |
+| --- | --- |
+| `chaos/scenario_threads.go` lost the lines that made the nodes' plan of delays, and the file that stops them | **As strict.** They moved into two functions. The plan, the files' names, the 20 s, the faults and the demands are the same, and the delays end at the same point. |
+| `chaos/run.go` lost the lines that wrote the history | **As strict.** They moved into `writeFile`, and a failure to create, write or close, or a canceled run, still fails. The rest adds certificates and findings. |
+| The fake store in `server/stream_test.go` has `Time` and `GuessTime` for `Now` | **As strict.** It follows the store's interface, and is sure of the same time unless a new test says otherwise. Every fixture but one has the same plan for memory. |
+| That one, `TestExcessIsRefusedEarly`, has the pool of the smallest real node | **As strict** for the budget, which it is about: the limits on what is admitted and returned are the same, and it also demands that status is told. It never meant to test the pool. |
+| `etcdapi/model_test.go` repeats a serializable read that a lagging replica refuses | **As strict** for answers: each is compared as before, and a stream is begun afresh, so no chunk of a refused try counts. It is **looser** in letting a replica lag for 10 s and not 30 ms, which was a speed. |
+
+The same reader made two tests stricter that had become looser.
+
+- `TestStartRefusesWithAClearError` took any of its seven errors from a node that had started and then exited. Six must again come from the start itself. The seventh, which needs the seeds' answer, may come later only if the start has waited its 500 ms for them.
+- `TestWipedNodeAndItsOldDisk` ran `init` only once the node had rejoined, when nothing could go wrong. It runs it at once again, so a founding that is under way must give way to the peers' call.
+  Only the second that `init` allows them is stretched, and `TestNoPromiseBeforeOldPeersCouldHaveCalled` holds that.

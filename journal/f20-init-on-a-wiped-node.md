@@ -31,3 +31,5 @@ That three empty seeds of five are enough is a choice and no proof: it lets a cl
 - The fault `new-cluster-at-old-address` is **as strict**. The new node still has a seed that the old cluster does not know, and must still be founded unforced and stay apart.
 - `TestWipedNodeAndItsOldDisk` is **looser**, and rightly: it no longer requires peers to call within a second, which is the case above. It still requires them to find a node that has no seeds.
 - `TestStartRefusesWithAClearError` wants the same error, and allows it to come after the start. That is **looser in time only**.
+
+Both have since been [made stricter again](changed-fault-tests.md#changes-that-had-no-verdict).

@@ -138,8 +138,13 @@ func TestStartRefusesWithAClearError(t *testing.T) {
 	} {
 		cfg := node.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)}
 		change(&cfg)
+		began := time.Now()
 		n, err := node.Start(cfg)
-		if err == nil { // its seeds may be slow to answer
+		if err == nil {
+			// Only the seeds' answer may come later, and only if the start has waited its half second for that.
+			if took := time.Since(began); want != "from another cluster" || took < 500*time.Millisecond {
+				t.Errorf("it started after %v, and should have said %q", took, want)
+			}
 			select {
 			case err = <-n.Failed():
 			case <-time.After(30 * time.Second):

@@ -232,10 +232,12 @@ func TestWipedNodeAndItsOldDisk(t *testing.T) {
 	oldStore, oldDisk := h.store, h.disk
 	h.wipe()
 	h.start() // with no seeds, its peers must find it
-	allLive(hosts)
+	// Init comes at once, and must give way when they call. Only the time that it allows them is stretched.
+	h.started = h.started.Add(time.Minute)
 	if _, err := h.Found(t.Context(), false); !errors.Is(err, ErrInCluster) {
 		t.Fatalf("init on a wiped node: %v", err)
 	}
+	allLive(hosts)
 	agree(hosts, "the old store to be displaced", oldStore, has(placement.Dead))
 
 	// The stand-in's clock was an hour ahead.
