@@ -47,4 +47,4 @@ There were two more ways to a wrong answer: [a damaged entry](bug-damaged-entry-
 The changed tests are as strict as they were. Two mutants survived their tests. `R22 dispute-outlasts-a-store` did because a wiped store is not gone, so it now has `TestRemovingOneOfTwoWrongReplicasEndsNoDispute`.
 `operator disputed-leaver-keeps-a-copy` did because a dismissed party keeps a copy anyway, as a diverged one, so it now names `TestOpinionOutlastsItsReplica`.
 
-Two suspicions were not reproduced. The leader of a disputed range goes on sending its decisions to other ranges. And if only its followers have a hold on a key, it acknowledges a plain put that they pass over.
+Two more suspicions were [reproduced later, and fixed](bug-disputed-leader-took-its-own-word.md).

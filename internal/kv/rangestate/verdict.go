@@ -18,6 +18,9 @@ import (
 // each with its opinion, and any of them may be the only right one. So an opinion is never outvoted,
 // overwritten or outlived: it stands until the replicas come to agree by themselves, or until the store of
 // each party that holds it is gone or leaving, which is how an operator says whom to doubt.
+//
+// Replicas whose holds differ would not apply the same writes. So a disputed range takes none until a further
+// check has shown that only its keys differ. That stays true, as no new hold or decision can be made meanwhile.
 
 // Checkable reports whether a verdict could be given now.
 func (s State) Checkable() bool { return !s.Reshaping() && s.Diverged == 0 }
@@ -28,8 +31,12 @@ func (s State) judge(c *wire.Change) State {
 	}
 	next := s.edit()
 	next.Diverged, next.Disputed, next.Parties = c.Diverged, c.Dispute == wire.Change_OPEN, c.Parties
+	next.OnlyKeysDiffer = c.OnlyKeysDiffer
 	return next
 }
+
+// HoldsInDoubt reports whether the members may have different holds, decisions or thresholds.
+func (s State) HoldsInDoubt() bool { return s.GetDisputed() && !s.OnlyKeysDiffer }
 
 // Party returns nil unless a replica has an opinion that stands.
 func (s State) Party(replica uint64) *wire.Party {
@@ -56,7 +63,10 @@ func (s State) Verdict(digests map[uint64]*wire.Digest) *wire.Change {
 		first := slices.IndexFunc(members, func(o *seampb.Member) bool { return digests[o.Store].Sum == digests[m.Store].Sum })
 		parties = append(parties, &wire.Party{Replica: m.Replica, Store: m.Store, Opinion: members[first].Replica, Kept: s.Party(m.Replica).GetKept()})
 	}
-	return s.disputing(parties)
+	verdict, state := s.disputing(parties), digests[members[0].Store].StateSum
+	verdict.OnlyKeysDiffer = s.Disputed && state != 0 &&
+		!slices.ContainsFunc(members, func(m *seampb.Member) bool { return digests[m.Store].StateSum != state })
+	return verdict
 }
 
 // unheard returns the parties whose opinion no member holds. They were replaced while they were away.
@@ -114,5 +124,5 @@ func (s State) ending(diverged uint64) *wire.Change {
 }
 
 func (s State) disputing(parties []*wire.Party) *wire.Change {
-	return &wire.Change{Generation: s.Range.Generation, Dispute: wire.Change_OPEN, Parties: parties}
+	return &wire.Change{Generation: s.Range.Generation, Dispute: wire.Change_OPEN, Parties: parties, OnlyKeysDiffer: s.OnlyKeysDiffer}
 }

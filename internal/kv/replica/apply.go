@@ -107,7 +107,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	case writes == nil:
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)
-	case r.doubted() && slices.ContainsFunc(calls, func(c Call) bool { return !blind(c.Request.Write) }):
+	case r.doubted() && slices.ContainsFunc(calls, func(c Call) bool { return !r.speaksFor(c.Request.Write) }):
 		r.requests.giveUp(calls) // they were proposed before the verdict
 		return r.applyWrites(b, r.span, writes, nil)
 	default:

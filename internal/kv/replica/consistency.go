@@ -61,6 +61,9 @@ func (c *checker) takeDigest() {
 	}
 	digest := &wire.Digest{Index: applied.Index, Sources: c.lineage.from(r.env.Store)}
 	rest := r.data.Digest() + xxhash.Sum64(wire.Encode(r.rangeState.RangeState))
+	if r.rangeState.Disputed {
+		digest.StateSum = rest
+	}
 	c.digesting = r.host.Digest(&digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
 		r.host.Post(func() {
 			if c.digesting, digest.Sum = false, rest+sum; r.raft.Running() && r.raft.HasLeader() {
@@ -116,24 +119,38 @@ func (c *checker) takeVerdict(before rangestate.State) {
 	}
 }
 
-// blind reports whether a write does the same whatever its key holds, and asks for no value.
+// holdsDoubted reports whether the replica's holds and decisions may not be the right ones.
+func (r *Replica) holdsDoubted() bool { return r.diverged() || r.rangeState.HoldsInDoubt() }
+
+// speaksFor reports whether every replica that may be right will do with a write what this one does.
+// A Resolve needs no such proof: whichever of them has the hold applies it.
+func (r *Replica) speaksFor(w *seampb.Write) bool {
+	if w.Txn != nil {
+		return !r.doubted() || w.Txn.Kind == seampb.TxnCommand_RESOLVE
+	}
+	return !r.doubted() || !r.holdsDoubted() && blind(w)
+}
+
+// blind reports whether a write does the same whatever value its key has, and asks for none.
 // A disputed range takes those, so that a key can be put right.
 func blind(w *seampb.Write) bool {
-	if w.Txn != nil {
-		return w.Txn.Kind == seampb.TxnCommand_RESOLVE
-	}
 	m := w.Mutation
 	overwrites := m.Kind == seampb.Mutation_PUT || m.Kind == seampb.Mutation_DELETE || m.Kind == seampb.Mutation_DELETE_SPAN
 	return overwrites && len(m.Conditions) == 0 && len(w.RequestId) == 0 && !w.WantPrevious
 }
 
-// answersInDispute reports whether a disputed range may serve a request. A digest tells only of its own replica.
-func answersInDispute(request *seampb.Request) bool {
-	if read := request.Read; read != nil {
-		return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
-	}
-	return request.Write == nil || blind(request.Write)
+// answersInDispute reports whether a disputed range may serve a read. A digest tells only of its own replica.
+func answersInDispute(read *seampb.Read) bool {
+	return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
 }
+
+// disputes reports whether a dispute keeps the range from serving a request.
+func (r *Replica) disputes(request *seampb.Request) bool {
+	return r.rangeState.GetDisputed() &&
+		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil && !r.speaksFor(request.Write))
+}
+
+const whyDisputed = "its replicas hold different data, and nothing shows which is right"
 
 // Keeper saves the data of a replica that is in doubt where an operator can find it.
 type Keeper func(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (path string, err error)

@@ -286,7 +286,7 @@ func (q *requests) recoverHold(h holds.Hold) {
 	r := q.replica
 	n := &r.leading.contention
 	q.hurry()
-	if at, asked := n.asked[h.ID()]; !h.Undecided() || asked && !r.clock.Due(at+askAgain) {
+	if at, asked := n.asked[h.ID()]; !h.Undecided() || r.holdsDoubted() || asked && !r.clock.Due(at+askAgain) {
 		return
 	}
 	if n.asked == nil {
@@ -341,7 +341,7 @@ func (q *requests) sweepHolds() {
 			n.overdue[q.rangeOf(h.Home)]++
 		}
 	}
-	if table.Decisions() == 0 || !r.clock.Due(n.decisionsAt) {
+	if table.Decisions() == 0 || r.holdsDoubted() || !r.clock.Due(n.decisionsAt) {
 		return
 	}
 	n.decisionsAt = now + closePatience/2

@@ -45,7 +45,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed, now = c.index, c.arrival(now)
 	}
-	if read.Fix != nil && !v.sealed(read) || v.RangeState.GetDisputed() && !answersInDispute(c.Request) {
+	if read.Fix != nil && !v.sealed(read) || v.RangeState.GetDisputed() && !answersInDispute(read) {
 		return Reading{}, true, nil
 	}
 	if code, why := r.check(v, read, now); why != "" {

@@ -73,8 +73,8 @@ func (q *requests) handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica's data is damaged")
 	case v.Unrecorded && (followerRead || len(r.raft.WaitingFor()) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
-	case r.rangeState.GetDisputed() && !answersInDispute(request):
-		q.refuse(c, seampb.Error_UNAVAILABLE, "its replicas hold different data, and nothing shows which is right")
+	case r.disputes(request):
+		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 	case followerRead:
 		q.handleFollowerRead(c)
 	case !r.state.HasData() || !r.raft.Running():

@@ -67,6 +67,10 @@ func (q *requests) proposeWaitingWrites() {
 	calls, now := q.writes, r.env.Peers.Now()
 	q.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
+		if r.disputes(c.Request) { // it was admitted before the verdict
+			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
+			return true
+		}
 		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Closed) && c.Request.Write.Txn == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")

@@ -1055,6 +1055,8 @@ type Digest struct {
 	// In an answer: the replica is past that entry, and has no digest of it.
 	Missed bool   `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The part of the sum that covers all but the keys and their records. It is 0 unless the range was disputed at the entry.
+	StateSum uint64 `protobuf:"fixed64,4,opt,name=state_sum,json=stateSum,proto3" json:"state_sum,omitempty"`
 	// In an answer: the replica's store, and those of its Lineage.
 	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1108,6 +1110,13 @@ func (x *Digest) GetMissed() bool {
 func (x *Digest) GetSum() uint64 {
 	if x != nil {
 		return x.Sum
+	}
+	return 0
+}
+
+func (x *Digest) GetStateSum() uint64 {
+	if x != nil {
+		return x.StateSum
 	}
 	return 0
 }
@@ -1808,11 +1817,12 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
 	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +
 	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
-	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"b\n" +
+	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"\x7f\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1b\n" +
+	"\tstate_sum\x18\x04 \x01(\x06R\bstateSum\x12\x18\n" +
 	"\asources\x18< \x03(\x04R\asources\"\x89\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +

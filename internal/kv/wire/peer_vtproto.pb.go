@@ -215,6 +215,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.Index = m.Index
 	r.Missed = m.Missed
 	r.Sum = m.Sum
+	r.StateSum = m.StateSum
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -773,6 +774,9 @@ func (this *Digest) EqualVT(that *Digest) bool {
 		return false
 	}
 	if this.Sum != that.Sum {
+		return false
+	}
+	if this.StateSum != that.StateSum {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -1926,6 +1930,12 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.StateSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateSum))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Sum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sum))
@@ -2847,6 +2857,9 @@ func (m *Digest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Sum != 0 {
+		n += 9
+	}
+	if m.StateSum != 0 {
 		n += 9
 	}
 	if len(m.Sources) > 0 {
@@ -5238,6 +5251,16 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateSum", wireType)
+			}
+			m.StateSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType == 0 {
@@ -8868,6 +8891,16 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateSum", wireType)
+			}
+			m.StateSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType == 0 {

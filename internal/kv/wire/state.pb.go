@@ -290,10 +290,12 @@ type RangeState struct {
 	Diverged     uint64        `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	Incarnations *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The replicas' data differs, and nothing shows which is right.
-	Disputed      bool     `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	Parties       []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disputed bool     `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Parties  []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
+	// A check during the dispute has shown that the members differ only in their keys and those keys' records.
+	OnlyKeysDiffer bool `protobuf:"varint,62,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -401,6 +403,13 @@ func (x *RangeState) GetParties() []*Party {
 		return x.Parties
 	}
 	return nil
+}
+
+func (x *RangeState) GetOnlyKeysDiffer() bool {
+	if x != nil {
+		return x.OnlyKeysDiffer
+	}
+	return false
 }
 
 // Party is a replica whose data may be the right one in a dispute. It need no longer be a member.
@@ -1393,9 +1402,11 @@ type Change struct {
 	// With OPEN, they replace the RangeState's.
 	Parties []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
 	// Each replica takes a digest of its state as of this entry.
-	Check         bool `protobuf:"varint,62,opt,name=check,proto3" json:"check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Check bool `protobuf:"varint,62,opt,name=check,proto3" json:"check,omitempty"`
+	// With OPEN, it replaces the RangeState's.
+	OnlyKeysDiffer bool `protobuf:"varint,63,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1550,6 +1561,13 @@ func (x *Change) GetParties() []*Party {
 func (x *Change) GetCheck() bool {
 	if x != nil {
 		return x.Check
+	}
+	return false
+}
+
+func (x *Change) GetOnlyKeysDiffer() bool {
+	if x != nil {
+		return x.OnlyKeysDiffer
 	}
 	return false
 }
@@ -1941,7 +1959,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\alineage\x18\x10 \x03(\x06R\alineage\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe4\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x04\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -1954,7 +1972,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\bdiverged\x18\a \x01(\x04R\bdiverged\x12>\n" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
-	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\"e\n" +
+	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12(\n" +
+	"\x10only_keys_differ\x18> \x01(\bR\x0eonlyKeysDiffer\"e\n" +
 	"\x05Party\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x18\n" +
@@ -2040,7 +2059,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd1\x06\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xfb\x06\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2066,7 +2085,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\x126\n" +
 	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12\x14\n" +
-	"\x05check\x18> \x01(\bR\x05check\"-\n" +
+	"\x05check\x18> \x01(\bR\x05check\x12(\n" +
+	"\x10only_keys_differ\x18? \x01(\bR\x0eonlyKeysDiffer\"-\n" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +

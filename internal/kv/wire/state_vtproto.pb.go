@@ -78,6 +78,7 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.Diverged = m.Diverged
 	r.Incarnations = m.Incarnations.CloneVT()
 	r.Disputed = m.Disputed
+	r.OnlyKeysDiffer = m.OnlyKeysDiffer
 	if rhs := m.RequestMarks; rhs != nil {
 		tmpContainer := make([]*AgeMark, len(rhs))
 		for k, v := range rhs {
@@ -483,6 +484,7 @@ func (m *Change) CloneVT() *Change {
 	r.Record = m.Record.CloneVT()
 	r.Dispute = m.Dispute
 	r.Check = m.Check
+	r.OnlyKeysDiffer = m.OnlyKeysDiffer
 	if rhs := m.Begin; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
 			r.Begin = vtpb.CloneVT()
@@ -771,6 +773,9 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 				return false
 			}
 		}
+	}
+	if this.OnlyKeysDiffer != that.OnlyKeysDiffer {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1341,6 +1346,9 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.Check != that.Check {
 		return false
 	}
+	if this.OnlyKeysDiffer != that.OnlyKeysDiffer {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1651,6 +1659,18 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyKeysDiffer {
+		i--
+		if m.OnlyKeysDiffer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Parties) > 0 {
 		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
@@ -2766,6 +2786,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyKeysDiffer {
+		i--
+		if m.OnlyKeysDiffer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Check {
 		i--
 		if m.Check {
@@ -3355,6 +3387,9 @@ func (m *RangeState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OnlyKeysDiffer {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3804,6 +3839,9 @@ func (m *Change) SizeVT() (n int) {
 		}
 	}
 	if m.Check {
+		n += 3
+	}
+	if m.OnlyKeysDiffer {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4569,6 +4607,26 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyKeysDiffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyKeysDiffer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7175,6 +7233,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Check = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyKeysDiffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyKeysDiffer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8496,6 +8574,26 @@ func (m *RangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyKeysDiffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyKeysDiffer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11090,6 +11188,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Check = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyKeysDiffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyKeysDiffer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

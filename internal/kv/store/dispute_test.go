@@ -1,0 +1,108 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// recoveryCount counts the transactions that leaders have set about finishing.
+type recoveryCount struct{ holds, decisions int }
+
+func (n *recoveryCount) RecoverHold(*seampb.Hold)         { n.holds++ }
+func (n *recoveryCount) RecoverDecision(*seampb.Decision) { n.decisions++ }
+
+func (c *stepped) countRecoveries() *recoveryCount {
+	n := new(recoveryCount)
+	for _, s := range c.stores {
+		s.env.Recoverer = n
+	}
+	return n
+}
+
+// bornNow returns a request for a write that has no request ID.
+func (c *stepped) bornNow(key string, m *seampb.Mutation, step *seampb.TxnCommand) *seampb.Request {
+	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Nonce: uint64(c.now), Born: c.stores[0].Wall(), Mutation: m, Txn: step}}
+}
+
+func (c *stepped) plainPut(key, value string) *seampb.Request {
+	return c.bornNow(key, &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte(value)}, nil)
+}
+
+func (c *stepped) prepareOf(key string) *seampb.Request {
+	leg := &seampb.Leg{Key: []byte(key), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("1")}}}
+	return c.bornNow("a", &seampb.Mutation{}, &seampb.TxnCommand{Home: []byte("home"), Legs: []*seampb.Leg{leg}})
+}
+
+func (c *stepped) commitFor(held string) *seampb.Request {
+	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Held: []*seampb.Leg{{Key: []byte(held)}}, Outcome: &seampb.Outcome{}}
+	return c.bornNow("a", &seampb.Mutation{}, step)
+}
+
+// disputeOver makes a request of which both followers get a damaged copy, and waits for the verdict.
+func (c *stepped) disputeOver(request *seampb.Request, sound, damaged string) {
+	c.t.Helper()
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for i, entry := range m.Entries {
+				m.Entries[i] = bytes.ReplaceAll(entry, []byte(sound), []byte(damaged))
+			}
+		}
+	}
+	c.served(request)
+	c.tap = func(*wire.Batch) {}
+	if !c.runUntil(time.Minute, func() bool { return c.stores[0].Stats().Disputed > 0 }) {
+		c.t.Fatal("the range is not disputed")
+	}
+}
+
+// An operator may come to trust any party, so each must have what was acknowledged during the dispute.
+func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.countRecoveries()
+	c.disputeOver(c.prepareOf("held"), "held", "gold")
+	for range 10 {
+		acknowledged := c.answerOf(c.stores[0], c.plainPut("gold", "2")).Error == nil
+		c.run(time.Second)
+		for i, s := range c.stores {
+			if item, err := s.env.Engine.Get([]byte("gold"), math.MaxInt64, mvcc.Tombstones{}); err != nil || (item != nil) != acknowledged {
+				t.Fatalf("acknowledged: %v. Store %d has %v, %v", acknowledged, i, item, err)
+			}
+		}
+	}
+}
+
+// Other ranges would act on the leader's decision, and a hold that names the wrong home would be aborted on every replica.
+func TestDisputedLeaderFinishesNoTransactionOnItsOwnWord(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.countRecoveries()
+	c.served(c.prepareOf("held"))
+	c.disputeOver(c.commitFor("payee"), "payee", "payer")
+	n := c.countRecoveries()
+	if c.run(20 * time.Second); *n != (recoveryCount{}) {
+		t.Errorf("it asked for the recovery of %+v", *n)
+	}
+}
+
+func TestDisputeOverValuesAloneHoldsUpNoTransactionAndNoPut(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.countRecoveries()
+	c.served(c.prepareOf("held"))
+	c.served(c.commitFor("payee"))
+	c.disputeOver(c.plainPut("key", "right"), "right", "wrong")
+	n := c.countRecoveries()
+	if c.run(5 * time.Second); n.holds == 0 || n.decisions == 0 {
+		t.Errorf("it asked for the recovery of %+v", *n)
+	}
+	if answer := c.answerOf(c.stores[0], c.plainPut("key", "right")); answer.Error != nil {
+		t.Error(answer.Error)
+	}
+}
