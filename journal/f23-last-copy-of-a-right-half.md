@@ -31,7 +31,7 @@ The script `last_copy_of_a_right_half` has the snapshot, the collection, and the
 ## What it cost, and what is left
 
 - A snapshot is refused for a second, plus the time to write the file, when no other voter of the right half answers. On a nearly full disk it is refused until one does, or there is room.
-- A remnant has the live keys as they were applied. It lacks request IDs, holds, decisions, and what the replica had only logged.
+- A remnant has what the replica had applied, less the history. It lacks what was only logged.
 - If the other voters are lost after the keys were cleared, and before this store has the right half's snapshot, nothing is left. The range then had two copies, and lost both.
 - The copies in `store/diverged` have three more fields for each key, and `Inspect` and `Rebuild` have fields for remnants.
 
@@ -39,3 +39,5 @@ The script `last_copy_of_a_right_half` has the snapshot, the collection, and the
 
 It was read against holds, reserved adds, a replica that goes on applying after it was saved, and a damaged file, and nothing was found. A remnant's time allows for its holds. Any replica is preferred to a remnant, even an older one,
 which can lose more than need be, but shows its own time. The second script was reworked soon after it was written, and still has the collection, the file and the value.
+
+A later review attacked it with scripts, and found [four more ways to lose data](bug-remnant-was-not-enough.md).

@@ -65,7 +65,7 @@ func describeRecovery(plan *inquiry.Recovery, status *seampb.StatusResponse, los
 		case loss.Survivor == nil:
 			span.Warning = "ALL ITS DATA IS LOST"
 		case loss.Remnant != "":
-			span.Warning = "only a copy of an old replica is left, with no request IDs: " + loss.Remnant
+			span.Warning = "only a copy of an old replica is left: " + loss.Remnant
 		case loss.Survivor.Diverged:
 			span.Warning = "this replica's data was found to be wrong"
 		case loss.Survivor.Disputed:

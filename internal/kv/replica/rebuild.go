@@ -28,10 +28,10 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		env.Logger.Warn("rebuilt nothing, as the plan is out of date", "why", err)
 		return all, nil
 	}
-	restorations := make([]restoration, len(req.Rebuilds))
+	restorations := make([]Restoration, len(req.Rebuilds))
 	for i, rebuild := range req.Rebuilds {
-		if from := &restorations[i]; rebuild.Remnant != "" && survivors[i] == nil {
-			if from.items, from.at, err = env.Remnants.Load(rebuild.Remnant, rebuild.Range.Span()); err != nil {
+		if rebuild.Remnant != "" && survivors[i] == nil {
+			if restorations[i], err = env.Remnants.Load(rebuild.Remnant, rebuild.Range.Span()); err != nil {
 				env.Logger.Error("rebuilt nothing, as a remnant cannot be used: move it away to do without it", "why", err)
 				return all, nil
 			}
@@ -50,7 +50,7 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 		}
 	}
 	for i, rebuild := range req.Rebuilds {
-		data, err := restorations[i].write(b)
+		data, err := restorations[i].write(b, rebuild.Range.Span())
 		if err != nil {
 			return nil, err
 		}

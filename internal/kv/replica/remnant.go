@@ -9,23 +9,33 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // A replica that has missed a split holds keys of the right half, which counts this store among its
 // voters though it has nothing here yet. A snapshot or a dismissal from the left half clears those keys
 // too, and says nothing of them. If the right half's other voters are lost, they are its last copy.
-// So unless one of those answers, the keys are first saved as a remnant, for a recovery to use (R16).
+// So unless those are seen to keep it, the keys are first saved as a remnant, for a recovery to use (R16).
 
 // remnantPatience lets gossip and heartbeats arrive, which usually show that no remnant is needed.
 const remnantPatience = time.Second
 
 // Remnants keeps them, in files.
 type Remnants interface {
-	// Keep saves the keys of the replica's descriptor, as they were at its closed timestamp.
-	Keep(of *seampb.ReplicaInfo, replica uint64, data *mvcc.View) (path string, err error)
-	// Load returns a file's items within a span, and the time that they are of.
-	Load(file string, span keys.Span) (_ []*seampb.Item, at int64, _ error)
+	// Keep saves the keys of the replica's descriptor as they were at its closed timestamp, their records, and its state.
+	Keep(of *seampb.ReplicaInfo, replica uint64, data *mvcc.View, state []byte) (path string, err error)
+	// Load returns what a file has of a span.
+	Load(file string, span keys.Span) (Restoration, error)
+}
+
+// A Restoration is what a remnant has of a span that is rebuilt. It lacks only history: without the records
+// a repeat would apply twice, and without the holds and decisions a transaction would stay half done.
+type Restoration struct {
+	Items   []*seampb.Item
+	Records []mvcc.Record
+	// State is an encoded SnapshotHeader, with only the progress and the holds.
+	State []byte
 }
 
 // remnant is how far a replica has got with saving one.
@@ -62,21 +72,36 @@ func (r *Replica) MayClear(from []byte) bool {
 }
 
 // heldElsewhere reports whether each key of a span is known to be in a newer range, which either does
-// not count on this store or has another voter that answers.
+// not count on this store or is kept by its other voters.
 func (r *Replica) heldElsewhere(span keys.Span) bool {
-	answers := func(store uint64) bool { return store != r.env.Store && r.env.Peers.Health(store) != peers.Silent }
 	for key := span.Start; ; {
 		owner := r.env.Superseded(key, r.desc().Generation)
 		if owner == nil {
 			return false
 		}
-		if voters := owner.Voters(); slices.Contains(voters, r.env.Store) && !slices.ContainsFunc(voters, answers) {
+		if voters := owner.Voters(); slices.Contains(voters, r.env.Store) && !r.keptBy(voters) {
 			return false
 		}
 		if key = owner.End; keys.CompareEnds(key, span.End) >= 0 {
 			return true
 		}
 	}
+}
+
+// keptBy reports whether two other voters answer, and their disks too, or one that has not had a new incarnation
+// since this replica knew it. That one might be back on a disk from before the split, and count on this store in turn.
+func (r *Replica) keptBy(voters []uint64) bool {
+	answering := 0
+	for _, store := range voters {
+		if store == r.env.Store || r.env.Peers.Health(store) <= peers.Sick {
+			continue
+		}
+		m := r.desc().OnStore(store)
+		if answering++; answering > 1 || m == nil || r.rangeState.IncarnationOf(m.Replica) == r.env.Peers.Incarnation(store) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) saveRemnant(span keys.Span) {
@@ -103,8 +128,9 @@ func (r *Replica) saveRemnant(span keys.Span) {
 		}
 		info, applied := r.Info(), r.raft.Applied().Index
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: span.Start, End: span.End, Generation: r.desc().Generation}}
+		state := wire.Encode(&wire.SnapshotHeader{Progress: new(r.progress()), Attachment: Attachment{holds: r.data.Holds.Clip(span)}.encode()})
 		return &keepJob{data, func() {
-			path, err := r.env.Remnants.Keep(info, r.ID(), data)
+			path, err := r.env.Remnants.Keep(info, r.ID(), data, state)
 			r.host.Post(func() {
 				if k.busy = false; err != nil {
 					cannot(err)
@@ -118,22 +144,29 @@ func (r *Replica) saveRemnant(span keys.Span) {
 	})
 }
 
-// A restoration is what a remnant has of a span that is rebuilt.
-type restoration struct {
-	items []*seampb.Item
-	at    int64
-}
-
-// write returns the state that goes with the items. It has no request IDs, so those up to its time count as forgotten.
-func (from restoration) write(b *mvcc.Batch) (eval.State, error) {
+// write returns the state that goes with what it has written. The zero Restoration is an empty span.
+func (from Restoration) write(b *mvcc.Batch, span keys.Span) (eval.State, error) {
+	if from.State == nil {
+		return eval.State{}, nil
+	}
+	var h wire.SnapshotHeader
+	if err := h.UnmarshalVT(from.State); err != nil {
+		return eval.State{}, err
+	}
+	attachment, err := DecodeAttachment(h.Attachment)
+	if err != nil {
+		return eval.State{}, err
+	}
 	grown := b.Grown()
-	for _, item := range from.items {
+	for _, item := range from.Items {
 		if err := b.Put(item.Key, mvcc.Version{Timestamp: item.Modified, Created: item.Created, Count: item.Version, Value: item.Value}); err != nil {
 			return eval.State{}, err
 		}
 	}
-	return eval.State{
-		Closed: from.at, RequestThreshold: from.at, DatedThreshold: from.at,
-		StoredBytes: b.Grown() - grown, SizeStale: len(from.items) > 0,
-	}, nil
+	for _, record := range from.Records {
+		b.PutRecord(record.Key, record.ID, record.Timestamp, record.Data)
+	}
+	data := dataFrom(h.Progress, Attachment{holds: attachment.holds.Clip(span)})
+	data.StoredBytes, data.SizeStale, data.VacantAt = b.Grown()-grown, true, 0
+	return data, nil
 }

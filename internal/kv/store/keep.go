@@ -21,7 +21,8 @@ const (
 )
 
 // DivergedHeader is the first line of such a file. Each further line is a key with its
-// value. Bytes are in base 64, and timestamps are decimal strings. A remnant ends with a line that has no key.
+// value. Bytes are in base 64, and timestamps are decimal strings. A remnant goes on with a line
+// for each record, and ends with one that has no key, whose value is the replica's state.
 type DivergedHeader struct {
 	Range uint64 `json:"range"`
 	Start []byte `json:"start"`
@@ -39,6 +40,8 @@ type divergedItem struct {
 	Modified int64  `json:"modified,string"`
 	Created  int64  `json:"created,string"`
 	Version  int64  `json:"version,string"`
+	// Record is set on the line of a record, whose data is the value.
+	Record *mvcc.RecordID `json:"record,omitempty"`
 	// Sum is a checksum of the header and of every item so far.
 	Sum uint32 `json:"sum"`
 }
@@ -46,7 +49,7 @@ type divergedItem struct {
 func (h DivergedHeader) sum() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, h)) }
 
 func (i divergedItem) sum(before uint32) uint32 {
-	sum := crc32.Update(before, crc32.IEEETable, fmt.Appendf(nil, "%q %d %d %d ", i.Key, i.Modified, i.Created, i.Version))
+	sum := crc32.Update(before, crc32.IEEETable, fmt.Appendf(nil, "%q %d %d %d %v ", i.Key, i.Modified, i.Created, i.Version, i.Record))
 	return crc32.Update(sum, crc32.IEEETable, i.Value)
 }
 
@@ -57,10 +60,10 @@ type keeper struct {
 }
 
 func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (string, error) {
-	return k.write(DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}, replica, data)
+	return k.write(DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}, replica, data, nil)
 }
 
-func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View) (string, error) {
+func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state []byte) (string, error) {
 	if err := k.fs.MkdirAll(k.dir, 0o700); err != nil {
 		return "", err
 	}
@@ -78,14 +81,19 @@ func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View) (string
 	lines := json.NewEncoder(buffered)
 	_ = lines.Encode(h)
 	sum := h.sum()
-	err = data.Scan(h.At, func(item *seampb.Item) bool {
-		line := divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version}
+	add := func(line divergedItem) bool {
 		sum = line.sum(sum)
 		line.Sum = sum
 		return lines.Encode(line) == nil
+	}
+	err = data.Scan(h.At, func(item *seampb.Item) bool {
+		return add(divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version})
 	})
-	if h.Complete != 0 {
-		_ = lines.Encode(divergedItem{Sum: divergedItem{}.sum(sum)})
+	if err == nil && h.Complete != 0 {
+		err = data.Records(func(r mvcc.Record) {
+			add(divergedItem{Key: r.Key, Value: r.Data, Modified: r.Timestamp, Record: &r.ID})
+		})
+		add(divergedItem{Value: state})
 	}
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return "", errors.Join(err, k.fs.Remove(path+".new"))

@@ -10,24 +10,25 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // remnants is the keeper as replica.Remnants.
 type remnants struct{ keeper }
 
-func (k remnants) Keep(of *seampb.ReplicaInfo, replica uint64, data *mvcc.View) (string, error) {
+func (k remnants) Keep(of *seampb.ReplicaInfo, replica uint64, data *mvcc.View, state []byte) (string, error) {
 	d := of.Route.Range
 	h := DivergedHeader{Range: d.Id, Start: d.Start, End: d.End, At: of.Closed, Generation: d.Generation}
 	if !of.Diverged && !of.Disputed {
 		h.Complete = of.Complete
 	}
-	return k.write(h, replica, data)
+	return k.write(h, replica, data, state)
 }
 
-func (k remnants) Load(file string, span keys.Span) (items []*seampb.Item, at int64, _ error) {
+func (k remnants) Load(file string, span keys.Span) (found replica.Restoration, _ error) {
 	err := k.read(k.fs.PathBase(file), func(h DivergedHeader, lines *json.Decoder) error {
-		if at = h.At; h.Complete == 0 || !(keys.Span{Start: h.Start, End: h.End}).Covers(span) {
+		if h.Complete == 0 || !(keys.Span{Start: h.Start, End: h.End}).Covers(span) {
 			return fmt.Errorf("it is no remnant of %v", span)
 		}
 		for sum := h.sum(); ; {
@@ -39,13 +40,17 @@ func (k remnants) Load(file string, span keys.Span) (items []*seampb.Item, at in
 			case sum != line.Sum:
 				return errors.New("it is damaged")
 			case line.Modified == 0:
+				found.State = line.Value
 				return nil
-			case span.Contains(line.Key):
-				items = append(items, &seampb.Item{Key: line.Key, Value: line.Value, Modified: line.Modified, Created: line.Created, Version: line.Version})
+			case !span.Contains(line.Key):
+			case line.Record != nil:
+				found.Records = append(found.Records, mvcc.Record{Key: line.Key, ID: *line.Record, Timestamp: line.Modified, Data: line.Value})
+			default:
+				found.Items = append(found.Items, &seampb.Item{Key: line.Key, Value: line.Value, Modified: line.Modified, Created: line.Created, Version: line.Version})
 			}
 		}
 	})
-	return items, at, err
+	return found, err
 }
 
 func (k keeper) read(name string, rest func(DivergedHeader, *json.Decoder) error) error {

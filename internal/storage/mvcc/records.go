@@ -1,5 +1,7 @@
 package mvcc
 
+import "slices"
+
 // RecordID names one of a key's records. A record is a note that a write was
 // applied; it is stored with the key, and so goes wherever the key goes.
 type RecordID struct {
@@ -17,9 +19,40 @@ const (
 	DatedRecord                     // with DatedThreshold
 )
 
+// recordKinds has the stored kind of each RecordKind.
+var recordKinds = [...]byte{kindAttempt, kindRequest, kindDated}
+
 func appendRecordKey(dst, key []byte, id RecordID, ts int64) []byte {
-	kind := [...]byte{kindAttempt, kindRequest, kindDated}[id.Kind]
-	return appendTimestamp(append(appendKey(dst, key, kind), id.ID[:]...), ts)
+	return appendTimestamp(append(appendKey(dst, key, recordKinds[id.Kind]), id.ID[:]...), ts)
+}
+
+// Record is one that is stored under a key.
+type Record struct {
+	Key       []byte
+	ID        RecordID
+	Timestamp int64
+	Data      []byte
+}
+
+// Records calls fn for every record, expired or not. Their bytes are valid only during the call.
+func (v *View) Records(fn func(Record)) error {
+	for ok := v.it.First(); ok; ok = v.it.Next() {
+		e, err := parseEntry(v.it.Key())
+		if err != nil {
+			return err
+		}
+		kind := slices.Index(recordKinds[:], e.kind)
+		if kind < 0 {
+			continue
+		}
+		r := Record{Key: appendUserKey(nil, e.owner), ID: RecordID{Kind: RecordKind(kind)}, Timestamp: e.timestamp}
+		copy(r.ID.ID[:], v.it.Key()[len(e.owner)+1:])
+		if r.Data, err = v.it.ValueAndErr(); err != nil {
+			return err
+		}
+		fn(r)
+	}
+	return v.it.Error()
 }
 
 // PutRecord stores a record. It does not overwrite an expired one of the same

@@ -1,0 +1,76 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+)
+
+// startWithASpare has the keys from h on in range 2, on A, B and C.
+func startWithASpare(t *testing.T) *Script {
+	s := start(t, Config())
+	do(t, s, "transfer a A", "split h", "put a 10", "put x 10", "join", "settle", "transfer a A", "transfer h A")
+	return s
+}
+
+// missSplit has C miss a split at p. Only the left half gets a replica on D, and its log moves on.
+func missSplit(t *testing.T, s *Script) {
+	do(t, s, "partition away C A,B,D", "split p", "drop right >D (r3|snapshot.*r3)", "leave B", "run 20s", "fill i o 10", "run 1s")
+}
+
+func recoverFromARemnant(t *testing.T, s *Script) {
+	t.Helper()
+	if got := do(t, s, "recover A,B D"); !strings.Contains(got, "from a remnant on C") {
+		t.Fatalf("no remnant was used:\n%s", got)
+	}
+}
+
+func TestRequestThatARemnantHasAppliedIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	const salary = "txn id x add x 100"
+	s := startWithASpare(t)
+	do(t, s, salary, "run 200ms")
+	missSplit(t, s)
+	do(t, s, "crash A,B kill", "release away right", "run 20s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, salary, "get x"); got != "committed, replayed\nx=110\n" {
+		t.Errorf("the repeat gave:\n%s", got)
+	}
+}
+
+// The home has committed the transfer, and no Resolve gets through until after the recovery.
+func TestTransferThatARemnantHoldsIsCompleted(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	do(t, s, "delay resolve resolve", "begin X txn add a -1 add x 1", "until-held resolve", "run 200ms", "kill X")
+	missSplit(t, s)
+	do(t, s, "crash A,B kill", "release away right", "run 20s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "release resolve", "run 10s", "get a", "get x"); got != "a=9\nx=11\n" {
+		t.Errorf("the balances are:\n%s", got)
+	}
+}
+
+// B answers heartbeats, but its disk has hung, and it never gives C the right half.
+func TestVoterWhoseDiskHasHungDoesNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	missSplit(t, s)
+	do(t, s, "stall disk B log", "begin W put y 2", "run 1s", "crash A kill", "run 10s", "release away", "run 20s", "crash B kill", "release right", "run 5s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "get x"); got != "x=10\n" {
+		t.Errorf("after the recovery, %s", got)
+	}
+}
+
+// B is back on a disk from before the split. It and C each have the old replica, and each hears the other.
+func TestRestoredVoterDoesNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	do(t, s, "backup B")
+	missSplit(t, s)
+	do(t, s, "crash A,B kill", "restore B", "start B", "run 5s", "release away right", "run 20s", "crash B kill", "run 5s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "get x"); got != "x=10\n" {
+		t.Errorf("after the recovery, %s", got)
+	}
+}

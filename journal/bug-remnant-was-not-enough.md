@@ -1,0 +1,35 @@
+# A remnant lacked records and holds, and was skipped on too little evidence
+
+## How it showed
+
+Each case is [F23](f23-last-copy-of-a-right-half.md)'s: C missed a split, and the right half then lost its other two disks.
+
+- After a recovery from C's remnant, an add that the remnant had applied was repeated under its request ID, and applied again.
+- A transfer that its home had committed, and of which C had the hold, was debited and never credited.
+- B still answered heartbeats, though its disk had hung for good. C saved no remnant, and the recovery started the span empty.
+- B was back on a disk from before the split. B and C each took the other's answers for a copy, and both cleared theirs.
+
+## The cause
+
+A remnant had only values, though a value is safe to use only with the records and holds that go with it. It also forgot the gaps of earlier recoveries.
+And any answer from another voter counted as a copy.
+
+## The fix
+
+A remnant now has the records under its keys, and the replica's progress, holds and decisions. A range that is rebuilt from it is like one that is rebuilt from a replica with nothing left to apply.
+
+A voter whose disk has stalled counts for nothing. One that is in another incarnation than the old replica has on record counts only beside a second.
+
+## Tests
+
+`TestRequestThatARemnantHasAppliedIsNotAppliedAgain`, `TestTransferThatARemnantHoldsIsCompleted`, `TestVoterWhoseDiskHasHungDoesNotStandInForARemnant` and `TestRestoredVoterDoesNotStandInForARemnant` fail without the fix.
+
+## Changed tests
+
+`TestDamagedRemnantIsRefused` also stores a record and a state, requires them back, and damages the record too. The time that it required is now part of that state.
+
+## What it cost, and what is left
+
+The file has a line for each record, and the state in its last line. Remnants are saved in two more cases, and on a nearly full disk the snapshot then waits.
+
+An answer is still no proof of a copy. A voter that the old replica never knew counts in any incarnation, and a voter counts whose replica is damaged. The plan of a recovery does not list a remnant's holds.
