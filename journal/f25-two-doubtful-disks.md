@@ -1,24 +1,30 @@
 # Two doubtful disks were each excused
 
-**How it showed.** Two of a range's three disks were restored, or one was restored and one damaged. The third node had heard them get further, and yet the range answered with an overwritten value where it could have refused (P9, X1).
+**How it showed.** Two of a range's three disks were restored, or one was restored and one damaged. The third node had heard them get further, or their own machines' sync counters had, and yet the range answered with an overwritten value where it could have refused (P9, X1).
 
-**The cause.** Each disk was judged by itself. And the count of syncs that showed a disk to be old was overwritten by that store's next report.
+**The cause.** Each disk was judged by itself, and the count of syncs that showed a disk to be old was overwritten by that store's next report. Once that was mended, the evidence still travelled only by gossip, so a restored disk could count the third's vote before it
+had heard the third's news. And only a sole voter acted on its sync counter.
 
-**The fix.** A store's record keeps the incarnations that were heard to get further than its disk holds, and gossip spreads them. A range counts neither of two such disks until it has recorded one (`raftgroup/count.go`).
-This is decided in each range, and not at admission, so a second restore need wait only in the ranges that have not caught up. A damaged store is [no longer excused](f21-damaged-store-without-its-successors.md), or released for deletion, before it is replaced.
+**The fix.** A range counts neither of two disks that are known to be old until it has recorded one (`raftgroup/count.go`). This is decided in each range, and not at admission, so a second restore need wait only in the ranges that have not caught up.
 
-**The tests.** `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` and `TestOldDiskAndDamagedDiskGiveNoAnswer`.
+- A store's record keeps the incarnations that were heard to get further than its disk holds, and gossip spreads them.
+- A request for votes names the incarnations that the candidate's log has recorded, and each grant says how far the voter heard them get. So the evidence comes with the vote, by whatever way that comes.
+  Hearing a peer's records before admitting it was considered, but a relayed peer is never admitted, and a known one may have learned more since.
+- A store that is behind its sync counter notes that in its identity, before it overwrites the counter. Its tenure carries the note, so it outlasts a reboot.
+- The wait has an end. The log and `seam status` name the old disks, and `seam init --force` on one gives up what it has lost, for that incarnation.
 
-**What it cost.** The range waits until an operator stops one of the two and removes it by force. Records have a new field.
+A damaged store is [no longer excused](f21-damaged-store-without-its-successors.md), or released for deletion, before it is replaced.
 
-**What is left.** Two disks that were restored to after the third last heard of them have the same contents, and send the same messages, as after a power cut. And the evidence is gossip: a restored disk whose log is as long as the third's could win an election before it has heard it.
+**The tests** are in `internal/node/old_disks_test.go`, with `TestOldDiskIsKnownWhateverItsStoreHasBeenThrough` and `TestOperatorsWordForAnOldDiskHoldsForOneIncarnation`. The mutants are `two-forgetful`, `votes-carry-the-evidence`, `rewound-disk-is-old` and `word-for-one-incarnation`.
 
-## A second reader
+**What it cost.** Such a range waits for an operator. So does a cluster whose folders were all put back on purpose without a reboot: it needs the word on two nodes of each range.
+Votes are some 60 bytes longer. The store's identity, tenures, gossip, status and the answer to `init` have new fields.
 
-A store that had ever rebooted 64 times, or lost `PEERS`, was never again known for an old disk, though its count of syncs fell short. Such a count is now proof in any tenure
-(`TestOldDiskIsKnownWhateverItsStoreHasBeenThrough`, and the mutant `old-disk-outlasts-the-list`).
+**What is left** [cannot be decided](undecidable-disks.md#x1-two-restored-disks): two disks that no voter and no sync counter saw get further look like a power cut.
 
-The race with gossip is real. `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` holds the news back and reads an old value, as an expected failure.
-[The rest of X1 and X5](undecidable-disks.md) is sorted there.
+## Changed tests
 
-A further reading found nothing against taking a short count of syncs as proof in any tenure. No existing test was changed for it.
+- `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` ended the wait by a forced removal of one old disk, which is [now refused](bug-forced-removal-beside-an-old-disk.md). It gives the word instead, and requires the same answers before and after.
+- `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` cut the failure detector's lanes too, so its third node never heard the others get further, and it showed the undecidable case. It now leaves gossip open until the third has heard.
+  It then cuts tunnels as well as news. It fails if the votes carry no evidence.
+- These tests slept three seconds for the third node to hear. They now wait until it has.

@@ -5,18 +5,19 @@
 **The cause.** A tenure named its last 16 incarnations. The one that the peers knew dropped off the list. When they reminded the store of it, it claimed none of that incarnation's syncs, as an old copy would.
 
 **The fix.** A tenure no longer names an incarnation that no peer can have heard of, so such restarts wear out nothing, however many there are. A process saves that it may be heard of before it answers a vetting.
-The list holds 64, and one that is full is not taken for a copy by what it was reminded of.
 The first version still named that incarnation's process, so a copy that was made just after a reboot passed for the heir of all that its original did later. The simulator found it as a range that waited for good.
 
-**The tests.** `TestCopyFromBeforeAnIncarnationWasHeardOfIsNotItsHeir`, `TestClusterReformsAfterRestartsWithoutANetwork`, `TestRestartsThatNobodyHearsOfWearOutNoEvidence` and `TestTenureThatHasLapsedIsNotTakenForACopy`.
+The list then held 64, and one that was full showed nothing, so copies that rebooted 64 times together passed for the cluster's own nodes. It now has no bound, and the special cases for a full list are gone.
+No bound is safe: a restored peer may know any incarnation as the latest. A chain of hashes was considered, but to show that it passes through an old link takes the links between.
 
-**What it cost.** `PEERS` has two new fields, and is written once or twice more after a reboot. A hello can be 1 KiB longer.
+**The tests.** `TestCopiesAreKeptOutThoughTheyHaveOftenRebooted`, `TestCopyFromBeforeAnIncarnationWasHeardOfIsNotItsHeir`, `TestClusterReformsAfterRestartsWithoutANetwork`, `TestRestartsThatNobodyHearsOfWearOutNoEvidence` and `TestStoreThatHasOftenRebootedIsNotTakenForACopy`.
 
-**What is left.** Copies that reboot 64 times in each other's company pass for rebooted nodes.
+**What it cost.** `PEERS` has two new fields, and is written once or twice more after a reboot. A store's hellos and its record in gossip grow by some 15 bytes with each reboot that a peer has heard of.
+A hello may be 512 KiB, so after some 30,000 of them the node could no longer connect, and would have to be emptied.
 
 The simulator's band of mistakes has a new fault, in which a node reboots 70 times with no network.
 
-## A second reader
+## Changed tests
 
-What is left is open, and could be closed by keeping a store's whole line of incarnations. `TestCopiesAreKeptOutThoughTheyHaveOftenRebooted` shows it, as an expected failure.
-The new fault changes the story of every seed in its band, and no check of the simulator was loosened.
+`TestTenureThatHasLapsedIsNotTakenForACopy` is renamed, since no tenure lapses. It and the other tests of many reboots now make 200, and require the same.
+`TestRestartsThatNobodyHearsOfWearOutNoEvidence` also requires that the tenure does not grow. The simulator's new fault changed the story of every seed in its band, and no check was loosened.

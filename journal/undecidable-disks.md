@@ -1,19 +1,18 @@
 # Which exceptions about disks can be removed
 
-[The list of promises](../docs/promise-list.md#exceptions-to-be-removed) has exceptions for restored and copied disks. Each part of them is fixed, or impossible, or open.
-It is **impossible** if two histories need different answers, and every node has the same disk and the same messages in both. A part that is **open** has a test that is expected to fail.
+[The list of promises](../docs/promise-list.md#exceptions-to-be-removed) has exceptions for restored and copied disks. Each part of them is fixed, or impossible.
+It is **impossible** if two histories need different answers, and every node has the same disk and the same messages in both.
 
 A, B and C are a range's voters.
 
 ## X1: two restored disks
 
-**Fixed** where a peer heard both get further ([F25](f25-two-doubtful-disks.md)).
+**Fixed** where each is shown to be old by a voter that heard it get further, or by its own machine's sync counter ([F25](f25-two-doubtful-disks.md)).
 
 **Impossible** otherwise, across a reboot. C is cut off. In one history A and B then lose power. In the other they are imaged, acknowledge a write, and have the images put back. To refuse both would
 need an operator after every power cut, against P11.
 
-**Open** if neither machine rebooted. Each sync counter then shows its disk to be old, but only a sole voter acts on that (`TestTwoDisksThatTheirSyncCountersShowToBeOldGiveNoAnswer`). To count it would also stop a cluster
-whose three folders were all put back on purpose, and no command yet ends that wait.
+The same holds if only a fourth node D heard them get further, and its news has not come. A, B and C see the same as in a power cut that D did not survive, and to wait for D would stop a range that has all its voters, against P11.
 
 ## X2: copies that arrive while their originals are silent
 
@@ -29,7 +28,7 @@ away, then the clone and the third have the same memory, disks and messages in b
 
 **Impossible** if C heard nothing of B after the copy was made. A is dead. In one history B rebooted. In the other B and A acknowledged a write, and B was restored. The range waits in both, and only the operator can know which it is.
 
-**Open** if C did hear B get further. The cluster then knows that B is old, and `seam node remove --force` does not say so (`TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite`).
+**Fixed** if C did hear B get further, or B's machine has not rebooted: [the removal is refused](bug-forced-removal-beside-an-old-disk.md).
 
 ## X10: init on a wiped node
 

@@ -367,7 +367,9 @@ type InitResponse struct {
 	Nodes  uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Voters uint32 `protobuf:"varint,3,opt,name=voters,proto3" json:"voters,omitempty"`
 	// The seeds that did not answer.
-	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	// Nothing was founded. The node took the word that its ranges may go on with its old disk.
+	Accepted      bool `protobuf:"varint,10,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *InitResponse) GetMissing() []string {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *InitResponse) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -771,6 +780,8 @@ type NodeStatus struct {
 	WaitingFor []uint64 `protobuf:"varint,14,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Why it keeps out of service the ranges of which it is the only voter.
 	Doubt string `protobuf:"bytes,15,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The stores that its waiting ranges know to run on old copies of their disks.
+	OldDisks []uint64 `protobuf:"varint,90,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	// A new store has its address, as after a wipe. It may yet return at another.
 	Displaced bool `protobuf:"varint,28,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// It answers gossip, but its peers cannot work with it. It counts as silent or dead.
@@ -923,6 +934,13 @@ func (x *NodeStatus) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetOldDisks() []uint64 {
+	if x != nil {
+		return x.OldDisks
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetDisplaced() bool {
@@ -2363,12 +2381,14 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\"#\n" +
 	"\vInitRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\"p\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"\x8c\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
-	"\amissing\x18\x04 \x03(\tR\amissing\"\x0f\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\x12\x1a\n" +
+	"\baccepted\x18\n" +
+	" \x01(\bR\baccepted\"\x0f\n" +
 	"\rStatusRequest\"\x9a\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
@@ -2412,7 +2432,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
 	"\bDISPUTED\x10\b\x12\f\n" +
-	"\bREFUSING\x10\t\"\xc0\x05\n" +
+	"\bREFUSING\x10\t\"\xdd\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2431,7 +2451,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\awaiting\x18\r \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x0e \x03(\x04R\n" +
 	"waitingFor\x12\x14\n" +
-	"\x05doubt\x18\x0f \x01(\tR\x05doubt\x12\x1c\n" +
+	"\x05doubt\x18\x0f \x01(\tR\x05doubt\x12\x1b\n" +
+	"\told_disks\x18Z \x03(\x04R\boldDisks\x12\x1c\n" +
 	"\tdisplaced\x18\x1c \x01(\bR\tdisplaced\x12\x1a\n" +
 	"\bunusable\x18\x1e \x01(\bR\bunusable\x12\x1a\n" +
 	"\bstranded\x18\x1f \x01(\rR\bstranded\x12\x12\n" +

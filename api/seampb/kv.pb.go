@@ -1963,6 +1963,8 @@ type ReplicaInfo struct {
 	// Stores that must answer, or be declared gone, before the range can go on,
 	// because another of its stores has restarted with a disk that may be old.
 	WaitingFor []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// While it waits: the voters' stores whose disks are known to be old copies.
+	OldDisks []uint64 `protobuf:"varint,90,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	// Snapshots that the replica has installed since its node started.
 	Snapshots uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The most that a snapshot would carry: live data, history, tombstones and request records.
@@ -2084,6 +2086,13 @@ func (x *ReplicaInfo) GetMergeStatus() string {
 func (x *ReplicaInfo) GetWaitingFor() []uint64 {
 	if x != nil {
 		return x.WaitingFor
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetOldDisks() []uint64 {
+	if x != nil {
+		return x.OldDisks
 	}
 	return nil
 }
@@ -2865,7 +2874,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xbf\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xdc\x05\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -2877,7 +2886,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04load\x18\a \x01(\x01R\x04load\x12!\n" +
 	"\fmerge_status\x18\b \x01(\tR\vmergeStatus\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x03(\x04R\n" +
-	"waitingFor\x12\x1c\n" +
+	"waitingFor\x12\x1b\n" +
+	"\told_disks\x18Z \x03(\x04R\boldDisks\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
 	" \x01(\rR\tsnapshots\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12\x16\n" +

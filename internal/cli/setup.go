@@ -27,7 +27,8 @@ It fails harmlessly on a node that is in a cluster or can see one.
 A node in --join that does not answer may be a stopped or cut-off member of a
 cluster. So all must answer that they are in none, or of a longer list most, and
 at least three. --force is your word that the nodes which answer are all that
-hold data. It also lets a range's only voter go on, if "seam status" asks for it.`,
+hold data. If "seam status" asks for it, it also lets a range's only voter go on,
+or gives up the writes that an old copy of a node's disk has lost.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {
@@ -41,6 +42,9 @@ hold data. It also lets a range's only voter go on, if "seam status" asks for it
 			return err
 		}
 		text := fmt.Sprintf("Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
+		if r.Accepted {
+			text = `The writes that this node's old disk has lost are given up. "seam status" says whether its ranges wait for anything else.`
+		}
 		if len(r.Missing) > 0 {
 			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))
 		}

@@ -72,6 +72,8 @@ type nodeJSON struct {
 	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Doubt is why the node keeps out of service the ranges of which it is the only voter.
 	Doubt string `json:"doubt,omitempty"`
+	// OldDisk is set if ranges wait, and know that the node runs on an old copy of its disk.
+	OldDisk bool `json:"old_disk,omitempty"`
 	// Kept names the first few stores that it has set aside, and copies of diverged replicas.
 	Kept      []string `json:"kept,omitempty"`
 	KeptBytes int64    `json:"kept_bytes,omitempty"`
@@ -100,6 +102,7 @@ func describeCluster(r *seampb.StatusResponse) statusJSON {
 	}
 	for _, n := range r.Nodes {
 		node := describeNode(n)
+		node.OldDisk = slices.ContainsFunc(r.Nodes, func(waiter *seampb.NodeStatus) bool { return slices.Contains(waiter.OldDisks, n.Store) })
 		for _, store := range n.WaitingFor {
 			node.WaitingFor = append(node.WaitingFor, admin.Name(r, store))
 		}
@@ -166,6 +169,10 @@ func (c statusJSON) write(w io.Writer) error {
 		if n.Doubt != "" {
 			fmt.Fprintf(t, "%s is the only voter of some ranges, and keeps them out of service: %s. They may since have moved to nodes that it does not know.\n"+
 				"Start those nodes. If there are none, say so with \"seam init --force --endpoints %[1]s\".\n", n.Addr, n.Doubt)
+		}
+		if n.OldDisk {
+			fmt.Fprintf(t, "%s runs on an old copy of its disk, and the other voters of some ranges cannot make up for that. Start every voter on its newest disk,\n"+
+				"or give up the writes that the copy has lost with \"seam init --force --endpoints %[1]s\".\n", n.Addr)
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",

@@ -47,14 +47,30 @@ func (in *instance) doubtful() bool {
 	return l == nil || l.members.Doubt() != ""
 }
 
-func (in *instance) descent(store, incarnation, recorded uint64) quorum.Descent {
-	if l := in.links.Load(); l != nil {
+// disks is the membership's quorum.Disks. Until that has started no peer is heard, and nothing is known.
+type disks struct{ in *instance }
+
+func (d disks) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	if l := d.in.links.Load(); l != nil {
 		return l.members.Descent(store, incarnation, recorded)
 	}
-	return quorum.Unproven // no peer is heard yet
+	return quorum.Unproven
 }
 
-// explainDoubt turns a store's wait for itself into words, for the log and for gossip.
+func (d disks) Reached(store, incarnation uint64) uint64 {
+	if l := d.in.links.Load(); l != nil {
+		return l.members.Reached(store, incarnation)
+	}
+	return 0
+}
+
+func (d disks) Witness(store, incarnation, syncs uint64) {
+	if l := d.in.links.Load(); l != nil {
+		l.members.Witness(store, incarnation, syncs)
+	}
+}
+
+// explainDoubt turns a store's wait for itself, or for old disks, into words, for the log and for gossip.
 func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
 	l := in.links.Load()
 	if l == nil {
@@ -70,7 +86,11 @@ func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
 		in.n.cfg.Logger.Warn(`this node is the only voter of some ranges, which wait in case they have since moved to nodes that it does not know. `+
 			`Start those nodes. If there are none, run "seam init --force" on this one`, "why", usage.Doubt)
 	}
-	in.doubt = usage.Doubt
+	if len(usage.OldDisks) > 0 && !slices.Equal(usage.OldDisks, in.oldDisks) {
+		in.n.cfg.Logger.Warn(`ranges wait, and some of their voters run on old copies of their disks. Start every voter on its newest disk, `+
+			`or give up what a copy has lost by running "seam init --force" on its node`, "stores", usage.OldDisks)
+	}
+	in.doubt, in.oldDisks = usage.Doubt, usage.OldDisks
 }
 
 // leadsOnlyTo reports whether addr is another name for a listener. In doubt it is not.

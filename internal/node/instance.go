@@ -40,8 +40,9 @@ type instance struct {
 	space       spaceVerdict
 	troubles    troubles
 	census      census
-	// doubt is the last that was logged. It belongs to facts.
-	doubt string
+	// doubt and oldDisks are the last that were logged. They belong to facts.
+	doubt    string
+	oldDisks []uint64
 	// links is nil for the store's first moments, as it needs the store's ID.
 	links atomic.Pointer[links]
 
@@ -82,7 +83,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Rebuild: n.rebuilding, Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
-		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Descent: in.descent,
+		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 	})
 	if err != nil {
 		return nil, err
@@ -99,6 +100,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
 		Self: membership.Self{
 			Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Rewound: in.store.Rewound(),
+			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(),
 			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
 		},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
@@ -192,9 +194,11 @@ func (in *instance) facts() *membership.Facts {
 	if stats.Waiting > 0 {
 		for _, info := range in.store.Replicas() {
 			usage.WaitingFor = append(usage.WaitingFor, info.WaitingFor...)
+			usage.OldDisks = append(usage.OldDisks, info.OldDisks...)
 		}
 		slices.Sort(usage.WaitingFor)
-		usage.WaitingFor = slices.Compact(usage.WaitingFor)
+		slices.Sort(usage.OldDisks)
+		usage.WaitingFor, usage.OldDisks = slices.Compact(usage.WaitingFor), slices.Clone(slices.Compact(usage.OldDisks))
 	}
 	in.explainDoubt(usage, stats.Unrecorded)
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
@@ -44,80 +42,6 @@ func TestInitFoundsNoSecondClusterThoughEverySeedIsWiped(t *testing.T) {
 	s.start(founder)
 	if _, err := s.operator(founder).Init(t.Context(), false); err == nil {
 		s.expectOnly("new", electionsWait, founder)
-	}
-}
-
-// backUpAndOutrunThird copies two folders whose logs are as long as the third's. The third then
-// misses the write of "new", and hears only what the lanes that are left open tell it.
-func (s *site) backUpAndOutrunThird(all []*machine, open func(transport.Lane) bool) (backups []string) {
-	all[2].lead()
-	s.put("old", all...)
-	letSyncsBeHeard()
-	s.kill(all...)
-	for _, m := range all[:2] {
-		backups = append(backups, s.t.TempDir())
-		must(s.t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
-	}
-	s.setCuts(func(a, _ *machine, lane transport.Lane) bool { return a == all[2] && !open(lane) })
-	s.start(all...)
-	s.put("new", all[:2]...)
-	letSyncsBeHeard()
-	return backups
-}
-
-// The third node knows that both disks are old, but the one that counts the votes does not.
-func TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate(t *testing.T) {
-	if knownbug.Shows(t, "F25") {
-		return
-	}
-	s := newSite(t)
-	s.gated = true
-	all := s.found(3)
-	backups := s.backUpAndOutrunThird(all, func(lane transport.Lane) bool { return lane == transport.Lane_NEWS || lane == transport.Lane_GREETING })
-	for i, backup := range backups {
-		all[i].replaceDisk(backup)
-	}
-	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
-		return a == all[2] && (b == all[1] || lane == transport.Lane_NEWS)
-	})
-	s.start(all[:2]...)
-	s.expectOnly("new", 2*electionsWait, all[0])
-}
-
-// No peer has heard them get further, but each machine's sync counter has.
-func TestTwoDisksThatTheirSyncCountersShowToBeOldGiveNoAnswer(t *testing.T) {
-	if knownbug.Shows(t, "X1") {
-		return
-	}
-	s := newSite(t)
-	s.gated = true
-	all := s.found(3)
-	for i, backup := range s.backUpAndOutrunThird(all, func(transport.Lane) bool { return false }) {
-		all[i].kill()
-		all[i].dir = backup
-	}
-	s.kill(all[2])
-	s.isolate()
-	s.start(all...)
-	s.expectOnly("new", 2*electionsWait, all...)
-}
-
-// The third node has heard the first get past its backup, so the operator could be told.
-func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
-	if knownbug.Shows(t, "X5") {
-		return
-	}
-	s := newSite(t)
-	s.gated = true
-	all := s.found(3)
-	dead := all[1].node.StoreID()
-	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
-	all[1].kill()
-	s.isolate()
-	s.start(all[0])
-	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) > 0 })
-	if s.operator(all[2]).DeclareGone(t.Context(), &seampb.NodeStatus{Store: dead}) == nil {
-		s.expectOnly("new", 2*electionsWait, all[2])
 	}
 }
 

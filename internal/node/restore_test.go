@@ -88,53 +88,6 @@ func (m *machine) lead() {
 	eventually(t, "a transfer of leadership", func() bool { return kv.TransferLeader(briefly(t), []byte("k"), m.node.StoreID()) == nil })
 }
 
-// leaveThirdBehind has the third node hear the others get past their backups, and then miss the write of "new".
-func (s *site) leaveThirdBehind(all []*machine) (backups []string) {
-	backups = []string{all[0].backUp(), all[1].backUp()}
-	s.put("later", all...)
-	all[0].lead() // or the third would log the write that it cannot commit
-	letSyncsBeHeard()
-	s.isolate(all[2])
-	s.put("new", all[:2]...)
-	return backups
-}
-
-func TestTwoDisksThatAreKnownToBeOldGiveNoAnswer(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	s.gated = true
-	all := s.found(3)
-	for i, backup := range s.leaveThirdBehind(all) {
-		all[i].replaceDisk(backup)
-	}
-	s.isolate()
-	s.start(all[:2]...)
-	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) == 2 })
-	s.expectOnly("new", electionsWait, all...)
-
-	// An operator may give the write up.
-	given := all[1].node.StoreID()
-	all[1].kill()
-	must(t, s.operator(all[2]).DeclareGone(t.Context(), &seampb.NodeStatus{Store: given}))
-	s.expect("later", all[2])
-}
-
-func TestOldDiskAndDamagedDiskGiveNoAnswer(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	s.gated = true
-	all := s.found(3)
-	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
-	s.powerOff(all[1])
-	scribble(t, filepath.Join(all[1].dir, "store"))
-	s.isolate()
-	s.start(all[:2]...)
-	s.expectOnly("new", electionsWait, all...)
-	if released, _ := filepath.Glob(filepath.Join(all[1].dir, "store.aside", "RELEASE")); len(released) > 0 {
-		t.Error("the damaged store, which has the last copy of a write, is released for deletion")
-	}
-}
-
 // C has logged that a copy took B's place, but the news of it was held up. A is then restored.
 func TestOustedOriginalMakesNoQuorumWithARestoredDisk(t *testing.T) {
 	t.Parallel()

@@ -147,6 +147,16 @@ const (
 	Rival
 )
 
+// Disks is what a node has heard of the stores' disks. The evidence is each store's count of syncs, which only grows.
+type Disks interface {
+	// Descent says how an incarnation of a store follows a recorded one.
+	Descent(store, incarnation, recorded uint64) Descent
+	// Reached returns the most syncs that a store was heard to make in an incarnation.
+	Reached(store, incarnation uint64) uint64
+	// Witness takes in another node's Reached. It is kept only if it shows the store's present disk to be old.
+	Witness(store, incarnation, syncs uint64)
+}
+
 // Verdict is what some words amount to.
 type Verdict int
 

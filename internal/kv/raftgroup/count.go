@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // enough reports whether words (votes or acknowledgements) that cover an index are a quorum (R19).
@@ -16,26 +17,12 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	return verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
 }
 
-// credible leaves out the words for which even a wide quorum cannot make up: a rival's, and
-// those of disks that are known to have forgotten, if there is more than one.
+// credible leaves out the words for which even a wide quorum cannot make up: a rival's, and those of disks
+// that are known to have forgotten, if there is more than one. A voter that is gone has forgotten all.
 func (g *Group) credible(words []quorum.Word) []quorum.Word {
 	c := g.members
-	if g.env.Descent == nil || c.Voters().Len() == 1 {
-		return words
-	}
-	var forgetful, excluded quorum.Set
-	for _, w := range words {
-		if !g.isVoter(w.Replica) || w.Incarnation == 0 || c.Full(w.Replica, w.Incarnation) {
-			continue
-		}
-		switch at := quorum.At(c.Position(w.Replica)); g.descent(w) {
-		case quorum.Forgetful:
-			forgetful |= at &^ g.goneMembers() // an operator has given up what that one had
-		case quorum.Rival:
-			excluded |= at
-		}
-	}
-	if forgetful.Len() > 1 {
+	forgetful, excluded := g.suspects(words)
+	if forgetful != 0 && (forgetful|g.goneMembers()&c.Voters()).Len() > 1 {
 		excluded |= forgetful
 	}
 	if excluded == 0 {
@@ -44,18 +31,75 @@ func (g *Group) credible(words []quorum.Word) []quorum.Word {
 	return slices.DeleteFunc(slices.Clone(words), func(w quorum.Word) bool { return !g.isVoter(w.Replica) || excluded.Has(c.Position(w.Replica)) })
 }
 
-// descent is the worst that is known of a word, by any record of its replica that is applied or logged.
-func (g *Group) descent(w quorum.Word) (worst quorum.Descent) {
-	judge := func(recorded uint64) {
-		if recorded != 0 {
-			worst = max(worst, g.env.Descent(g.memberStore(w.Replica), w.Incarnation, recorded))
+// suspects returns the voters whose words are known not to follow some record of theirs, applied or logged.
+func (g *Group) suspects(words []quorum.Word) (forgetful, rivals quorum.Set) {
+	c := g.members
+	if g.env.Disks == nil || c.Voters().Len() == 1 {
+		return 0, 0
+	}
+	for _, w := range words {
+		if !g.isVoter(w.Replica) || w.Incarnation == 0 || c.Full(w.Replica, w.Incarnation) {
+			continue
+		}
+		worst := quorum.Unproven
+		for _, recorded := range g.recordsOf(w.Replica) {
+			worst = max(worst, g.env.Disks.Descent(g.memberStore(w.Replica), w.Incarnation, recorded))
+		}
+		switch at := quorum.At(c.Position(w.Replica)); worst {
+		case quorum.Forgetful:
+			forgetful |= at
+		case quorum.Rival:
+			rivals |= at
 		}
 	}
-	judge(g.state.IncarnationOf(w.Replica))
+	return forgetful, rivals
+}
+
+// recordsOf returns the incarnations of a replica that are applied or logged.
+func (g *Group) recordsOf(replica uint64) []uint64 {
+	records := []uint64{g.state.IncarnationOf(replica)}
 	for _, c := range g.changes {
-		judge(c.Record.Of(w.Replica))
+		records = append(records, c.Record.Of(replica))
 	}
-	return worst
+	return slices.DeleteFunc(records, func(incarnation uint64) bool { return incarnation == 0 })
+}
+
+// The voter that heard two disks get further need not be the one that counts the votes, and its news may
+// come after its vote. So a candidate asks how far each recorded incarnation got, and each grant says.
+
+// askReach is for a request for votes.
+func (g *Group) askReach() (asked []*wire.Reach) {
+	if g.env.Disks == nil {
+		return nil
+	}
+	for _, m := range g.members.Members {
+		for _, recorded := range g.recordsOf(m.Replica) {
+			asked = append(asked, &wire.Reach{Store: m.Store, Incarnation: recorded})
+		}
+	}
+	return asked
+}
+
+// tellReach is for the answer.
+func (g *Group) tellReach(asked []*wire.Reach) (told []*wire.Reach) {
+	if g.env.Disks == nil {
+		return nil
+	}
+	for _, r := range asked {
+		told = append(told, &wire.Reach{Store: r.Store, Incarnation: r.Incarnation, Syncs: g.env.Disks.Reached(r.Store, r.Incarnation)})
+	}
+	return told
+}
+
+// carried reports whether a ballot is won. What the voters told is weighed at each count, since it
+// shows nothing about a store until that store's new process has been heard of.
+func (g *Group) carried(b ballot) bool {
+	for _, r := range b.reach {
+		if g.env.Disks != nil {
+			g.env.Disks.Witness(r.Store, r.Incarnation, r.Syncs)
+		}
+	}
+	return len(b.words) > 0 && g.enough(b.words, 0)
 }
 
 func (g *Group) goneMembers() quorum.Set {
@@ -89,28 +133,41 @@ func (g *Group) quorumReachable() bool {
 		})
 	}
 	words := g.credible(answering)
-	var awaited []uint64
+	var awaited, old []uint64
 	verdict := c.Count(words, 0, g.goneMembers())
 	switch {
 	case verdict == quorum.Short && c.Majority(senders(answering)):
-		awaited = slices.DeleteFunc(c.Stores(c.Voters()&^senders(words)), func(store uint64) bool { return store == g.env.Store })
+		awaited = slices.DeleteFunc(c.Stores(c.Voters()&^senders(words)&^g.goneMembers()), func(store uint64) bool { return store == g.env.Store })
+		forgetful, _ := g.suspects(answering)
+		old = c.Stores(forgetful)
 	case verdict == quorum.IfSurveyed && !g.surveyed(words):
 		verdict, awaited = quorum.Short, g.unsurveyed()
 		if g.doubtful() && g.votes() {
 			awaited = append(awaited, g.env.Store)
 		}
 	}
-	if !slices.Equal(awaited, g.WaitingFor()) {
-		g.awaited.Store(new(awaited))
+	if !slices.Equal(awaited, g.WaitingFor()) || !slices.Equal(old, g.OldDisks()) {
+		g.awaited.Store(&wait{awaited, old})
 	}
 	return verdict != quorum.Short
 }
+
+// A wait is why a range cannot go on, though most of its voters answer.
+type wait struct{ stores, oldDisks []uint64 }
 
 // WaitingFor lists the stores that must answer, or be declared gone, before the range
 // can record a restart and go on. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
 func (g *Group) WaitingFor() []uint64 {
 	if awaited := g.awaited.Load(); awaited != nil {
-		return *awaited
+		return awaited.stores
+	}
+	return nil
+}
+
+// OldDisks lists the voters' stores that are known to have forgotten, while the range waits. It may be called from anywhere.
+func (g *Group) OldDisks() []uint64 {
+	if awaited := g.awaited.Load(); awaited != nil {
+		return awaited.oldDisks
 	}
 	return nil
 }

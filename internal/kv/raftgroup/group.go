@@ -91,7 +91,7 @@ type Group struct {
 
 	// lastTerm and lastIndex are where the log ends, for operators' commands.
 	lastTerm, lastIndex atomic.Uint64
-	awaited             atomic.Pointer[[]uint64]
+	awaited             atomic.Pointer[wait]
 	condition           condition
 
 	phase phase

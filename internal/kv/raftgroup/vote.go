@@ -15,6 +15,8 @@ type ballots struct{ preVotes, votes ballot }
 type ballot struct {
 	term  uint64
 	words []quorum.Word
+	// reach is what the voters have told of each other's disks.
+	reach []*wire.Reach
 }
 
 // grantedBy returns the ballot that a kind of answer is for.
@@ -57,7 +59,7 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	})
 	for i, member := range g.members.Members {
 		if member.Replica != g.id && g.members.Voters().Has(i) {
-			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term}
+			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term, Reach: g.askReach()}
 			g.introduce(m)
 			g.tellCommitted(m)
 			g.send(m)
@@ -76,13 +78,13 @@ func (g *Group) answerVote(from Sender, m *wire.Message) {
 	if granted {
 		g.promise(m.Term, m.From)
 	}
-	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation})
+	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: g.tellReach(m.Reach)})
 }
 
 // answerPreVote says whether the replica would grant the vote. It promises nothing.
 func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 	free := m.Term > g.meta.Term || m.Term == g.meta.Term && (g.meta.Vote == m.From || g.meta.Vote == 0 && g.lead == 0)
-	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term}
+	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term, Reach: g.tellReach(m.Reach)}
 	if !free || !g.upToDate(m) {
 		answer.Term, answer.Reject = g.meta.Term, true
 	}
@@ -103,23 +105,27 @@ func (g *Group) respond(to Sender, answer *wire.Message) {
 
 func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
 	if !m.Reject && (m.Kind == wire.Message_PRE_VOTE_RESPONSE || m.ToIncarnation == g.env.Incarnation) {
-		g.takeGrant(m.Kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation})
+		g.takeGrant(m.Kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation}, m.Reach...)
 	}
 }
 
-func (g *Group) takeGrant(kind wire.Message_Kind, term uint64, word quorum.Word) {
+func (g *Group) takeGrant(kind wire.Message_Kind, term uint64, word quorum.Word, reach ...*wire.Reach) {
 	if b := g.ballots.grantedBy(kind); b.term == term {
 		b.words = append(slices.DeleteFunc(b.words, func(w quorum.Word) bool { return w.Replica == word.Replica }), word)
+		for _, r := range reach {
+			if !slices.ContainsFunc(b.reach, func(had *wire.Reach) bool { return had.Incarnation == r.Incarnation && had.Syncs >= r.Syncs }) {
+				b.reach = append(b.reach, r)
+			}
+		}
 		g.countBallot()
 	}
 }
 
 func (g *Group) countBallot() {
-	won := func(b ballot) bool { return len(b.words) > 0 && g.enough(b.words, 0) }
 	switch {
-	case won(g.ballots.votes):
+	case g.carried(g.ballots.votes):
 		g.takeRole(g.id)
-	case won(g.ballots.preVotes):
+	case g.carried(g.ballots.preVotes):
 		g.seekVotes()
 	}
 }

@@ -214,6 +214,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
 		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
+	info.OldDisks = r.raft.OldDisks()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
 	info.Complete = cmp.Or(v.Holds.Doubt(holds.Everything), v.Closed) // R28

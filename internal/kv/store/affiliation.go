@@ -88,3 +88,9 @@ func (s *Store) Restarted() bool { return s.env.Incarnation != s.env.Store }
 
 // Rewound reports whether the sync counter showed the disk to be an old copy.
 func (s *Store) Rewound() bool { return s.rewound }
+
+// RewoundAt is the syncs that the disk held when it was last Rewound, or 0.
+func (s *Store) RewoundAt() uint64 { return s.rewoundAt }
+
+// Past lists the incarnations that the disk has left, latest first, with the syncs that it held of each.
+func (s *Store) Past() []*wire.Reach { return s.past }

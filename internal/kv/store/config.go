@@ -62,8 +62,8 @@ type Config struct {
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster does not list.
 	// On a disk that is not shown to be current, a sole voter then serves nothing.
 	Doubtful func() bool
-	// Descent, if set, says how an incarnation of a store follows one that a range has recorded.
-	Descent func(store, incarnation, recorded uint64) quorum.Descent
+	// Disks, if set, is what the node has heard of the stores' disks.
+	Disks quorum.Disks
 	// DiskBytes is the size of the disk, or 0 if that is not known.
 	DiskBytes int64
 	// ReconcileShare is what each replica adds to the time between an idle range's

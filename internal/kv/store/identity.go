@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -46,17 +47,22 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	if s.syncCounter != nil {
 		incarnation, sequence = s.syncCounter.Load()
 	}
-	s.rewound = incarnation != 0 && s.env.Log.Sequence() < sequence
-	if !isNew && (incarnation != identity.Incarnation || sequence > s.env.Log.Sequence()) {
+	held := s.env.Log.Sequence()
+	if s.rewound = incarnation != 0 && held < sequence; s.rewound {
+		identity.RewoundAt = max(held, 1)
+	}
+	if !isNew && (incarnation != identity.Incarnation || sequence > held) {
+		identity.Past = slices.Insert(identity.Past, 0, &wire.Reach{Incarnation: identity.Incarnation, Syncs: max(held, 1)})
 		identity.Incarnation = random.Uint64() | 1<<63
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
-	s.env.Store, s.env.Incarnation, s.syncsAtOpen = identity.Store, identity.Incarnation, s.env.Log.Sequence()
+	s.env.Store, s.env.Incarnation, s.syncsAtOpen = identity.Store, identity.Incarnation, held
+	s.past, s.rewoundAt = identity.Past, identity.RewoundAt
 
 	if err := s.saveIdentity(identity); err != nil {
 		return err
 	}
-	s.testify(s.env.Log.Sequence())
+	s.testify(held)
 	return nil
 }
 

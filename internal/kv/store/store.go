@@ -35,6 +35,8 @@ type Store struct {
 	network     Network
 	syncCounter SyncCounter
 	rewound     bool
+	rewoundAt   uint64
+	past        []*wire.Reach
 	syncsAtOpen uint64
 	staging     *staging.Area
 	keeper      keeper
@@ -78,7 +80,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Doubtful, s.env.Descent = cfg.Doubtful, cfg.Descent
+	s.env.Doubtful, s.env.Disks = cfg.Doubtful, cfg.Disks
 	s.env.Pacing = controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)

@@ -26,8 +26,8 @@ type Env struct {
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster
 	// does not list, because this disk is an old copy (R19).
 	Doubtful func() bool
-	// Descent, if set, says how an incarnation of a store follows a recorded one.
-	Descent func(store, incarnation, recorded uint64) quorum.Descent
+	// Disks, if set, is what the node has heard of the stores' disks.
+	Disks quorum.Disks
 
 	Settings  *settings.Settings
 	Log       *raftlog.Log

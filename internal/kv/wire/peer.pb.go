@@ -619,7 +619,10 @@ type Message struct {
 	// to a heartbeat's commit index. It means nothing to any other.
 	ToIncarnation uint64 `protobuf:"fixed64,19,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
 	// In pokes, and in requests for votes and their answers: the term of the entry at commit.
-	CommitTerm    uint64 `protobuf:"varint,20,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,20,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// A request for votes names the incarnations that the candidate's log has recorded.
+	// A grant says how far the voter has heard each of them get (R19).
+	Reach         []*Reach `protobuf:"bytes,21,rep,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +795,13 @@ func (x *Message) GetCommitTerm() uint64 {
 		return x.CommitTerm
 	}
 	return 0
+}
+
+func (x *Message) GetReach() []*Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
 }
 
 // Introduction lets a store create the replica that a message is for. It comes
@@ -1749,7 +1759,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\anetwork\x18\x02 \x01(\x03R\anetwork\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x03R\x04disk\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x03R\x03cpu\x12\x12\n" +
-	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xb7\x06\n" +
+	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xe2\x06\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
@@ -1773,7 +1783,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\bpressing\x18F \x01(\bR\bpressing\x12%\n" +
 	"\x0eto_incarnation\x18\x13 \x01(\x06R\rtoIncarnation\x12\x1f\n" +
 	"\vcommit_term\x18\x14 \x01(\x04R\n" +
-	"commitTerm\"\xd1\x01\n" +
+	"commitTerm\x12)\n" +
+	"\x05reach\x18\x15 \x03(\v2\x13.seam.wire.v1.ReachR\x05reach\"\xd1\x01\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06APPEND\x10\x00\x12\n" +
@@ -1913,11 +1924,12 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
 	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
 	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
-	(*seampb.Route)(nil),      // 15: seam.v1.Route
-	(*Attempt)(nil),           // 16: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 17: seam.v1.Descriptor
-	(*RangeState)(nil),        // 18: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 19: seam.wire.v1.Progress
+	(*Reach)(nil),             // 15: seam.wire.v1.Reach
+	(*seampb.Route)(nil),      // 16: seam.v1.Route
+	(*Attempt)(nil),           // 17: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 18: seam.v1.Descriptor
+	(*RangeState)(nil),        // 19: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 20: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
@@ -1929,30 +1941,31 @@ var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
 	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
 	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	15, // 9: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	9,  // 10: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	9,  // 11: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	8,  // 12: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	8,  // 13: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	16, // 14: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	16, // 15: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 16: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	16, // 17: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	16, // 18: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	7,  // 19: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	7,  // 20: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	7,  // 21: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	15, // 22: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	17, // 23: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 24: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	13, // 25: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	18, // 26: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	19, // 27: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
+	16, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	9,  // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	9,  // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	8,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	8,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	17, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	17, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	17, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	17, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	17, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	7,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	7,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	7,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	16, // 23: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	18, // 24: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 25: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	13, // 26: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	19, // 27: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	20, // 28: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }

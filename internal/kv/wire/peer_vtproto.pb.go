@@ -133,6 +133,13 @@ func (m *Message) CloneVT() *Message {
 		}
 		r.Entries = tmpContainer
 	}
+	if rhs := m.Reach; rhs != nil {
+		tmpContainer := make([]*Reach, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Reach = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -648,6 +655,23 @@ func (this *Message) EqualVT(that *Message) bool {
 	}
 	if this.CommitTerm != that.CommitTerm {
 		return false
+	}
+	if len(this.Reach) != len(that.Reach) {
+		return false
+	}
+	for i, vx := range this.Reach {
+		vy := that.Reach[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Reach{}
+			}
+			if q == nil {
+				q = &Reach{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.Pressing != that.Pressing {
 		return false
@@ -1477,6 +1501,20 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.Reach) > 0 {
+		for iNdEx := len(m.Reach) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Reach[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.CommitTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
@@ -2733,6 +2771,12 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.CommitTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if len(m.Reach) > 0 {
+		for _, e := range m.Reach {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Pressing {
 		n += 3
@@ -4394,6 +4438,40 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reach", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reach = append(m.Reach, &Reach{})
+			if err := m.Reach[len(m.Reach)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)
@@ -8037,6 +8115,40 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reach", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reach = append(m.Reach, &Reach{})
+			if err := m.Reach[len(m.Reach)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pressing", wireType)

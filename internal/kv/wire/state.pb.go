@@ -70,7 +70,7 @@ func (x Change_Dispute) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Dispute.Descriptor instead.
 func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type MemberChange_Kind int32
@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Identity is a store's first record.
@@ -140,7 +140,11 @@ type Identity struct {
 	Cluster string `protobuf:"bytes,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// The recoveries that the store has run after.
-	Lineage       []uint64 `protobuf:"fixed64,16,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint64 `protobuf:"fixed64,16,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// Every incarnation that this disk has left, latest first.
+	Past []*Reach `protobuf:"bytes,17,rep,name=past,proto3" json:"past,omitempty"`
+	// The syncs that the disk held when a sync counter last showed it to be an old copy, or 0.
+	RewoundAt     uint64 `protobuf:"varint,18,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +221,81 @@ func (x *Identity) GetLineage() []uint64 {
 	return nil
 }
 
+func (x *Identity) GetPast() []*Reach {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Identity) GetRewoundAt() uint64 {
+	if x != nil {
+		return x.RewoundAt
+	}
+	return 0
+}
+
+// Reach is how many syncs of its log a store had made, by some time in one incarnation.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Syncs         uint64                 `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reach) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Reach) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Reach) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
 // Position names a log entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +307,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +319,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +332,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -300,7 +379,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +391,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +404,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RangeState) GetRequestMarks() []*AgeMark {
@@ -427,7 +506,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +518,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +531,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Party) GetReplica() uint64 {
@@ -493,7 +572,7 @@ type Incarnations struct {
 
 func (x *Incarnations) Reset() {
 	*x = Incarnations{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +584,7 @@ func (x *Incarnations) String() string {
 func (*Incarnations) ProtoMessage() {}
 
 func (x *Incarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +597,7 @@ func (x *Incarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnations.ProtoReflect.Descriptor instead.
 func (*Incarnations) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Incarnations) GetMembers() []*Incarnations_Member {
@@ -540,7 +619,7 @@ type AgeMark struct {
 
 func (x *AgeMark) Reset() {
 	*x = AgeMark{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +631,7 @@ func (x *AgeMark) String() string {
 func (*AgeMark) ProtoMessage() {}
 
 func (x *AgeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +644,7 @@ func (x *AgeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgeMark.ProtoReflect.Descriptor instead.
 func (*AgeMark) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgeMark) GetClosed() int64 {
@@ -615,7 +694,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +706,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +719,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -818,7 +897,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +909,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +922,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -895,7 +974,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +986,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +999,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Proof) GetStart() []byte {
@@ -969,7 +1048,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1060,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1073,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lineage) GetSources() []uint64 {
@@ -1017,7 +1096,7 @@ type ReplicaTombstone struct {
 
 func (x *ReplicaTombstone) Reset() {
 	*x = ReplicaTombstone{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1108,7 @@ func (x *ReplicaTombstone) String() string {
 func (*ReplicaTombstone) ProtoMessage() {}
 
 func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1121,7 @@ func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTombstone.ProtoReflect.Descriptor instead.
 func (*ReplicaTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaTombstone) GetReplica() uint64 {
@@ -1072,7 +1151,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1163,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1176,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -1136,7 +1215,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1227,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1240,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -1202,7 +1281,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1293,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1306,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -1255,7 +1334,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1346,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1359,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -1314,7 +1393,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1405,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1418,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1411,7 +1490,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1502,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1515,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1584,7 +1663,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1675,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1688,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1645,7 +1724,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1736,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1749,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1707,7 +1786,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1798,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1811,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1778,7 +1857,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1869,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1882,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -1851,7 +1930,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1942,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1955,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -1903,7 +1982,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1994,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2007,7 @@ func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnations_Member.ProtoReflect.Descriptor instead.
 func (*Incarnations_Member) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Incarnations_Member) GetReplica() uint64 {
@@ -1949,14 +2028,21 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xa8\x01\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xf0\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acluster\x18\x0e \x01(\tR\acluster\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x18\n" +
-	"\alineage\x18\x10 \x03(\x06R\alineage\"4\n" +
+	"\alineage\x18\x10 \x03(\x06R\alineage\x12'\n" +
+	"\x04past\x18\x11 \x03(\v2\x13.seam.wire.v1.ReachR\x04past\x12\x1d\n" +
+	"\n" +
+	"rewound_at\x18\x12 \x01(\x04R\trewoundAt\"U\n" +
+	"\x05Reach\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x04\n" +
@@ -2134,76 +2220,78 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
 	(*Identity)(nil),            // 2: seam.wire.v1.Identity
-	(*Position)(nil),            // 3: seam.wire.v1.Position
-	(*RangeState)(nil),          // 4: seam.wire.v1.RangeState
-	(*Party)(nil),               // 5: seam.wire.v1.Party
-	(*Incarnations)(nil),        // 6: seam.wire.v1.Incarnations
-	(*AgeMark)(nil),             // 7: seam.wire.v1.AgeMark
-	(*Progress)(nil),            // 8: seam.wire.v1.Progress
-	(*Gap)(nil),                 // 9: seam.wire.v1.Gap
-	(*Proof)(nil),               // 10: seam.wire.v1.Proof
-	(*Lineage)(nil),             // 11: seam.wire.v1.Lineage
-	(*ReplicaTombstone)(nil),    // 12: seam.wire.v1.ReplicaTombstone
-	(*OpenSplit)(nil),           // 13: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 14: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 15: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 16: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 17: seam.wire.v1.Writes
-	(*Change)(nil),              // 18: seam.wire.v1.Change
-	(*Split)(nil),               // 19: seam.wire.v1.Split
-	(*Commit)(nil),              // 20: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 21: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 22: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 23: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 24: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 25: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 26: seam.v1.Write
+	(*Reach)(nil),               // 3: seam.wire.v1.Reach
+	(*Position)(nil),            // 4: seam.wire.v1.Position
+	(*RangeState)(nil),          // 5: seam.wire.v1.RangeState
+	(*Party)(nil),               // 6: seam.wire.v1.Party
+	(*Incarnations)(nil),        // 7: seam.wire.v1.Incarnations
+	(*AgeMark)(nil),             // 8: seam.wire.v1.AgeMark
+	(*Progress)(nil),            // 9: seam.wire.v1.Progress
+	(*Gap)(nil),                 // 10: seam.wire.v1.Gap
+	(*Proof)(nil),               // 11: seam.wire.v1.Proof
+	(*Lineage)(nil),             // 12: seam.wire.v1.Lineage
+	(*ReplicaTombstone)(nil),    // 13: seam.wire.v1.ReplicaTombstone
+	(*OpenSplit)(nil),           // 14: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 15: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 16: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 17: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 18: seam.wire.v1.Writes
+	(*Change)(nil),              // 19: seam.wire.v1.Change
+	(*Split)(nil),               // 20: seam.wire.v1.Split
+	(*Commit)(nil),              // 21: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 22: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 23: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 24: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 25: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 26: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 27: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
-	7,  // 0: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	25, // 1: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	13, // 2: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	15, // 3: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	16, // 4: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
-	6,  // 5: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
-	5,  // 6: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	24, // 7: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	9,  // 8: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
-	10, // 9: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
-	25, // 10: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	25, // 11: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	3,  // 12: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	14, // 13: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	14, // 14: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	3,  // 15: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	26, // 16: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	19, // 17: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	25, // 18: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	14, // 19: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	20, // 20: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	14, // 21: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	14, // 22: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	14, // 23: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	21, // 24: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	22, // 25: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	23, // 26: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	6,  // 27: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 28: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	5,  // 29: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	16, // 30: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	25, // 31: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 32: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	7,  // 33: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
+	8,  // 1: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
+	26, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	14, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	16, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	17, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
+	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
+	25, // 8: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	10, // 9: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
+	11, // 10: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
+	26, // 11: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	26, // 12: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 13: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	15, // 14: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	15, // 15: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 16: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	27, // 17: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	20, // 18: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	26, // 19: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	15, // 20: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	21, // 21: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	15, // 22: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	15, // 23: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	15, // 24: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	22, // 25: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	23, // 26: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	24, // 27: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	7,  // 28: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 29: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 30: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	17, // 31: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	26, // 32: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 33: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 34: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2217,7 +2305,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

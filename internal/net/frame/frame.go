@@ -158,5 +158,11 @@ func ReadExactly(r io.Reader, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readBody(r, size, sum)
+	body, err := io.ReadAll(io.LimitReader(r, int64(size))) // a header alone costs no memory
+	if err != nil {
+		return nil, err
+	} else if len(body) < size {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return verified(body, sum)
 }

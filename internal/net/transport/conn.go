@@ -17,7 +17,8 @@ const (
 	magic   = "SEAM"
 	version = 12
 
-	maxHello = 4 << 10
+	// maxHello has room for credentials that name some 30,000 reboots.
+	maxHello = 512 << 10
 	maxFrame = 64 << 20
 )
 

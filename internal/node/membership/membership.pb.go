@@ -349,6 +349,8 @@ type Usage struct {
 	Syncs uint64 `protobuf:"varint,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// Why it keeps out of service the ranges of which it is the only voter.
 	Doubt string `protobuf:"bytes,63,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The stores that its waiting ranges know to run on old copies of their disks.
+	OldDisks []uint64 `protobuf:"varint,64,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	// Its node has lately refused requests as overload.
 	Overloaded    bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -511,6 +513,13 @@ func (x *Usage) GetDoubt() string {
 	return ""
 }
 
+func (x *Usage) GetOldDisks() []uint64 {
+	if x != nil {
+		return x.OldDisks
+	}
+	return nil
+}
+
 func (x *Usage) GetOverloaded() bool {
 	if x != nil {
 		return x.Overloaded
@@ -607,7 +616,11 @@ type Tenure struct {
 	EndedBoots []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_boots,json=endedBoots,proto3" json:"ended_boots,omitempty"`
 	Ended      []*Ended `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The boot at which the store began its list of peers. One that has lost the list has another.
-	Memory        uint64 `protobuf:"fixed64,7,opt,name=memory,proto3" json:"memory,omitempty"`
+	Memory uint64 `protobuf:"fixed64,7,opt,name=memory,proto3" json:"memory,omitempty"`
+	// The syncs that the disk held when its machine last showed it to be an old copy, or 0.
+	RewoundAt uint64 `protobuf:"varint,8,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
+	// An operator has given up whatever this incarnation's disk has forgotten.
+	Accepted      bool `protobuf:"varint,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +695,20 @@ func (x *Tenure) GetMemory() uint64 {
 		return x.Memory
 	}
 	return 0
+}
+
+func (x *Tenure) GetRewoundAt() uint64 {
+	if x != nil {
+		return x.RewoundAt
+	}
+	return 0
+}
+
+func (x *Tenure) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
 }
 
 // Ended is an incarnation that a tenure follows.
@@ -1454,7 +1481,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xbb\x04\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xd8\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1479,7 +1506,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12\x14\n" +
 	"\x05syncs\x18> \x01(\x04R\x05syncs\x12\x14\n" +
-	"\x05doubt\x18? \x01(\tR\x05doubt\x12\x1e\n" +
+	"\x05doubt\x18? \x01(\tR\x05doubt\x12\x1b\n" +
+	"\told_disks\x18@ \x03(\x04R\boldDisks\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
 	"overloadedJ\x04\b\a\x10\b\"\xdc\x01\n" +
@@ -1493,7 +1521,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
 	"\x04GONE\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"\xbe\x01\n" +
+	"\aRETIRED\x10\x03\"\xf9\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1501,7 +1529,10 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\vended_boots\x18\x04 \x03(\x06R\n" +
 	"endedBoots\x12/\n" +
 	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\x12\x16\n" +
-	"\x06memory\x18\a \x01(\x06R\x06memory\"?\n" +
+	"\x06memory\x18\a \x01(\x06R\x06memory\x12\x1d\n" +
+	"\n" +
+	"rewound_at\x18\b \x01(\x04R\trewoundAt\x12\x1a\n" +
+	"\baccepted\x18\t \x01(\bR\baccepted\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xf6\x01\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // The reasons why a store may never take part again.
@@ -32,7 +33,10 @@ type Self struct {
 	Syncs uint64
 	// Rewound is set if the machine's sync counter showed more than that.
 	Rewound bool
-	Addr    string
+	// Past and RewoundAt are the store's own account of its disk, which outlasts the list of peers.
+	Past      []*wire.Reach
+	RewoundAt uint64
+	Addr      string
 	// Seeds is the --join list, and Company those of them that may name another node.
 	Seeds, Company []string
 	// Cluster, if set, is the only one that it may join.
@@ -77,7 +81,7 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 	self.Seeds = slices.Compact(slices.Sorted(slices.Values(self.Seeds)))
 	return &Protocol{
 		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
-		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation, Memory: self.Boot},
+		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation, Memory: self.Boot, RewoundAt: self.RewoundAt},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
 		found:  map[string]uint64{}, copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
 	}
@@ -91,16 +95,7 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	if s.saved.records.Cluster == id.Cluster {
 		own := s.saved.record(s.self.Store)
-		last := own.GetTenure()
-		if last != nil {
-			s.connected, s.tenure.Memory = s.saved.records.Connected, last.Memory
-			s.unheard = s.self.Incarnation != s.self.Store && (s.saved.records.Unheard || last.Incarnation != s.self.Incarnation)
-		}
-		if last != nil && s.saved.records.Unheard && last.Incarnation != s.self.Incarnation {
-			last = last.CloneVT()
-			last.Incarnation, last.Boot = 0, 0 // if a peer does know of it, this disk is a copy, and must be told
-		}
-		s.tenure.descend(last, s.self.Syncs)
+		last := s.inherit(own.GetTenure())
 		for _, r := range s.saved.recordsFor(s.self.Store) {
 			if r == own {
 				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost}
@@ -108,6 +103,8 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 			s.hear(r)
 		}
 		s.roster.saved, s.roster.version, s.agreed = s.roster.position, s.saved.records.Version, s.saved.records.Version
+	} else {
+		s.inherit(nil)
 	}
 	if s.tenure.Epoch == 0 && s.fenced == nil {
 		s.succeed(nil)
@@ -118,6 +115,29 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		id.History, id.Founder = s.self.Incarnation, s.self.Store
 	}
 	return id
+}
+
+// inherit begins the process's tenure from the last that the folder holds, which may be nil.
+// It returns as much of that as a peer can have heard of.
+func (s *Protocol) inherit(last *Tenure) *Tenure {
+	records, past := s.saved.records, s.self.Past
+	same := last.GetIncarnation() == s.self.Incarnation
+	syncs, astray := s.self.Syncs, false
+	if len(past) > 0 {
+		syncs, astray = past[0].Syncs, !same && last.GetIncarnation() != past[0].Incarnation
+	}
+	if last != nil {
+		s.connected, s.tenure.Memory, s.tenure.Accepted = records.Connected, last.Memory, same && last.Accepted
+		s.unheard = s.self.Incarnation != s.self.Store && (records.Unheard || !same)
+	}
+	if last != nil && records.Unheard && !same {
+		last = last.CloneVT()
+		last.Incarnation, last.Boot = 0, 0 // if a peer does know of it, this disk is a copy, and must be told
+	}
+	if s.tenure.descend(last, syncs); astray {
+		s.tenure.recall(past)
+	}
+	return last
 }
 
 // Enter puts the process in the cluster whose identity has been installed.

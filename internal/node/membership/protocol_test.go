@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 func identityOf(cluster string) *Identity {
@@ -260,92 +259,5 @@ func TestNewIncarnationWaitsWhileTheLastIsHeardElsewhere(t *testing.T) {
 		if successor.Addr = c.addr; peer.contests(successor) != c.waits || peer.contests(original.Peer()) {
 			t.Errorf("%+v does not hold", c)
 		}
-	}
-}
-
-// rebooted returns the next process on a folder, in a new incarnation.
-func rebooted(last *Protocol, syncs uint64) *Protocol {
-	records, _ := last.Unsaved()
-	self := last.self
-	self.Incarnation, self.Boot, self.Syncs = rand.Uint64()|1<<63, rand.Uint64()|1, syncs
-	s := NewProtocol(self, &Saved{last.identity, records}, time.Minute, time.Time{})
-	s.Enter(s.Prepare(last.identity, 0))
-	return s
-}
-
-func TestRestartsThatNobodyHearsOfWearOutNoEvidence(t *testing.T) {
-	for syncs, want := range map[uint64]quorum.Descent{100: quorum.Unproven, 99: quorum.Forgetful} {
-		peer, s := started(2, 2), started(1, 1)
-		call(s, peer)
-		peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
-		for i := range uint64(3 * maxEndedIncarnations) {
-			s = rebooted(s, syncs+i)
-		}
-		if heir := peer.record(1).leadsTo(s.tenure); heir != (want == quorum.Unproven) {
-			t.Errorf("from %d syncs, heir is %v: %v", syncs, heir, s.tenure)
-		}
-		if !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != want {
-			t.Errorf("from %d syncs, the peer knows %v", syncs, peer.record(1))
-		}
-	}
-}
-
-func TestTenureThatHasLapsedIsNotTakenForACopy(t *testing.T) {
-	peer, s := started(2, 2), started(1, 1)
-	call(s, peer)
-	peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
-	for range 2 * maxEndedIncarnations {
-		s = rebooted(s, 100)
-		s.Introduce()
-	}
-	s.HearOfSelf(peer.Peer(), peer.record(1))
-	if !peer.record(1).leadsTo(s.tenure) || !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != quorum.Unproven {
-		t.Errorf("the peer knows %v", peer.record(1))
-	}
-}
-
-// An old disk is still known for one after its store has filled its list of incarnations, or lost it.
-func TestOldDiskIsKnownWhateverItsStoreHasBeenThrough(t *testing.T) {
-	for name, c := range map[string]struct {
-		first   uint64
-		reboots int
-	}{"many reboots": {1, maxEndedIncarnations + 1}, "a lost list of peers": {50, 1}} {
-		for syncs, want := range map[uint64]quorum.Descent{100: quorum.Unproven, 99: quorum.Forgetful} {
-			peer, s := started(2, 2), started(1, c.first)
-			for range c.reboots {
-				s = rebooted(s, 10)
-				s.Introduce()
-				call(s, peer)
-			}
-			recorded := s.self.Incarnation
-			peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: recorded, Usage: &Usage{Syncs: 100}}})
-			if s = rebooted(s, syncs); !call(s, peer) || peer.Descent(1, s.self.Incarnation, recorded) != want {
-				t.Errorf("after %s, a disk with %d syncs of 100 is misjudged", name, syncs)
-			}
-		}
-	}
-}
-
-// Its tenure reaches a peer through a third, and outranks the one that only the peer knew.
-func TestRestoredDiskIsNoRivalOfATenureThatItOvertakes(t *testing.T) {
-	peer, backup := started(2, 2), started(1, 1)
-	recorded := rebooted(backup, 100)
-	call(recorded, peer)
-	restored := rebooted(rebooted(backup, 100), 100)
-	peer.Hear(restored.Records()...)
-	if got := peer.Descent(1, restored.self.Incarnation, recorded.self.Incarnation); got != quorum.Forgetful {
-		t.Errorf("got %v, knowing %v", got, peer.record(1))
-	}
-}
-
-func TestCopyFromBeforeAnIncarnationWasHeardOfIsNotItsHeir(t *testing.T) {
-	peer, original := started(2, 2), rebooted(started(1, 1), 100)
-	copied := rebooted(original, 100)
-	call(original, peer)
-	if peer.record(1).leadsTo(copied.tenure) {
-		t.Errorf("%v passes for the heir of %v", copied.tenure, original.tenure)
-	}
-	if !call(copied, peer) || peer.Descent(1, copied.self.Incarnation, original.self.Incarnation) != quorum.Forgetful {
-		t.Errorf("the peer knows %v", peer.record(1))
 	}
 }

@@ -115,7 +115,7 @@ func (m *Membership) publish(now time.Time) {
 // or the replicas have doubled or halved, as they do only while a cluster grows.
 func startles(now, was *Usage) bool {
 	return len(now.Troubles) != len(was.Troubles) || now.Doubt != was.Doubt || now.Stalled != was.Stalled || now.Slowness.GetShed() != was.Slowness.GetShed() ||
-		!slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
+		!slices.Equal(now.OldDisks, was.OldDisks) || !slices.Equal(now.Missed, was.Missed) || max(now.Replicas, was.Replicas) > 2*min(now.Replicas, was.Replicas)+4
 }
 
 // differs ignores a change of load within a twentieth, of a slow store's wait within a half,

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // A copied folder gives two processes one store's identity, and each looks from inside
@@ -16,12 +16,9 @@ import (
 // a past that its disk has forgotten, and it takes the next. Only a second process can
 // name it, so no restart, restore or clock shuts out a store that runs once.
 
-// How many predecessors a tenure names. It must fit in a hello. An incarnation that no peer has heard of
-// is not named, so restarts with no network do not count. A tenure whose list is full proves nothing by what it leaves out.
-const (
-	maxEndedBoots        = 4
-	maxEndedIncarnations = 64
-)
+// maxEndedBoots is how many processes a tenure names. It names every incarnation that a peer may have
+// heard of, since only the whole line tells an ancestor from a rival, and an heir from a copy.
+const maxEndedBoots = 4
 
 // ends reports whether t names the holder of other as a predecessor.
 func (t *Tenure) ends(other *Tenure) bool {
@@ -38,8 +35,16 @@ func noteOf(incarnation uint64, notes []*Ended) *Ended {
 	return nil
 }
 
-// lapsed reports whether t may follow incarnations that it no longer names.
-func (t *Tenure) lapsed() bool { return len(t.GetEnded()) >= maxEndedIncarnations }
+// syncsOf indexes notes by incarnation, each with its highest count.
+func syncsOf(lists ...[]*Ended) map[uint64]uint64 {
+	syncs := map[uint64]uint64{}
+	for _, notes := range lists {
+		for _, e := range notes {
+			syncs[e.Incarnation] = max(syncs[e.Incarnation], e.Syncs)
+		}
+	}
+	return syncs
+}
 
 // accountsFor reports whether t's holder has heard of other's incarnation, if there is one.
 func (t *Tenure) accountsFor(other *Tenure) bool {
@@ -67,17 +72,34 @@ func (t *Tenure) descend(last *Tenure, syncs uint64) {
 	}
 }
 
+// recall mends the line of a process whose list of peers is lost, or is not the one that its store left.
+// past is the store's own account. Of any other incarnation the disk holds nothing.
+func (t *Tenure) recall(past []*wire.Reach) {
+	var line []*Ended
+	for _, r := range past {
+		line = append(line, &Ended{Incarnation: r.Incarnation, Syncs: r.Syncs})
+	}
+	held := syncsOf(line)
+	for _, e := range t.Ended {
+		if held[e.Incarnation] == 0 {
+			line = append(line, &Ended{Incarnation: e.Incarnation})
+		}
+	}
+	t.Ended = line
+}
+
 // succeed returns the tenure in which t's holder follows that of last. It claims no syncs that t does not.
 func (t *Tenure) succeed(last *Tenure) *Tenure {
-	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation, Memory: t.Memory}
+	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation, Memory: t.Memory, RewoundAt: t.RewoundAt, Accepted: t.Accepted}
 	for _, boot := range slices.Concat([]uint64{last.GetBoot()}, last.GetEndedBoots(), t.EndedBoots) {
 		if boot != 0 && boot != t.Boot && len(next.EndedBoots) < maxEndedBoots && !slices.Contains(next.EndedBoots, boot) {
 			next.EndedBoots = append(next.EndedBoots, boot)
 		}
 	}
+	held, named := syncsOf(t.Ended), map[uint64]bool{0: true, t.Incarnation: true}
 	for _, e := range slices.Concat([]*Ended{{Incarnation: last.GetIncarnation()}}, last.GetEnded(), t.Ended) {
-		if id := e.Incarnation; id != 0 && id != t.Incarnation && len(next.Ended) < maxEndedIncarnations && next.ended(id) == nil {
-			next.Ended = append(next.Ended, &Ended{Incarnation: id, Syncs: t.ended(id).GetSyncs()})
+		if id := e.Incarnation; !named[id] {
+			next.Ended, named[id] = append(next.Ended, &Ended{Incarnation: id, Syncs: held[id]}), true
 		}
 	}
 	return next
@@ -95,49 +117,18 @@ func (r *Record) reached(incarnation uint64) uint64 {
 // shortOf returns the incarnations that either record shows to have got further than t's disk holds.
 // That includes any which t overtakes without naming it, since a range may have recorded that one.
 func (t *Tenure) shortOf(a, b *Record) (lost []*Ended) {
-	consider := func(incarnation uint64) {
-		held := t.ended(incarnation)
-		if incarnation == 0 || incarnation == t.GetIncarnation() || held == nil && t.lapsed() || noteOf(incarnation, lost) != nil {
-			return
-		}
-		if syncs := max(a.reached(incarnation), b.reached(incarnation)); held == nil || syncs > held.Syncs {
-			lost = append(lost, &Ended{Incarnation: incarnation, Syncs: syncs})
+	holders := []*Ended{{Incarnation: a.Tenure.GetIncarnation()}, {Incarnation: b.Tenure.GetIncarnation()}}
+	held, heard := syncsOf(t.GetEnded()), syncsOf(a.Tenure.GetEnded(), a.Lost, b.Tenure.GetEnded(), b.Lost, holders)
+	for _, f := range []*Facts{a.Facts, b.Facts} {
+		if syncs, known := heard[f.GetIncarnation()]; known {
+			heard[f.GetIncarnation()] = max(syncs, f.GetUsage().GetSyncs())
 		}
 	}
-	for _, r := range []*Record{a, b} {
-		consider(r.Tenure.GetIncarnation())
-		for _, e := range slices.Concat(r.Tenure.GetEnded(), r.Lost) {
-			consider(e.Incarnation)
+	for incarnation, syncs := range heard {
+		if has, named := held[incarnation]; incarnation != 0 && incarnation != t.GetIncarnation() && (!named || syncs > has) {
+			lost = append(lost, &Ended{Incarnation: incarnation, Syncs: syncs})
 		}
 	}
 	slices.SortFunc(lost, func(x, y *Ended) int { return cmp.Compare(x.Incarnation, y.Incarnation) })
 	return lost
-}
-
-// Descent says what is known of how one incarnation of a store follows another, which a range has recorded.
-// A count of syncs that falls short is proof in any tenure. What one leaves out, or had to be told, shows something
-// only if its own disk goes back to the store's first incarnation: any other has lost its list, or filled it.
-func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
-	r := s.record(store)
-	t := r.Tenure
-	switch left := t.ended(recorded); {
-	case t.GetIncarnation() != incarnation, incarnation == recorded:
-		return quorum.Unproven
-	case left.GetSyncs() > 0 && left.Syncs < r.reached(recorded):
-		return quorum.Forgetful
-	case t.lapsed(), incarnation != store && t.ended(store).GetSyncs() == 0:
-		return quorum.Unproven
-	case left != nil && left.Syncs == 0, noteOf(recorded, r.Lost) != nil:
-		return quorum.Forgetful
-	case left == nil:
-		return quorum.Rival
-	}
-	return quorum.Unproven
-}
-
-// Descent is the Protocol's.
-func (m *Membership) Descent(store, incarnation, recorded uint64) quorum.Descent {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.protocol.Descent(store, incarnation, recorded)
 }

@@ -177,7 +177,6 @@ func (s *Protocol) markedApart(endings []*Record) bool {
 }
 
 // leadsTo reports whether t is shown to be the known tenure, or to follow it with all that it had.
-// One that has been through so many incarnations that it names none that is known may be a copy's.
 func (r *Record) leadsTo(t *Tenure) bool { return t.accountsFor(r.Tenure) && !r.outlived(t) }
 
 // outlived reports whether the store went on from a state that t descends from, by another line.
@@ -187,16 +186,15 @@ func (r *Record) outlived(t *Tenure) bool {
 	}
 	// A copy of a machine that was off has all the syncs of the incarnation that it shares with its original.
 	siblings := !t.ends(r.Tenure) && !r.Tenure.ends(t)
+	known := syncsOf(r.Tenure.Ended)
 	return slices.ContainsFunc(t.GetEnded(), func(left *Ended) bool {
-		if left.Syncs == 0 && t.lapsed() {
-			return false // its disk may hold all of an incarnation that it had to be reminded of
-		}
-		if siblings && r.Tenure.ended(left.Incarnation) != nil {
+		syncs, shared := known[left.Incarnation]
+		if siblings && shared {
 			return true
 		}
 		if left.Incarnation == r.Tenure.Incarnation && left.Incarnation == r.Facts.GetIncarnation() {
 			return left.Syncs < r.Facts.GetUsage().GetSyncs()
 		}
-		return left.Syncs < r.Tenure.ended(left.Incarnation).GetSyncs()
+		return left.Syncs < syncs
 	})
 }

@@ -44,6 +44,8 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	}
 	if req.Force && members.Vouch() {
 		return s.resume(ctx, members)
+	} else if req.Force && members.Accept() {
+		return &seampb.InitResponse{Cluster: members.ClusterID(), Accepted: true}, nil
 	}
 	founding, err := members.Found(ctx, req.Force)
 	switch {

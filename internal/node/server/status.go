@@ -40,6 +40,7 @@ func describe(m membership.Member) *health.Node {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
 		node.Overloaded = u.GetOverloaded()
 		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
+		node.OldDisks = u.GetOldDisks()
 		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
 	}
 	return node

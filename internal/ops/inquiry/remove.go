@@ -123,7 +123,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
 	}
 	off[store] = true
-	bearsOut := c.corroborators()
+	bearsOut, old := c.corroborators(), c.oldDisks()
 	for _, route := range newest.Span(keys.Span{}, 0) {
 		d := route.Range
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
@@ -134,9 +134,33 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
 		case d.OnStore(store) != nil && promotionCouldCost(d, off) && !c.standsStill(d, off):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
+		case d.OnStore(store) != nil && !d.OnStore(store).Learner:
+			for _, other := range old[edition{d.Id, d.Generation}] {
+				if other != store {
+					return fmt.Errorf("%s runs on an old copy of its disk, so %s may have the last copy of some writes to range %d: "+
+						`start either on its newest disk, or first give those writes up with "seam init --force --endpoints %[1]s"`, c.name(other), c.name(store), d.Id)
+				}
+			}
 		}
 	}
 	return nil
+}
+
+// An edition is one generation of a range.
+type edition struct{ id, generation uint64 }
+
+// oldDisks returns the stores that the replicas of each waiting range know to run on old copies of their disks.
+func (c *Canvass) oldDisks() map[edition][]uint64 {
+	old := map[edition][]uint64{}
+	for _, n := range c.Nodes {
+		for _, info := range c.Answers[n.Store].GetReplicas() {
+			if d := info.Route.GetRange(); len(info.OldDisks) > 0 {
+				at := edition{d.GetId(), d.GetGeneration()}
+				old[at] = append(old[at], info.OldDisks...)
+			}
+		}
+	}
+	return old
 }
 
 // promotionCouldCost reports whether a range could lose its majority to stores that are

@@ -264,6 +264,21 @@ func (p *process) checkDirectory() error {
 
 func (n *Node) memberFolder() membership.Folder { return membership.Folder{FS: n.disk} }
 
+// disks is the quorum.Disks of a member, which is made only after its store.
+type disks struct{ p *process }
+
+func (d disks) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	return d.p.member.Descent(store, incarnation, recorded)
+}
+
+func (d disks) Reached(store, incarnation uint64) uint64 {
+	return d.p.member.Reached(store, incarnation)
+}
+
+func (d disks) Witness(store, incarnation, syncs uint64) {
+	d.p.member.Witness(store, incarnation, syncs)
+}
+
 // errRefused stands for a node that has said what is wrong with its folder, and exited.
 var errRefused = errors.New("the node refuses to start")
 
@@ -279,11 +294,10 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	}
 	config.Affiliation = saved.Affiliation()
 	config.Doubtful = func() bool { return p.member.Doubt(p.member.View(c.time())) != "" }
-	config.Descent = func(store, incarnation, recorded uint64) quorum.Descent {
-		return p.member.Descent(store, incarnation, recorded)
-	}
+	config.Disks = disks{p}
 	if st, err = store.Open(config); err == nil {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}
+		self.Past, self.RewoundAt = st.Past(), st.RewoundAt()
 		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
 		p.store = st
 		p.member = c.newMember(self, n.memberFolder(), saved, st)

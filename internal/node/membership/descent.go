@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/quorum"
+)
+
+// The roster is a range's quorum.Disks: it says which voters are known to have forgotten (R19).
+
+// Descent says what is known of how one incarnation of a store follows another, which a range has recorded.
+func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	r := s.record(store)
+	t := r.Tenure
+	switch left := t.ended(recorded); {
+	case t.GetIncarnation() != incarnation, incarnation == recorded:
+		return quorum.Unproven
+	case left == nil && noteOf(recorded, r.Lost) == nil:
+		return quorum.Rival
+	case t.Accepted:
+		return quorum.Unproven
+	case left.GetSyncs() < r.reached(recorded), left.GetSyncs() <= t.RewoundAt: // which includes a disk that holds none of it
+		return quorum.Forgetful
+	}
+	return quorum.Unproven
+}
+
+// Reached returns the most syncs that a store was heard to make in an incarnation.
+func (s *Protocol) Reached(store, incarnation uint64) uint64 {
+	return s.record(store).reached(incarnation)
+}
+
+// Witness takes in another node's Reached, if the store's tenure left that incarnation with fewer syncs.
+func (s *Protocol) Witness(store, incarnation, syncs uint64) {
+	if r := s.record(store); r.Tenure.ended(incarnation) != nil && syncs > r.reached(incarnation) {
+		s.hear(&Record{Store: store, Lost: []*Ended{{Incarnation: incarnation, Syncs: syncs}}})
+	}
+}
+
+// Accept takes an operator's word that the ranges may go on with this process's disk, old as it is.
+// It holds for this incarnation, since the next may be on yet another copy.
+func (s *Protocol) Accept() {
+	s.tenure = s.tenure.CloneVT()
+	s.tenure.Accepted = true
+	s.succeed(s.tenure)
+	s.mustSave()
+}
+
+// Descent is the Protocol's.
+func (m *Membership) Descent(store, incarnation, recorded uint64) quorum.Descent {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Descent(store, incarnation, recorded)
+}
+
+// Reached is the Protocol's.
+func (m *Membership) Reached(store, incarnation uint64) uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Reached(store, incarnation)
+}
+
+// Witness is the Protocol's.
+func (m *Membership) Witness(store, incarnation, syncs uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.roster.position
+	m.protocol.Witness(store, incarnation, syncs)
+	m.followUp(before)
+}
+
+// Accept is the Protocol's. It does nothing, and reports false, unless some range waits and knows this disk to be old.
+func (m *Membership) Accept() bool {
+	if !m.View().ReportsOld(m.self.store) {
+		return false
+	}
+	m.mu.Lock()
+	before := m.roster.position
+	m.protocol.Accept()
+	m.followUp(before)
+	m.mu.Unlock()
+	m.cfg.Logger.Warn("going on with an old copy of this node's disk, on an operator's word")
+	_ = m.save() // or the word is needed again after a restart
+	return true
+}
+
+// ReportsOld reports whether some live store has a range that waits, and knows a store's disk to be old.
+func (v *View) ReportsOld(store uint64) bool {
+	return slices.ContainsFunc(v.Members, func(m Member) bool {
+		return m.Status == placement.Live && slices.Contains(m.Facts.GetUsage().GetOldDisks(), store)
+	})
+}

@@ -1,0 +1,206 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/transport"
+)
+
+// These tests restore or lose two of a range's three disks, where some node or machine can tell.
+
+// accept gives up what the machine's old disk has lost, as "seam status" says to.
+func (m *machine) accept() {
+	t := m.site.t
+	t.Helper()
+	m.awaitNode("its old disk to be reported", func(n *seampb.NodeStatus) bool { return slices.Contains(n.OldDisks, m.node.StoreID()) })
+	if answer, err := m.site.operator(m).Init(t.Context(), true); !answer.GetAccepted() {
+		t.Fatalf("the word was not taken: %v", err)
+	}
+}
+
+// hearGoOn waits until the machine knows that the others are past any backup from before they started.
+func (m *machine) hearGoOn(others ...*machine) {
+	for _, other := range others {
+		eventually(m.site.t, "a count of syncs to be heard", func() bool { return m.node.HasHeardGoOn(other.node) })
+	}
+}
+
+// onlyGossip lets a node hear of the others, and take no part in their ranges.
+func onlyGossip(lane transport.Lane) bool {
+	return lane != transport.Lane_STORE && lane != transport.Lane_BULK && lane != transport.Lane_TUNNEL
+}
+
+// leaveThirdBehind has the third node hear the others get past their backups, and then miss the write of "new".
+func (s *site) leaveThirdBehind(all []*machine) (backups []string) {
+	backups = []string{all[0].backUp(), all[1].backUp()}
+	s.put("later", all...)
+	all[0].lead() // or the third would log the write that it cannot commit
+	all[2].hearGoOn(all[:2]...)
+	s.isolate(all[2])
+	s.put("new", all[:2]...)
+	return backups
+}
+
+func TestTwoDisksThatAreKnownToBeOldGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	for i, backup := range s.leaveThirdBehind(all) {
+		all[i].replaceDisk(backup)
+	}
+	s.isolate()
+	s.start(all[:2]...)
+	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) == 2 })
+	s.expectOnly("new", electionsWait, all...)
+
+	// An operator may give the write up.
+	all[1].accept()
+	s.expect("later", all[2])
+}
+
+func TestOldDiskAndDamagedDiskGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
+	s.powerOff(all[1])
+	scribble(t, filepath.Join(all[1].dir, "store"))
+	s.isolate()
+	s.start(all[:2]...)
+	s.expectOnly("new", electionsWait, all...)
+	if released, _ := filepath.Glob(filepath.Join(all[1].dir, "store.aside", "RELEASE")); len(released) > 0 {
+		t.Error("the damaged store, which has the last copy of a write, is released for deletion")
+	}
+}
+
+// backUpAndOutrunThird copies two folders whose logs are as long as the third's. The third then
+// misses the write of "new", and hears only what the lanes that are left open tell it.
+func (s *site) backUpAndOutrunThird(all []*machine, open func(transport.Lane) bool) (backups []string) {
+	all[2].lead()
+	s.put("old", all...)
+	time.Sleep(time.Second) // for both followers to log it
+	s.kill(all...)
+	for _, m := range all[:2] {
+		backups = append(backups, s.t.TempDir())
+		must(s.t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
+	}
+	s.setCuts(func(a, _ *machine, lane transport.Lane) bool { return a == all[2] && !open(lane) })
+	s.start(all...)
+	s.put("new", all[:2]...)
+	return backups
+}
+
+// The third node knows that both disks are old, but the one that counts the votes does not.
+func TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	backups := s.backUpAndOutrunThird(all, onlyGossip)
+	all[2].hearGoOn(all[:2]...)
+	for i, backup := range backups {
+		all[i].replaceDisk(backup)
+	}
+	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
+		return a == all[2] && (b == all[1] || lane == transport.Lane_NEWS || lane == transport.Lane_TUNNEL)
+	})
+	s.start(all[:2]...)
+	s.expectOnly("new", 2*electionsWait, all[0])
+}
+
+// No peer has heard them get further, but each machine's sync counter has.
+func TestTwoDisksThatTheirSyncCountersShowToBeOldGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	for i, backup := range s.backUpAndOutrunThird(all, func(transport.Lane) bool { return false }) {
+		all[i].kill()
+		all[i].dir = backup
+	}
+	s.kill(all[2])
+	s.isolate()
+	s.start(all...)
+	s.expectOnly("new", 2*electionsWait, all...)
+}
+
+// The third node has heard the first get past its backup, so the operator is told.
+func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	dead := all[1].node.StoreID()
+	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
+	all[1].kill()
+	s.isolate()
+	s.start(all[0])
+	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) > 0 })
+	if err := s.operator(all[2]).DeclareGone(t.Context(), &seampb.NodeStatus{Store: dead}); err == nil || !strings.Contains(err.Error(), "old copy") {
+		t.Fatalf("the forced removal gave %v", err)
+	}
+	s.expectOnly("new", electionsWait, all[2])
+
+	all[0].accept()
+	s.removeByForce([]uint64{dead}, all[2])
+	s.expect("later", all[2])
+}
+
+// Each machine knows that its folder was put back. The first two have since rebooted too.
+func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.kill(all...)
+	var backups []string
+	for _, m := range all {
+		backups = append(backups, t.TempDir())
+		must(t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
+	}
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	s.kill(all...)
+	for i, m := range all {
+		m.dir = backups[i]
+	}
+	for _, m := range all[:2] {
+		s.start(m)
+		s.powerOff(m)
+	}
+	s.start(all...)
+	all[0].accept()
+	s.expectOnly("new", electionsWait, all...)
+	if s.warned("old copies of their disks") == "" {
+		t.Error("no log says why the range waits")
+	}
+	all[1].accept()
+	s.expect("old", all...)
+	s.awaitWhole(all...)
+}
+
+// The forced removal was harmless when it was made, and the third voter has yet to catch up.
+func TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	dead, backup := all[1].node.StoreID(), s.leaveThirdBehind(all)[0]
+	s.setCuts(func(a, _ *machine, lane transport.Lane) bool { return a == all[2] && !onlyGossip(lane) })
+	all[1].kill()
+	s.removeByForce([]uint64{dead}, all[0])
+	all[0].replaceDisk(backup)
+	s.isolate()
+	s.start(all[0])
+	s.expectOnly("new", electionsWait, all[2])
+	all[0].accept()
+	s.expect("later", all[2])
+}
