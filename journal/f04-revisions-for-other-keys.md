@@ -49,7 +49,7 @@ Three things were found, and fixed.
 
 Held keys, scans, counts, `RangeStream`, restarts and a directory with gaps were read through, and nothing was found. A store vouches only once it knows the range of every key.
 
-The round uses the nodes' directories, which show a move only once it is applied. A range that moves on twice before the old voters that answer have applied either move could be missed. That was not reproduced.
+[A round could also miss a range that had just moved](bug-revision-behind-a-move.md).
 
 ## While a majority is cut off
 

@@ -95,6 +95,7 @@ func (r *Replica) publish() {
 	if v.State.HasData() && (old.State == Installing || old.RangeState != v.RangeState || old.Leader != v.Leader) {
 		r.env.Directory.Learn(v.Route())
 	}
+	r.countOutrun(v)
 }
 
 // restrict is publish for a view that allows less. When it returns, no reader
@@ -121,6 +122,7 @@ func (r *Replica) restrictIn(epoch uint64) {
 	if v.State.HasData() {
 		r.env.Directory.Learn(v.Route())
 	}
+	r.countOutrun(v)
 }
 
 func (r *Replica) newView() *View {

@@ -21,6 +21,8 @@ type Env struct {
 
 	// holdBytes is what the holds and decisions of all the replicas take.
 	holdBytes atomic.Int64
+	// outrun counts the replicas whose ranges may have voters that the directory does not show.
+	outrun atomic.Int64
 }
 
 // Host is a replica's worker, through which it and its parts act on the world. Every

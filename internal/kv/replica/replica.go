@@ -40,6 +40,8 @@ type Replica struct {
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
 	remnant     remnant
+	// outrun is set while it counts in Env.outrun.
+	outrun bool
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.

@@ -32,12 +32,13 @@ func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 func (s *Store) GuessTime() int64 { return s.env.Peers.Guess() }
 
 // HighWater returns a timestamp that is no earlier than any write that the store has logged. It is sure
-// of that once its ranges have recorded its incarnation, since its disk may be an old copy (R19).
+// of that once its ranges have recorded its incarnation, since its disk may be an old copy (R19). Nor does it
+// vouch while its directory may hide a range's new voters, since a covering read would not know to ask them.
 func (s *Store) HighWater() (mark int64, sure bool) {
 	if !s.recorded.Load() && s.Unrecorded() == 0 {
 		s.recorded.Store(true)
 	}
-	sure, mark = s.recorded.Load(), s.env.Peers.HighWater()
+	sure, mark = s.recorded.Load() && s.env.KnowsVoters(), s.env.Peers.HighWater()
 	s.env.Peers.Committed(mark) // a read will wait for the clock to reach it, even if its entry was lost
 	return mark, sure
 }
