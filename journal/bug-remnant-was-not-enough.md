@@ -11,18 +11,20 @@ Each case is [F23](f23-last-copy-of-a-right-half.md)'s: C missed a split, and th
 
 ## The cause
 
-A remnant had only values, though a value is safe to use only with the records and holds that go with it. It also forgot the gaps of earlier recoveries.
+A remnant had only values, though a value is safe to use only with the records and holds that go with it.
 And any answer from another voter counted as a copy.
 
 ## The fix
 
 A remnant now has the records under its keys, and the replica's progress, holds and decisions. A range that is rebuilt from it is like one that is rebuilt from a replica with nothing left to apply.
+But it confirms no repeat of an earlier transaction, since a remnant may have lain on its disk through another recovery.
 
 A voter whose disk has stalled counts for nothing. One that is in another incarnation than the old replica has on record counts only beside a second.
 
 ## Tests
 
 `TestRequestThatARemnantHasAppliedIsNotAppliedAgain`, `TestTransferThatARemnantHoldsIsCompleted`, `TestVoterWhoseDiskHasHungDoesNotStandInForARemnant` and `TestRestoredVoterDoesNotStandInForARemnant` fail without the fix.
+`TestTransactionThatARemnantOnlyHeldIsNotConfirmed` shows that a repeat is not confirmed if the remnant's hold had to be dropped.
 
 ## Changed tests
 

@@ -167,6 +167,6 @@ func (from Restoration) write(b *mvcc.Batch, span keys.Span) (eval.State, error)
 		b.PutRecord(record.Key, record.ID, record.Timestamp, record.Data)
 	}
 	data := dataFrom(h.Progress, Attachment{holds: attachment.holds.Clip(span)})
-	data.StoredBytes, data.SizeStale, data.VacantAt = b.Grown()-grown, true, 0
+	data.Proofs, data.StoredBytes, data.SizeStale, data.VacantAt = data.Proofs.Clip(span), b.Grown()-grown, true, 0
 	return data, nil
 }

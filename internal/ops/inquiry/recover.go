@@ -325,7 +325,7 @@ func (r *Recovery) Next(random *rand.Rand) (requests []*seampb.RecoverRequest, _
 		}
 		requests[i].Rebuilds = append(requests[i].Rebuilds, &seampb.Rebuild{
 			Range: r.successor(loss, random), From: loss.replica().GetRoute().GetRange(), Remnant: loss.Remnant,
-			Complete: loss.replica().GetComplete(), // a remnant does not know what earlier recoveries lost
+			Complete: loss.replica().GetComplete(), // a remnant may have missed a recovery, and what that lost
 		})
 	}
 	return requests, nil

@@ -24,6 +24,7 @@ func recoverFromARemnant(t *testing.T, s *Script) {
 	}
 }
 
+// The repeat finds the first outcome, though a remnant is no proof that all of that has lasted.
 func TestRequestThatARemnantHasAppliedIsNotAppliedAgain(t *testing.T) {
 	t.Parallel()
 	const salary = "txn id x add x 100"
@@ -32,7 +33,7 @@ func TestRequestThatARemnantHasAppliedIsNotAppliedAgain(t *testing.T) {
 	missSplit(t, s)
 	do(t, s, "crash A,B kill", "release away right", "run 20s")
 	recoverFromARemnant(t, s)
-	if got := do(t, s, salary, "get x"); got != "committed, replayed\nx=110\n" {
+	if got := do(t, s, salary, "get x"); !strings.Contains(got, "it was decided") || !strings.HasSuffix(got, "\nx=110\n") {
 		t.Errorf("the repeat gave:\n%s", got)
 	}
 }
@@ -47,6 +48,21 @@ func TestTransferThatARemnantHoldsIsCompleted(t *testing.T) {
 	recoverFromARemnant(t, s)
 	if got := do(t, s, "release resolve", "run 10s", "get a", "get x"); got != "a=9\nx=11\n" {
 		t.Errorf("the balances are:\n%s", got)
+	}
+}
+
+// C missed the Resolve, and the home has long forgotten its decision, so the remnant's hold is dropped.
+func TestTransactionThatARemnantOnlyHeldIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	const both = "txn id a put a 11 put x 11"
+	s := startWithASpare(t)
+	do(t, s, "delay resolve resolve", "begin X "+both, "until-held resolve", "run 50ms", "put y 1", "run 200ms")
+	do(t, s, "partition early C A,B,D", "release resolve", "wait X")
+	missSplit(t, s)
+	do(t, s, "crash A,B kill", "release early away right", "run 20s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "run 2s", "stored C x", both); !strings.HasPrefix(got, "C stores x=10\n") || strings.Contains(got, "committed") {
+		t.Errorf("the write must be lost, and the repeat not confirmed:\n%s", got)
 	}
 }
 
