@@ -62,3 +62,6 @@ A date is compared with the time of the recovery, so that rule does rest on the 
 
 The tests of gaps in `eval` give their gaps a generation and their decisions a nonce, as the protocol now does, and each asks at least what it did. The test of dated IDs expects the refusal from the Commit, not the Prepare.
 That of the dropped hold sets the gap as a recovery now does, and a script checks that it does.
+
+**The replay** required every named transaction to be answered, which a recovery now prevents for some. If its faults include `recover`, those transactions also put a receipt. One whose error blames a recovery, and which began before
+the latest one ended, is judged by that receipt, and must still be whole or absent. Any other still fails `replay-undecided`. A replay of 60 s passed, and left 11 to their receipts.

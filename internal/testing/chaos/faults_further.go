@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -151,10 +152,11 @@ func (s strike) loseTwoAndRecover() error {
 	sleep(s.ctx, 3*time.Second)
 	s.kill(b)
 	var shown struct{ Spans []struct{ Warning string } }
+	s.recovered.Store(math.MaxInt64)
 	err := await(s.ctx, settleLimit, func(ctx context.Context) error {
 		return s.seam(ctx, &shown, append([]string{"range", "recover", "--yes", first, second}, status.Missing...)...)
 	})
-	if err != nil {
+	if s.recovered.Store(int64(time.Since(s.began))); err != nil {
 		return err // with both disks intact, so that everything can still be read back
 	}
 	s.note("recovered %d spans: %v", len(shown.Spans), shown.Spans)

@@ -117,6 +117,9 @@ func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 			}
 		},
 	}
+	if p.has("recover") {
+		cfg.BeforeARecovery = func(call time.Duration) bool { return int64(call) < r.recovered.Load() }
+	}
 	for _, via := range r.goClients {
 		cfg.Clients = append(cfg.Clients, via.Client)
 	}

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/net/certs"
@@ -96,6 +97,8 @@ type run struct {
 	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
 	lost []string
+	// recovered is when the latest "seam range recover" ended, in nanoseconds since began. While one runs it is the greatest time.
+	recovered atomic.Int64
 	// findings, if the script sets it, gives those of a judge of its own, once the cluster has been examined.
 	findings func() []checker.Finding
 

@@ -88,6 +88,8 @@ type Config struct {
 	// TimeMayJump says that the faults may move the cluster's time, or take its past away, as
 	// wrong clocks on most machines and the recovery of a range do. One wrong clock may not.
 	TimeMayJump bool
+	// BeforeARecovery, if the faults include those, reports whether one has been under way since some time.
+	BeforeARecovery func(time.Duration) bool
 }
 
 // A Recorder is the callers of one run, and what they have seen.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,7 +44,9 @@ func (c caller) transact() {
 	defer c.readAfter(o)
 	o.txn = c.transaction(true)
 	if c.IntN(4) > 0 {
-		c.giveName(o)
+		if c.giveName(o); c.cfg.BeforeARecovery != nil {
+			c.giveReceipt(o)
+		}
 		c.insist(o)
 		return
 	}
@@ -103,11 +106,20 @@ func (c caller) insist(o *op) {
 		case !doubt && c.IntN(2) == 0:
 			c.tally("given up, as nothing changed")
 			return
+		case c.isUnknownForGood(o, answers[0].err):
+			c.tally("left to its receipt by a recovery")
+			c.conclude(o, answer{}, true)
+			return
 		case c.now()-o.call > RequestKeep || c.ctx.Err() != nil:
 			c.fail(checkUndecided, "no answer within request.keep: %v\n%v", o, answers[0].err)
 			return
 		}
 	}
+}
+
+// isUnknownForGood reports whether a transaction's error blames a recovery, and there has been one to blame.
+func (c caller) isUnknownForGood(o *op, err error) bool {
+	return o.receipt != "" && errors.Is(err, client.ErrUnknownOutcome) && strings.Contains(err.Error(), "a recovery") && c.cfg.BeforeARecovery(o.call)
 }
 
 // sendOnceOrTwice now and then sends a write from two callers at once.
