@@ -54,11 +54,8 @@ func (j *searchJob) Step() (bool, error) {
 }
 
 func (j *searchJob) halveLive() (*wire.Split, error) {
-	// One large value can hold the middle of the range. Any key will do then.
-	for _, target := range []int64{j.data.LiveBytes / 2, 1} {
-		if key, left, err := j.SplitKey(j.data.Closed, target); key != nil || err != nil {
-			return &wire.Split{Key: key, LeftBytes: left}, err
-		}
+	if key, left, err := j.SplitKey(j.data.Closed, j.data.LiveBytes/2); key != nil || err != nil {
+		return &wire.Split{Key: key, LeftBytes: left}, err
 	}
 	size := placement.Size{Live: j.data.LiveBytes, Stored: j.snapshotBytes, Records: j.data.NamedBytes + j.data.DatedBytes}
 	if size.Overfull(j.settings) {

@@ -164,7 +164,7 @@ func TestSplitKey(t *testing.T) {
 	fill(t, e, "k", 10, 1) // 107 bytes each
 	v := must(e.Pin(everything, Tombstones{}.Add(span("", "k000002"), 2)))
 	defer v.Close()
-	for left, want := range map[int64]string{0: "k000003 107", 214: "k000004 214", 215: "k000005 321", 800: " 856"} {
+	for left, want := range map[int64]string{0: "k000003 107", 214: "k000004 214", 215: "k000005 321", 800: "k000009 749"} {
 		key, actual, err := v.SplitKey(2, left)
 		check(t, err)
 		equal(t, fmt.Sprintf("%s %d", key, actual), want)

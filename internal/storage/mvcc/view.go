@@ -142,21 +142,21 @@ func (v *View) steps() int {
 }
 
 // SplitKey returns the first live key with at least leftBytes of live data, and
-// at least one live key, before it, and how much there is. It may find none.
+// at least one live key, before it, and how much there is. If no key has that much
+// before it, it returns the last. It finds none if there is only one.
 func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err error) {
+	var passed int64
 	err = v.Scan(at, func(item *seampb.Item) bool {
-		if actual >= max(leftBytes, 1) {
-			key = bytes.Clone(item.Key)
-			return false
+		if passed > 0 {
+			key, actual = append(key[:0], item.Key...), passed
 		}
-		actual += LiveSize(item.Key, item.Value)
-		return true
+		passed += LiveSize(item.Key, item.Value)
+		return key == nil || actual < leftBytes
 	})
 	return key, actual, err
 }
 
-// StoredSplitKey is SplitKey by all that is stored, live or not. If one key holds the
-// middle and all the rest, it returns that key. It finds none if there is only one.
+// StoredSplitKey is SplitKey by all that is stored, live or not.
 func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 	var owner []byte
 	var left int64
