@@ -3,14 +3,14 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The four lanes are storms, replays, disks and scenarios. They run side by side, and each takes
+# The five lanes are storms, replays, disks, scenarios and callers. They run side by side, and each takes
 # about twelve minutes on four cores. Run it from the project's root. The lane disks needs root
 # and strace. OUT gets each run's log, and the evidence of those that fail.
 set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios
+(($# > 0)) || set -- storms replays disks scenarios callers
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -47,13 +47,17 @@ replays() {
 disks() {
 	replay power --nodes 3 --duration 2m --faults power-one,power-most,power-all,hail
 	replay slow-syncs --nodes 3 --duration 2m --faults slow-hail
-	for name in fsync corrupt disk-needed disk-all-full space kept; do play "$name" scenario "$name"; done
+	for name in fsync corrupt disk-needed disk-all-full space kept unmended; do play "$name" scenario "$name"; done
 }
 
 scenarios() {
-	for name in access alone bank dated-ids dead-callers deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
+	for name in alone bank dated-ids dead-callers deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
 		play "$name" scenario "$name"
 	done
+}
+
+callers() {
+	for name in access intruder forger swamped; do play "$name" scenario "$name"; done
 }
 
 git rev-parse HEAD >"$out/verdicts.txt"

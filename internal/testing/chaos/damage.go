@@ -48,6 +48,28 @@ func (s strike) damage() error {
 	return errors.Join(s.start(n), s.awaitWhole())
 }
 
+// unmendedScript is a storm whose damage is never mended. It all falls on one node, so the
+// promises hold however late that node notices.
+func unmendedScript() Script {
+	const duration = 90 * time.Second
+	settings := append(slices.Clone(StormSettings), damageSetting)
+	return Script{nodes: 3, settings: settings, demands: workloadDemands(10), play: func(r *run) error {
+		deck, err := deckOf("kill", "pause", "partition")
+		if err != nil {
+			return err
+		}
+		damage := fault{damageName, false, func(s strike) error {
+			n := s.cluster.Node(0)
+			s.kill(n)
+			_, err := s.harmFile(n)
+			return errors.Join(err, s.start(n), s.wait(), s.awaitWhole())
+		}}
+		r.startWorkload()
+		r.startReshaping()
+		return r.deal(append(deck, damage, damage, damage), duration)
+	}}
+}
+
 // A harm is one file's contents before and after.
 type harm struct {
 	path          string

@@ -128,12 +128,13 @@ func (r *run) whole(ctx context.Context) error {
 	var status struct {
 		UnderReplicated int `json:"under_replicated"`
 		Unavailable     int `json:"unavailable"`
+		Findings        []struct{ Reason string }
 	}
 	if err := r.seam(ctx, &status, "status"); err != nil {
 		return err
 	}
 	if status.UnderReplicated != 0 || status.Unavailable != 0 {
-		return fmt.Errorf("seam status: %d ranges are under-replicated, %d unavailable", status.UnderReplicated, status.Unavailable)
+		return fmt.Errorf("seam status: %d ranges are under-replicated, %d unavailable: %v", status.UnderReplicated, status.Unavailable, status.Findings)
 	}
 	var check map[string]any
 	if err := r.seam(ctx, &check, "check"); err != nil {

@@ -90,6 +90,8 @@ var Scenarios = []Scenario{
 	{"wide", Quick, wideScript, "scans and counts of every range stay exact during a storm, on enough nodes to be relayed"},
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},
 	{"access", Manual, oneSize(accessScript()), "strangers, readers, and limited and revoked certificates get no more than they may, during a storm"},
+	{"intruder", Manual, oneSize(intruderScript()), "a limited client and strangers attack in one way after another, during a storm, and the others are served"},
+	{"forger", Manual, oneSize(forgerScript()), "a limited client sends requests with fields changed at random, during a storm, and neither harms nor reads the others' keys"},
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},
 
 	// Transactions. Every storm has them too.
@@ -100,6 +102,7 @@ var Scenarios = []Scenario{
 	// Overload.
 	{"hostile", System, oneSize(hostileScript()), "one client cannot fill a node's memory, nor shut the others out"},
 	{"costly", System, oneSize(costlyScript()), "nor can it with requests that are small to send and large to hold"},
+	{"swamped", Manual, oneSize(swampedScript()), "status names the nodes that refuse a client as overload"},
 	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},
 	{"overload-etcd-crowd", Manual, oneSize(crowdScript()), "8,192 callers at once, through the etcd API"},
@@ -116,6 +119,7 @@ var Scenarios = []Scenario{
 	{"fsync", Manual, oneSize(fsyncScript()), "nothing is acknowledged on the strength of a failed fsync (needs strace)"},
 	{"space", Manual, oneSize(spaceScript()), "deleted data gives its space back, also on a node that missed the delete and on one that restarts"},
 	{"kept", Manual, oneSize(keptScript()), "a store that was set aside is not deleted while a range lacks a replica"},
+	{"unmended", Manual, oneSize(unmendedScript()), "a storm in which one node's files are damaged again and again, and never mended"},
 	{"cold", Manual, oneSize(coldScript()), "a storm on nodes with tiny caches, whose files are dropped from the page cache all the time"},
 	{"corrupt", System, oneSize(corruptScript()), "a damaged log, table, snapshot and replica are each found and replaced"},
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -76,7 +75,7 @@ func costlyScript() Script {
 	return Script{nodes: 1, direct: true, settings: overloadSettings, play: func(r *run) (failed error) {
 		resident := r.watchMemory()
 		for _, b := range burdens {
-			stop := r.burden(b)
+			stop := r.burden(b, plainDialer(r.endpoints[0]))
 			err := r.othersAreServed(make([]byte, 100))
 			stop()
 			most := resident()
@@ -88,13 +87,13 @@ func costlyScript() Script {
 }
 
 // burden returns once the node has had time to feel it, with a function that ends it.
-func (r *run) burden(b burden) (stop func()) {
+func (r *run) burden(b burden, dials ...dialer) (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var senders sync.WaitGroup
-	for range b.connections {
+	for i := range b.connections * len(dials) {
 		senders.Go(func() {
 			for ctx.Err() == nil { // the node may well hang up
-				b.send(ctx, r.endpoints[0])
+				b.send(ctx, dials[i%len(dials)])
 			}
 		})
 	}
@@ -102,8 +101,8 @@ func (r *run) burden(b burden) (stop func()) {
 	return func() { cancel(); senders.Wait() }
 }
 
-func (b burden) send(ctx context.Context, addr string) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+func (b burden) send(ctx context.Context, dial dialer) {
+	conn, err := dial(ctx)
 	if err != nil {
 		return
 	}

@@ -24,6 +24,13 @@ type attack struct {
 	bytes       func() []byte
 }
 
+// A dialer connects to one port of one node.
+type dialer func(context.Context) (net.Conn, error)
+
+func plainDialer(addr string) dialer {
+	return func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) }
+}
+
 const mostMessage = 8<<20 - 1024
 
 var attacks = []attack{
@@ -75,7 +82,7 @@ func hostileScript() Script {
 			failed = errors.Join(failed, expect(err == nil, "%s: %v", name, err), expect(most <= overloadMemory*5/4, "%s made the node exceed node.memory", name))
 		}
 		for _, a := range attacks {
-			judge(a.name, r.attack(a))
+			judge(a.name, r.attack(a, plainDialer(r.endpoints[0])))
 		}
 		r.multiplyCompares()
 		judge("transactions that multiply a compare", func() {})
@@ -84,13 +91,13 @@ func hostileScript() Script {
 }
 
 // attack returns once the node has had time to take it in, with a function that ends it.
-func (r *run) attack(a attack) (stop func()) {
+func (r *run) attack(a attack, dial dialer) (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var senders sync.WaitGroup
 	data := a.bytes()
 	for range a.connections {
 		senders.Go(func() {
-			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", r.endpoints[0]); err == nil {
+			if conn, err := dial(ctx); err == nil {
 				context.AfterFunc(ctx, func() { conn.Close() })
 				_, _ = io.Copy(conn, bytes.NewReader(data)) // the node may well hang up
 			}

@@ -4,8 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
@@ -91,4 +97,42 @@ func (r *run) checkStatus() (verdict func() error) {
 		defer t.mu.Unlock()
 		return t.err
 	}
+}
+
+// swampedScript has scans crowd each other out. A storm's check takes a refusal for service, so
+// here no probe may go on being refused as overload unless status names a node that refuses.
+func swampedScript() Script {
+	const keys, size = 200, 100 << 10
+	return Script{nodes: 3, direct: true, settings: []string{neverMerge, "node.memory=128MiB"}, play: func(r *run) error {
+		if err := r.fill(keys, size, new(atomic.Int64)); err != nil {
+			return err
+		}
+		scan := func(ctx context.Context, i int) error {
+			return failure(r.etcd[i%len(r.etcd)].kv.Get(ctx, r.bulkKey(0), clientv3.WithRange(r.bulkKey(keys)), clientv3.WithLimit(20)))
+		}
+		t, refusals, admissions := new(truth), 0, 0
+		ctx, stop := context.WithCancel(r.ctx)
+		go func() { r.flood(throng{callers: 3000, call: scan}, 4*statusLag); stop() }()
+		for sleep(ctx, probeEvery) == nil {
+			probe, cancel := context.WithTimeout(r.ctx, probeTimeout)
+			refused := status.Code(scan(probe, 0)) == codes.ResourceExhausted
+			cancel()
+			admitted := refused && r.admitsOverload()
+			if refused {
+				refusals++
+			}
+			if admitted {
+				admissions++
+			}
+			t.compare(time.Now(), !refused, map[string]bool{"seam status": admitted}, 1)
+		}
+		r.measure("%d probes were refused as overload, and status said so after %d", refusals, admissions)
+		return errors.Join(t.err, expect(admissions > 0, "status never told of overload"))
+	}}
+}
+
+func (r *run) admitsOverload() bool {
+	type node struct{ Overloaded bool }
+	var said struct{ Nodes []node }
+	return r.seam(r.ctx, &said, "status") == nil && slices.Contains(said.Nodes, node{true})
 }
