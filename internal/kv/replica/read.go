@@ -161,6 +161,9 @@ func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
 	}
 }
 
+// Refused reports whether the gate turned the read away. It then has only its call and a response.
+func (g *Reading) Refused() bool { return g.View == nil }
+
 // Slow reports whether Finish has a span to scan.
 func (g *Reading) Slow() bool { return g.pinned != nil }
 

@@ -187,3 +187,18 @@ func FuzzSubmit(f *testing.F) {
 		}
 	})
 }
+
+// The gate refuses such a read, and so there is nothing for a majority to confirm.
+func TestCurrentReadOfATimeThatIsNotKeptIsRefused(t *testing.T) {
+	c, s := leaderWithKey(t)
+	for at, want := range map[int64]seampb.Error_Code{1: seampb.Error_TOO_OLD, s.Now() + int64(time.Hour): seampb.Error_FUTURE} {
+		for _, shape := range []seampb.Read_Shape{seampb.Read_GET, seampb.Read_SCAN} {
+			var got *seampb.Response
+			read := &seampb.Read{Key: []byte("key"), Shape: shape, IfUnchanged: true, Timestamp: at}
+			s.Submit([]*seampb.Request{{Read: read}}, responder(func(r *seampb.Response) { got = r }))
+			if c.run(time.Second); got.GetError().GetCode() != want {
+				t.Errorf("%v is answered %v", read, got)
+			}
+		}
+	}
+}

@@ -96,7 +96,7 @@ func (s *Store) holderFor(c replica.Call) *replica.Replica {
 
 // conclude answers a read, or adds it to those that must be confirmed first, unless they have no room for it.
 func (s *Store) conclude(reading replica.Reading, current []readindex.Read) (_ []readindex.Read, crowded bool) {
-	if reading.Call.Request.Read.Mode != seampb.Read_CURRENT || s.confirmer.Delegate(reading) {
+	if reading.Refused() || reading.Call.Request.Read.Mode != seampb.Read_CURRENT || s.confirmer.Delegate(reading) {
 		reading.Call.Respond(reading.Response)
 	} else if read, ok := s.confirmer.Hold(reading); ok {
 		return append(current, read), false
