@@ -34,6 +34,7 @@ are the same. Refusing both would break P11, since a lone node would need an ope
 On real processes a lone node was killed, rebooted, moved with `cp -a`, and grown to two and to three. The founder was then restored from its lone days, and wiped. All of it came back with no new flag.
 A moved node that reboots within its first moments, before it has saved that its ranges know it, asks for the word. That errs on the safe side.
 
-The two histories above hold: nothing in the folder, the command line or the messages differs. `TestFoundersDiskImageDoesNotServeAloneAfterAReboot` shows the second, as an expected failure.
+The two histories above hold: nothing in the folder, the command line or the messages differs. The only other place to refuse is earlier, when the two nodes join a founder whose `--join` names neither. That founder would have to restart with a new
+command line while it is the only voter, which fails requests, against P47. Nothing that it could write instead would outlast the image. So this is one of the README's limits, and the expected failure that played the second history is gone.
 
 Both changed tests are **as strict**. Each adds the operator's word to its set-up, and asserts what it did. `TestSoleVoterThatWasToldOfOthersWaitsToFindOne` only follows a renamed field.

@@ -4,7 +4,7 @@
 
 **The cause.** A closed port was taken to mean that no node had started there yet. And a node that did not answer the founder's claim was taken to have granted it.
 
-**The fix.** Every `--join` node must answer that it is in no cluster. Of a longer list most must, and at least three, which is as much as a list of three can show. A claim with no answer fails the command. `--force` overrides both.
+**The fix.** Every `--join` node must answer that it is in no cluster. At first three of five were enough, but the two that are silent may be a range's majority. A claim with no answer fails the command. `--force` overrides both.
 
 **The tests.** `TestInitOnAWipedNodeFoundsNoSecondCluster` and `TestFoundingWithMissingSeeds`.
 
@@ -14,7 +14,7 @@
 
 ## Changed tests
 
-- `TestFoundingWithMissingSeeds` required a founding to succeed with closed ports, and with two of three seeds. Both must now be refused, and a new case has three of five.
+- `TestFoundingWithMissingSeeds` required a founding to succeed with closed ports, with two of three seeds, and later with three of five. All must now be refused, and the last must succeed with `--force`.
 - The fault `new-cluster-at-old-address` gave its new node a second seed at a closed port. That is now another name for the node itself, which the old cluster does not know either. It must still be founded without `--force`.
 - `TestWipedNodeAndItsOldDisk` failed now and then. It ran `init` at once on a wiped node with no `--join`, and so required its peers to call within the second that `init` waits. That is the case which is left above, and it asserted a speed.
   The test now runs `init` once they have called. `TestNoPromiseBeforeOldPeersCouldHaveCalled` holds the second, and `TestInitOnce` an immediate `init` on a wiped node that has seeds.
@@ -24,8 +24,8 @@
 On real processes `seam init` gave up on a node that started 12 s late, though it had 30 s. It now waits for as long as its caller will (`TestFounderWaitsForASeedForAsLongAsItsCallerWill`, which failed before).
 
 What is left cannot be decided. In one history a new node, whose `--join` names only empty nodes, is given `init`. In the other those nodes were wiped, and the rest of their cluster is stopped or cut off. The folders are empty in both, the
-command lines are the same, and no member calls. To refuse both would found no cluster at all. `TestInitFoundsNoSecondClusterThoughEverySeedIsWiped` shows the second, as an expected failure.
-That three empty seeds of five are enough is a choice and no proof: it lets a cluster be founded before all its seeds exist, and takes three wiped disks to go wrong.
+command lines are the same, and no member calls. To refuse both would found no cluster at all, against P47, and to ask for `--force` in both would only rename the command.
+So it is one of the README's limits. The expected failure that played the second history is gone, since no change could make it pass.
 
 - `TestFoundingWithMissingSeeds` is **stricter**: two foundings that passed must now be refused.
 - The fault `new-cluster-at-old-address` is **as strict**. The new node still has a seed that the old cluster does not know, and must still be founded unforced and stay apart.

@@ -19,6 +19,10 @@ The same holds if only a fourth node D heard them get further, and its news has 
 **Impossible.** In one history A has died, and its backup is started. In the other A is paused, and its backup is started. To keep the backup out of both would break P12. The range loses nothing by one such copy, nor by
 a second once it has recorded the first. Before that, they are X1.
 
+## X3: the image of a sole voter
+
+**Impossible** across a reboot, if its `--join` list names none of the later nodes: see [F18](f18-sole-voters-old-disk.md#a-second-reader).
+
 ## X4: a clone made with its memory
 
 **Impossible.** In one history a machine is paused and goes on. In the other it is cloned as it pauses, the original goes on and dies, and the clone wakes. If only its clients and one voter heard the original, and that voter is

@@ -25,10 +25,10 @@ accepts writes. It waits for nodes that are still starting, for most of --timeou
 It fails harmlessly on a node that is in a cluster or can see one.
 
 A node in --join that does not answer may be a stopped or cut-off member of a
-cluster. So all must answer that they are in none, or of a longer list most, and
-at least three. --force is your word that the nodes which answer are all that
-hold data. If "seam status" asks for it, it also lets a range's only voter go on,
-or gives up the writes that an old copy of a node's disk has lost.`,
+cluster. So all must answer that they are in none. --force is your word that the
+nodes which answer are all that hold data. If "seam status" asks for it, it also
+lets a range's only voter go on, or gives up the writes that an old copy of a
+node's disk has lost.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {

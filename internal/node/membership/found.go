@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // Founding a cluster takes three steps. The founder surveys every node that it
@@ -24,10 +23,10 @@ import (
 //
 // A seed that does not answer may be a stopped, paused or cut-off member of the cluster
 // that the founder was in before it was wiped. So every seed must say that it is in no
-// cluster. Of a longer list most must, and no fewer than a range has replicas.
+// cluster.
 const (
-	// seedTimeout is how long a founder waits for seeds that it can do without,
-	// and silentTimeout the least that it waits for those that it cannot.
+	// seedTimeout is how long a founder waits for its seeds if it is forced,
+	// and silentTimeout the least that it waits otherwise.
 	seedTimeout   = 3 * time.Second
 	silentTimeout = 8 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
@@ -99,14 +98,8 @@ func (p *poll) missing() []string {
 
 // doubt returns an error if the seeds that did not answer may hide a cluster.
 func (p *poll) doubt() error {
-	stores := map[uint64]bool{p.self: true} // one may have several addresses
-	for _, addr := range p.seeds {
-		if store := p.answered[addr]; store != 0 {
-			stores[store] = true
-		}
-	}
 	missing := p.missing()
-	if len(missing) == 0 || len(stores) > len(missing) && len(stores) >= placement.Replication {
+	if len(missing) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w (%s)", ErrSilentSeeds, strings.Join(missing, ", "))

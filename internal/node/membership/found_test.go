@@ -43,7 +43,8 @@ func TestFoundingWithMissingSeeds(t *testing.T) {
 		{"half are silent", 1, []*host{paused}, false, ErrSilentSeeds},
 		{"the operator insists", 1, []*host{paused, closed}, true, nil},
 		{"two of three are in no cluster", 2, []*host{closed}, false, ErrSilentSeeds},
-		{"three of five are in no cluster", 3, []*host{paused, closed}, false, nil},
+		{"three of five are in no cluster", 3, []*host{paused, closed}, false, ErrSilentSeeds},
+		{"the operator insists on three of five", 3, []*host{paused, closed}, true, nil},
 	}
 	done := make(chan struct{})
 	for _, c := range cases {
