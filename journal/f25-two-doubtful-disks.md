@@ -9,13 +9,14 @@ had heard the third's news. And only a sole voter acted on its sync counter.
 
 - A store's record keeps the incarnations that were heard to get further than its disk holds, and gossip spreads them.
 - A request for votes names the incarnations that the candidate's log has recorded, and each grant says how far the voter heard them get. So the evidence comes with the vote, by whatever way that comes.
-  Hearing a peer's records before admitting it was considered, but a relayed peer is never admitted, and a known one may have learned more since.
+  Hearing a peer's records before admitting it would not be enough: a relayed peer is never admitted, and a known one may have learned more since.
+- A leader that outlasts both restores asks for no votes. It lacks only what one old copy knows of the other, so a node keeps the counts that a new process brings to its vetting.
 - A store that is behind its sync counter notes that in its identity, before it overwrites the counter. Its tenure carries the note, so it outlasts a reboot.
 - The wait has an end. The log and `seam status` name the old disks, and `seam init --force` on one gives up what it has lost, for that incarnation.
 
 A damaged store is [no longer excused](f21-damaged-store-without-its-successors.md), or released for deletion, before it is replaced.
 
-**The tests** are in `internal/node/old_disks_test.go`, with `TestOldDiskIsKnownWhateverItsStoreHasBeenThrough` and `TestOperatorsWordForAnOldDiskHoldsForOneIncarnation`. The mutants are `two-forgetful`, `votes-carry-the-evidence`, `rewound-disk-is-old` and `word-for-one-incarnation`.
+**The tests** are in `internal/node/old_disks_test.go`, with `TestOldDiskIsKnownWhateverItsStoreHasBeenThrough`, `TestWhatOneOldDiskKnowsOfAnotherIsHeardAsItIsVetted` and `TestOperatorsWordForAnOldDiskHoldsForOneIncarnation`. The mutants are `two-forgetful`, `votes-carry-the-evidence`, `vetting-carries-the-evidence`, `rewound-disk-is-old` and `word-for-one-incarnation`.
 
 **What it cost.** Such a range waits for an operator. So does a cluster whose folders were all put back on purpose without a reboot: it needs the word on two nodes of each range.
 Votes are some 60 bytes longer. The store's identity, tenures, gossip, status and the answer to `init` have new fields.

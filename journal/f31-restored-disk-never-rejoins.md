@@ -25,5 +25,9 @@ By reading, a real node that reboots and meets copies before its own peers takes
 
 What is left is open. It needs a disk that no peer heard its store get past, and that returns when none of the peers that it knew is still on its own disk. `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins` shows it, as an expected failure.
 
+To believe such peers is not safe in general. In one history A was restored, B and C were replaced by E and F, and E then rebooted. In the other B was replaced by E, and then copies of A and E went on together and removed C by force, while the originals
+of A, C and E are silent. The returning node knows neither E nor F, and is told the same in both. To let in both would break P51, and to keep out both costs one emptied folder.
+The test's own history has no reboot of E, and could be told apart by that. It was left, since the rule that would have to be loosened is the one that keeps recovered backups out.
+
 `TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
 The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.

@@ -38,6 +38,28 @@ func (s *Protocol) Witness(store, incarnation, syncs uint64) {
 	}
 }
 
+// overhear keeps the counts of syncs that a new process brings to its vetting. It may be an old copy that knows
+// another disk to be older, and a leader may count the words of both before the news of either has come.
+func (s *Protocol) overhear(endings []*Record) {
+	for _, r := range endings {
+		for _, e := range slices.Concat(r.Lost, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}}) {
+			if kept := noteOf(e.Incarnation, s.overheard[r.Store]); kept != nil {
+				kept.Syncs = max(kept.Syncs, e.Syncs)
+			} else {
+				s.overheard[r.Store] = append(s.overheard[r.Store], e.CloneVT())
+			}
+		}
+		s.weighOverheard(r.Store)
+	}
+}
+
+// weighOverheard is called again whenever the store has a new incarnation.
+func (s *Protocol) weighOverheard(store uint64) {
+	for _, e := range s.overheard[store] {
+		s.Witness(store, e.Incarnation, e.Syncs)
+	}
+}
+
 // Accept takes an operator's word that the ranges may go on with this process's disk, old as it is.
 // It holds for this incarnation, since the next may be on yet another copy.
 func (s *Protocol) Accept() {

@@ -182,3 +182,23 @@ func TestOperatorsWordForAnOldDiskHoldsForOneIncarnation(t *testing.T) {
 	s = rebooted(s, 200)
 	expect("after a reboot", quorum.Forgetful)
 }
+
+// Only the later of two backups has heard the other's store get further, and no news is exchanged.
+func TestWhatOneOldDiskKnowsOfAnotherIsHeardAsItIsVetted(t *testing.T) {
+	for _, olderFirst := range []bool{true, false} {
+		leader, older, later := started(3, 3), started(1, 1), started(2, 2)
+		call(older, leader)
+		call(later, leader)
+		later.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
+		older, later = rebooted(older, 99), rebooted(later, 100)
+		if olderFirst {
+			call(older, leader)
+		}
+		if _, err := leader.Vet(later.Peer(), later.Endings()); err != nil {
+			t.Fatal(err)
+		}
+		if !call(older, leader) || leader.Descent(1, older.self.Incarnation, 1) != quorum.Forgetful {
+			t.Errorf("with the older first (%v), the leader knows %v", olderFirst, leader.record(1))
+		}
+	}
+}

@@ -65,6 +65,8 @@ type Protocol struct {
 	fenced   error
 	// found is the store of this cluster that last answered at each of self.Company.
 	found map[string]uint64
+	// overheard is how far vetted peers had heard each store get (descent.go).
+	overheard map[uint64][]*Ended
 	// copied is Records.Copied, and vouched an operator's word (alone.go).
 	copied, vouched bool
 	// unheard and connected are those of Records.
@@ -83,7 +85,8 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 		self: self, saved: saved, roster: newRoster(place{self.Store, self.Addr}, deadAfter),
 		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation, Memory: self.Boot, RewoundAt: self.RewoundAt},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
-		found:  map[string]uint64{}, copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
+		found:  map[string]uint64{}, overheard: map[uint64][]*Ended{},
+		copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
 	}
 }
 
@@ -172,6 +175,7 @@ func (s *Protocol) hear(r *Record) urgency {
 	}
 	if len(now.Tenure.GetEnded()) > 0 && now.Tenure.Incarnation != was.Tenure.GetIncarnation() {
 		s.vital, s.roster.entries[r.Store].succeededAt = s.roster.position, s.roster.position
+		s.weighOverheard(r.Store)
 	}
 	switch holder := now.Tenure; {
 	case r.Store != s.self.Store || s.fenced != nil:
