@@ -2031,6 +2031,9 @@ type RemoveRequest struct {
 	// The stores that the caller knows of, to which the ranges may have moved. The node
 	// takes note of them first, so that its surveys ask them in place of this one.
 	Known []uint64 `protobuf:"varint,80,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// With force: the stores that the caller has found the ranges to do without, this one among them. If there are any, the
+	// node answers Aborted unless it was lately told of this write-off, and knows of no other store that is gone or about to be.
+	WrittenOff []uint64 `protobuf:"varint,90,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	// The cluster and the lineage whose answers the caller goes by. If it names a cluster, a node of any other refuses.
 	Cluster       string   `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Lineage       []uint64 `protobuf:"fixed64,51,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
@@ -2099,6 +2102,13 @@ func (x *RemoveRequest) GetRetire() bool {
 func (x *RemoveRequest) GetKnown() []uint64 {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *RemoveRequest) GetWrittenOff() []uint64 {
+	if x != nil {
+		return x.WrittenOff
 	}
 	return nil
 }
@@ -2552,13 +2562,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xbb\x01\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xdc\x01\n" +
 	"\rRemoveRequest\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
-	"\x05known\x18P \x03(\x04R\x05known\x12\x18\n" +
+	"\x05known\x18P \x03(\x04R\x05known\x12\x1f\n" +
+	"\vwritten_off\x18Z \x03(\x04R\n" +
+	"writtenOff\x12\x18\n" +
 	"\acluster\x182 \x01(\tR\acluster\x12\x18\n" +
 	"\alineage\x183 \x03(\x06R\alineageJ\x04\b\x01\x10\x02\"\x10\n" +
 	"\x0eRemoveResponse\"\xd5\x02\n" +

@@ -34,6 +34,9 @@ func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.R
 	if refusal != "" {
 		return nil, status.Error(codes.FailedPrecondition, refusal)
 	}
+	if len(req.WrittenOff) > 0 && !s.writeOffs.bearOut(req, members.View(), time.Now()) {
+		return nil, status.Error(codes.Aborted, "the answers on which the removal was decided are out of date")
+	}
 	if err := members.Mark(m.Store, mark, req.Known...); err != nil {
 		return nil, status.Errorf(codes.Internal, "recording the removal: %v", err)
 	}
@@ -80,4 +83,26 @@ func (w *writeOffs) note(store uint64, now time.Time) []uint64 {
 		w.until[store] = now.Add(writeOffLasts)
 	}
 	return slices.Collect(maps.Keys(w.until))
+}
+
+// all is note, with the stores that are gone already.
+func (w *writeOffs) all(store uint64, view *membership.View, now time.Time) []uint64 {
+	stores := w.note(store, now)
+	for _, m := range view.Members {
+		if m.Status == placement.Gone {
+			stores = append(stores, m.Store)
+		}
+	}
+	return stores
+}
+
+// bearOut reports whether a forced removal still rests on all that this node knows. Its command may have been
+// suspended for any time. Any later one must hear of it, so the nodes that it told must have half their time left.
+func (w *writeOffs) bearOut(req *seampb.RemoveRequest, view *membership.View, now time.Time) bool {
+	if slices.ContainsFunc(w.all(0, view, now), func(store uint64) bool { return !slices.Contains(req.WrittenOff, store) }) {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.until[req.Store].Sub(now) > writeOffLasts/2
 }

@@ -41,3 +41,31 @@ func TestWriteOffsAreToldForAWhile(t *testing.T) {
 		t.Errorf("later there are %v", got)
 	}
 }
+
+func TestForcedRemovalIsRecordedOnlyOnAnswersThatStillHold(t *testing.T) {
+	told := time.Now()
+	for name, c := range map[string]struct {
+		noted, counted []uint64
+		gone           uint64
+		after          time.Duration
+		recorded       bool
+	}{
+		"nothing has changed":            {noted: []uint64{1, 2}, gone: 3, counted: []uint64{1, 2, 3}, recorded: true},
+		"another is about to be gone":    {noted: []uint64{1, 2}, counted: []uint64{1}},
+		"another is gone":                {noted: []uint64{1}, gone: 3, counted: []uint64{1}},
+		"the node has restarted":         {counted: []uint64{1}},
+		"other nodes may have forgotten": {noted: []uint64{1}, counted: []uint64{1}, after: writeOffLasts / 2},
+	} {
+		var w writeOffs
+		for _, store := range c.noted {
+			w.note(store, told)
+		}
+		view := new(membership.View)
+		if c.gone != 0 {
+			view.Members = []membership.Member{{Store: c.gone, Status: placement.Gone}}
+		}
+		if got := w.bearOut(&seampb.RemoveRequest{Store: 1, WrittenOff: c.counted}, view, told.Add(c.after)); got != c.recorded {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

@@ -120,13 +120,10 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
 	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
 	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), s.ClockOffset().Seconds()
-	resp.WrittenOff = s.writeOffs.note(req.WriteOff, time.Now())
 	members := s.members.Load()
+	resp.WrittenOff = s.writeOffs.all(req.WriteOff, members.View(), time.Now())
 	resp.Lineage = members.Lineage()
 	for _, m := range members.View().Members {
-		if m.Status == placement.Gone {
-			resp.WrittenOff = append(resp.WrittenOff, m.Store)
-		}
 		if m.Leaving || m.Status == placement.Gone {
 			resp.Departing = append(resp.Departing, m.Store)
 		}

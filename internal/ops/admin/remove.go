@@ -254,16 +254,17 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		return err
 	}
 	// The first round tells nobody, so that a refusal gets in no other operator's way.
-	if _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {
+	if _, _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {
 		return err
 	}
 	// The answers age, and a store that restarts forgets what it was told, so each try has its own.
 	return untilMissed(ctx, func() error {
-		status, err := c.mayDeclareGone(ctx, node.Store, node.Store)
+		status, canvass, err := c.mayDeclareGone(ctx, node.Store, node.Store)
 		if err != nil {
 			return err
 		}
-		if err := c.markGone(ctx, Addr(status, status.Store), node.Store, status); err != nil {
+		first := &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status), WrittenOff: canvass.WrittenOff()}
+		if err := c.markAt(ctx, recorder(status, canvass), first); err != nil {
 			return err
 		}
 		if err := c.spreadMark(ctx, status, &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status)}); err != nil {
@@ -273,17 +274,28 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 	})
 }
 
+// recorder returns the node that is to check a forced removal and record it first. It must have been told of the write-off.
+func recorder(status *seampb.StatusResponse, canvass *inquiry.Canvass) string {
+	store := status.Store
+	for _, n := range status.Nodes {
+		if canvass.Answers[store] == nil {
+			store = n.Store
+		}
+	}
+	return Addr(status, store)
+}
+
 // mayDeclareGone asks a few times, since a store may answer in the midst of a split. It
 // returns the status that lists the nodes which it asked. Those that answered are live in it, as the endpoint may be cut off.
-func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*seampb.StatusResponse, error) {
+func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*seampb.StatusResponse, *inquiry.Canvass, error) {
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
 		status, err := c.Status(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		canvass, err := c.canvass(ctx, status, &seampb.InspectRequest{WriteOff: writeOff})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if err = inquiry.MayDeclareGone(store, canvass); err == nil || time.Since(began) > silentWithin {
 			for _, n := range status.Nodes {
@@ -291,7 +303,7 @@ func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*s
 					n.State = seampb.NodeStatus_LIVE
 				}
 			}
-			return status, err
+			return status, canvass, err
 		}
 	}
 }
@@ -300,10 +312,11 @@ func (c *Client) markGone(ctx context.Context, addr string, store uint64, status
 	return c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)})
 }
 
-// untilMissed gives a node time to notice that a store has stopped.
+// untilMissed gives a node time to notice that a store has stopped. It also tries again, however late, if the answers were out of date.
 func untilMissed(ctx context.Context, mark func() error) error {
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
-		if err := mark(); Code(err) != codes.FailedPrecondition || time.Since(began) > missedWithin {
+		err := mark()
+		if soon := Code(err) == codes.FailedPrecondition && time.Since(began) <= missedWithin; !soon && Code(err) != codes.Aborted {
 			return err
 		}
 	}

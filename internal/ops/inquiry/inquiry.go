@@ -116,6 +116,16 @@ func (c *Canvass) writtenOff() map[uint64]bool {
 	return off
 }
 
+// WrittenOff lists them, in no order.
+func (c *Canvass) WrittenOff() (stores []uint64) {
+	for store, off := range c.writtenOff() {
+		if off {
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
 // newest returns the newest descriptor of each key that anyone has shown.
 func (c *Canvass) newest() *directory.Table {
 	table := directory.New()
