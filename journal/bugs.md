@@ -383,7 +383,7 @@ They are now also closed as writes go by ([overload.md](overload.md#large-values
 Under overload, calls that waited in the client for a stream never cleared, and idle nodes served a sixth of their peak.
 The limit is lifted at the first refusal ([overload.md](overload.md#the-etcd-api-a-queue-for-streams)).
 
-## Asking every store cost the square of the cluster (`TestAllTheStoresAnswerBeforeTheNextSurvey`)
+## Asking every store cost the square of the cluster (`TestSurveyOfAThousandStoresNeedsThemAllAndCountsThemOnce`)
 
 A recovering replica went over all the stores again for each of their answers. The simulator's 1,000 nodes never finished
 ([scale.md](scale.md#the-simulator-at-1000-nodes-gave-no-verdict)).

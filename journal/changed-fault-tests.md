@@ -368,7 +368,7 @@ These were read too.
 | `TestMissedHeartbeatsStartTheClock`, `TestWipedNodeAndItsOldDisk`, `TestOnlyANewStoreDisplacesAnother`, `TestFastClockThatCannotBeOutvotedKnowsIt` | They asserted bugs, and now assert the new outcomes. The last became `TestEarlierOfTwoNewClocksIsTaken`, and the end of `TestNothingAgesByAJump` became `TestClockKeepsUpWithWhatIsCommitted`. |
 | `TestStatus` and `TestRemovalsThatCouldOnlyHarmAreRefused` | They moved to `health.TestJudge`, `inquiry.TestDecisions` and `server.TestMarks`, which have more cases. A node that is leaving and down now stays listed until it is retired. |
 | `TestAnswerEndsWhatTheAskerSentBefore`, and 13 mutants of R19 | Gone with the old rule's questions. The new rule has more than 20 mutants. |
-| `TestAllTheStoresAnswerBeforeTheNextSurvey` | Gone with them. The new survey also avoids counting anew for each answer, but **that test has no successor**. |
+| `TestAllTheStoresAnswerBeforeTheNextSurvey` | Gone with them. The new survey also avoids counting anew for each answer, and `TestSurveyOfAThousandStoresNeedsThemAllAndCountsThemOnce` is now its successor. |
 | `TestScansAskNoMoreThanTheyNeed` allows six requests for two ranges, not four; the fake nodes hold writes back behind a fence | Right: that is the cost of [a linearizable scan](scans.md). |
 | `TestDeadNodeIsReplacedAndALiveOneRemoved` waits for retirement | Stricter. |
 | `TestRacingFoundersMakeOneCluster` runs its rounds in parallel; `TestCopysetsAreFew…` names machines by zone; `TestRequestIDs` gives no birth; `TestNext` and the young cluster's test count joint steps; `node drain db` is no usage error | As strict. Each follows a change of the design. |
