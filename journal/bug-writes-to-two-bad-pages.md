@@ -22,8 +22,8 @@ so small that none of 69 seeds came to that. So a trial build paused two thirds 
 
 **The cost.** A store whose entry meets a bad page is opened once more, and is replaced about 4 s later than it was. A paused replica's log is not truncated.
 
-**What is left.** Damage that keeps a store from opening or proving itself whole still sets it aside at once: that of its logs, its manifest, its own records, or a table's footer or
-first block. Two such stores take the majority from the ranges that they share, and `TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows that as an expected failure
+**What is left.** Damage that keeps a store from opening or proving itself whole still sets it aside at once: that of its logs, its manifest, or its own records.
+A table's footer or first block did too, [and no longer does](bug-two-stores-cannot-open.md). Two such stores take the majority from the ranges that they share, and `TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows that as an expected failure
 (`two-stores-cannot-open`). A store also ends at once if installing a large snapshot needs the bad page. A paused replica applies no split, so the right half has one working voter fewer.
 
 **Changed tests.** `TestBadPageHaltsAReplicaOnlyToSaveAMajority` held the distinction that is gone. It required that the store end at once while a voter is silent, and that the replica halt if

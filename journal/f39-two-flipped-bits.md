@@ -26,7 +26,7 @@ for a sector that cannot be read. A range loses its majority if one store is set
 ## A second reader
 
 Writes that met the two bits still cost every range its majority, and so did two unreadable sectors. [That is fixed](bug-writes-to-two-bad-pages.md), and what this page says of entries
-and of unreadable sectors no longer holds.
+and of unreadable sectors no longer holds. Nor does what it says of [a table's footer or first block](bug-two-stores-cannot-open.md).
 
 Since the engine now outlives a bad page, every use of an iterator was read for an error that passes for the end of the data. None was found. `TestBadPageFailsAReadOrLeavesItRight` spoils
 each page of three tables in turn, and compares lookups, both kinds of scan, digests, exports and each step of garbage collection with the sound answers, before and after a compaction.

@@ -234,3 +234,38 @@ func TestWritesToTwoBadPlacesLeaveEveryRangeItsMajority(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes each find a flipped bit as they start, in the first block of a table. Their
+// logs and votes are sound, and so is nearly all of their data.
+func TestTwoStoresThatFindBadTablesAsTheyOpenLeaveRangesTheirMajority(t *testing.T) {
+	t.Parallel()
+	checkTwoDamagedStarts(t, func(dir string, value []byte) string {
+		path, _, _ := tableWith(t, dir, value)
+		return path
+	})
+}
+
+// checkTwoDamagedStarts flips a bit near the beginning of a file, on two stopped nodes that hold a value.
+func checkTwoDamagedStarts(t *testing.T, file func(dir string, value []byte) string) {
+	const ranges, perRange, size = 4, 20, 16 << 10
+	c := testcluster.Start(t, testcluster.Config{})
+	kv := connect(t, c.Endpoints(), nil)
+	writeStatements(t, c, kv, ranges, perRange, size)
+	for i := range 2 {
+		stopFlushed(t, c, i)
+		c.Restart(i)
+		c.WaitHealthy()
+	}
+	for i := range 2 {
+		c.Stop(i)
+		path := file(c.Dir(i), blobOf(perRange/2, 1, size))
+		content, err := os.ReadFile(path)
+		must(t, err)
+		content[100] ^= 1
+		must(t, os.WriteFile(path, content, 0o600))
+	}
+	for i := range 2 {
+		c.Restart(i)
+	}
+	checkStatements(t, kv, ranges*perRange, size)
+}

@@ -16,14 +16,14 @@ import (
 // and gives out the same names, and so may the engine itself after a crash. Pebble compares each
 // file's size with the manifest, which leaves the twins: such files of one size.
 
-// checkTwins returns ErrDamaged if a file lacks the entry with which the manifest has its table begin.
+// checkTwins returns ErrDamaged if a file may hold another table than the manifest says.
 func (e *Engine) checkTwins() error {
 	levels, err := e.db.SSTables()
 	if err != nil {
 		return err
 	}
 	for _, t := range slices.Concat(levels...) {
-		if found, err := e.holdsStart(t); err != nil {
+		if found, err := e.isOwn(t); err != nil {
 			return fmt.Errorf("%s: %w", e.pathOf(t), err)
 		} else if !found {
 			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, e.pathOf(t))
@@ -36,38 +36,62 @@ func (e *Engine) pathOf(t pebble.SSTableInfo) string {
 	return e.disk.PathJoin(e.dir, t.BackingSSTNum.String()+".sst")
 }
 
-// holdsStart reports whether a table's file has its smallest key, or a range deletion over that.
-func (e *Engine) holdsStart(t pebble.SSTableInfo) (bool, error) {
-	ctx, start := context.Background(), t.Smallest.UserKey
-	// The file of an ingested table has no sequence numbers.
-	inTime := func(n pebble.SeqNum) bool { return n == 0 || t.SmallestSeqNum <= n && n <= t.LargestSeqNum }
-	f, err := enginefs.OpenTable(e.disk, e.pathOf(t), e.key, false)
-	if err != nil {
+// isOwn reports whether a table's file has the entry with which the manifest has it begin.
+//
+// An engine that outlives bad pages outlives those that this meets, so long as no twin could then be read:
+// if the file has the table's last entry instead, or if nobody can open it.
+func (e *Engine) isOwn(t pebble.SSTableInfo) (bool, error) {
+	outlives := func(err error) bool { return e.opts.Damaged != nil && pebble.IsCorruptionError(err) }
+	file, err := e.openReader(t)
+	harmless := outlives(err)
+	if err == nil {
+		defer file.Close()
+		var found bool
+		if found, err = holdsBound(file, t, t.Smallest.UserKey); !outlives(err) {
+			return found, err
+		}
+		harmless, _ = holdsBound(file, t, t.Largest.UserKey) // the first error stands
+	}
+	if !harmless {
 		return false, err
 	}
+	e.opts.Damaged(fmt.Errorf("%s: %w", e.pathOf(t), err))
+	return true, nil
+}
+
+func (e *Engine) openReader(t pebble.SSTableInfo) (file *sstable.Reader, err error) {
+	f, err := enginefs.OpenTable(e.disk, e.pathOf(t), e.key, false)
+	if err != nil {
+		return nil, err
+	}
 	readable, err := sstable.NewSimpleReadable(f)
-	var file *sstable.Reader
 	if err == nil {
-		file, err = sstable.NewReader(ctx, readable, e.tuning.MakeReaderOptions())
+		file, err = sstable.NewReader(context.Background(), readable, e.tuning.MakeReaderOptions())
 	}
 	if err != nil {
-		return false, errors.Join(err, f.Close())
+		return nil, errors.Join(err, f.Close())
 	}
-	defer file.Close()
+	return file, nil
+}
+
+// holdsBound reports whether a table's file has a key that bounds it, or a range deletion over that.
+func holdsBound(file *sstable.Reader, t pebble.SSTableInfo, bound []byte) (bool, error) {
+	// The file of an ingested table has no sequence numbers.
+	inTime := func(n pebble.SeqNum) bool { return n == 0 || t.SmallestSeqNum <= n && n <= t.LargestSeqNum }
 	points, err := file.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return false, err
 	}
-	kv := points.SeekGE(start, 0)
-	found := kv != nil && comparer.Equal(kv.K.UserKey, start) && inTime(kv.SeqNum())
+	kv := points.SeekGE(bound, 0)
+	found := kv != nil && comparer.Equal(kv.K.UserKey, bound) && inTime(kv.SeqNum())
 	if err := points.Close(); found || err != nil {
-		return found, err
+		return found && err == nil, err
 	}
-	deletions, err := file.NewRawRangeDelIter(ctx, sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	deletions, err := file.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if err != nil || deletions == nil {
 		return false, err
 	}
 	defer deletions.Close()
-	span, err := deletions.SeekGE(start)
-	return span != nil && span.Contains(comparer.Compare, start) && inTime(span.LargestSeqNum()), err
+	span, err := deletions.SeekGE(bound)
+	return err == nil && span != nil && span.Contains(comparer.Compare, bound) && inTime(span.LargestSeqNum()), err
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -116,5 +118,59 @@ func TestTableInAnothersPlaceIsFound(t *testing.T) {
 		if twins == 0 {
 			t.Errorf("%s: no two tables have one size", keys)
 		}
+	}
+}
+
+// addBlocks gives each key a block of its own, a few to a table. It returns the first table, which holds nothing else.
+func addBlocks(t *testing.T, disk *vfs.MemFS, keys string) (path string) {
+	value := make([]byte, 100<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	e := must(Open(disk, "db", Options{MemTableBytes: 1 << 20}))
+	b := e.NewBatch()
+	for _, key := range []byte(keys) {
+		b.Put([]byte{key}, Version{Timestamp: 1, Created: 1, Count: 1, Value: value})
+	}
+	check(t, errors.Join(b.Commit(), flush(e), e.db.Compact(t.Context(), nil, []byte{0xff}, false)))
+	path = e.pathOf(slices.MinFunc(slices.Concat(must(e.db.SSTables())...), func(a, b pebble.SSTableInfo) int {
+		return comparer.Compare(a.Smallest.UserKey, b.Smallest.UserKey)
+	}))
+	check(t, errors.Join(e.Sync(), e.Close()))
+	return path
+}
+
+func TestEngineOpensWithABadPageAtEitherEndOfATable(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	path := addBlocks(t, sound, "abcdefgh")
+	size := int(must(sound.Stat(path)).Size())
+	for place, at := range map[string]int{"the first block": 100, "the footer": size - 500, "the seal": size - 1} {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(t, disk, path, func(b []byte) []byte { b[at] ^= 1; return b })
+		var told atomic.Bool
+		e, err := Open(disk, "db", Options{Damaged: func(error) { told.Store(true) }, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatalf("%s: %v", place, err)
+		}
+		equal(t, told.Load(), true)
+		if _, err := e.Get([]byte("a"), never, Tombstones{}); !pebble.IsCorruptionError(err) {
+			t.Errorf("%s: a read of what was lost gave %v", place, err)
+		}
+		equal(t, must(e.Get([]byte("h"), never, Tombstones{})) != nil, true)
+		check(t, e.Close())
+	}
+}
+
+func TestTableOfACopyIsFoundThoughItsFirstBlockIsBad(t *testing.T) {
+	t.Parallel()
+	own := vfs.NewCrashableMem()
+	check(t, must(Open(own, "db", Options{})).Close())
+	other := own.CrashClone(vfs.CrashCloneCfg{})
+	path := addBlocks(t, own, "abcdefgh")
+	twin := must(io.ReadAll(must(other.Open(addBlocks(t, other, "ijklmnop")))))
+	equal(t, int64(len(twin)), must(own.Stat(path)).Size())
+	twin[100] ^= 1
+	rewrite(t, own, path, func([]byte) []byte { return twin })
+	if _, err := Open(own, "db", Options{Damaged: func(error) {}}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }

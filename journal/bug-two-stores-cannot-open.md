@@ -1,0 +1,37 @@
+# Two stores that cannot open take the majority from their ranges
+
+This is fixed in part (`two-stores-cannot-open`; F39, X14). It costs availability. No answer is wrong, and the folders are kept.
+
+## How it showed
+
+Two nodes each found a flipped bit as they started. Both set their stores aside at once, and every range that they shared needed `seam range recover`.
+
+## Fixed: tables
+
+A running store outlives a bad page of a table, and votes until it can be spared. But opening reads the first entry of every table, to find a file of the same name and size from a copy of the store. Any bad page
+that this check met ended the store, though nothing else needed that page.
+
+The check now passes a damaged table if no such twin could then be read, and the store runs as for any bad page:
+
+- If the first block is bad, the file must have the table's last entry, which is evidence of the same kind.
+- If the file cannot be opened, for its seal, footer or properties, no reader can open it either. Every read that needs it fails.
+
+`TestEngineOpensWithABadPageAtEitherEndOfATable` fails without the fix, as does `TestTwoStoresThatFindBadTablesAsTheyOpenLeaveRangesTheirMajority`, behind the tag `system`.
+`TestTableOfACopyIsFoundThoughItsFirstBlockIsBad` holds the other side. The cost is that such a store is replaced 3 s later, or when its ranges can spare it.
+
+## Impossible: the same part of two logs
+
+A, B and C are a range's voters. In one history A and B acknowledge a write that C misses. In the other they acknowledge a different one, or vote for a new leader. Then the bytes that they last synced are
+destroyed on both. Every disk and message is now the same in both histories, and a read must return different values. So the range must wait for an operator. It has lost its majority as surely as with two dead disks.
+
+## Open: the rest
+
+A store is still set aside at once for damage to its manifest, its key, its engine's log, or a table that may hold its own records, for a missing table, and for a table of which neither end can be read
+though it opens. Its Raft log is then sound, so in principle it could go on voting. But the descriptors that say in which ranges it votes, and with whom, are in the engine. They would have to be kept twice.
+
+Two Raft logs that are damaged at different entries could likewise be mended from each other, if each entry's index and term were kept apart from its data. Both need a new format and new rules for votes, and neither was tried.
+`TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows the manifest's case, and is expected to fail.
+
+## Changed tests
+
+That test damaged a table's first block. Its steps are unchanged in the new test of three nodes, and it now damages the manifest.
