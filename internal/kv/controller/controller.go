@@ -37,6 +37,7 @@ type Group interface {
 	HasQuorum() bool
 	ReachableVoters() []uint64
 	CaughtUp(replica uint64) bool
+	LacksRoom(replica uint64) bool
 	StalledFor(replica uint64) time.Duration
 	ProposeChange(*wire.Change) (index uint64, ok bool)
 	HurryNotices()

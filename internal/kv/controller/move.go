@@ -57,7 +57,8 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		}
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)
-			member.Reachable, member.Exhausted = health > peers.Sick, health == peers.Exhausted
+			member.Reachable = health > peers.Sick
+			member.Exhausted = health == peers.Exhausted || !m.Learner && ctl.group.LacksRoom(m.Replica)
 			member.CaughtUp = member.Reachable && ctl.group.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
 			member.Lagging = ctl.env.Peers.Lagging(m.Store)
 			if m.Learner && !member.CaughtUp {

@@ -61,7 +61,7 @@ type Member struct {
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
-	// Exhausted replicas have no room for more data, and fall behind.
+	// Exhausted replicas have no room for more data, or for a snapshot that they need, and fall behind.
 	Exhausted bool
 	// Lagging is about its whole store, which is catching up or overwhelmed.
 	Lagging bool

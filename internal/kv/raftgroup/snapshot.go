@@ -34,6 +34,8 @@ type catchUp struct {
 	offered bool
 	// failures counts the snapshots in a row that were not installed.
 	failures int
+	// cramped is set once its disk has had no room for one, until it has caught up.
+	cramped bool
 	// hold is the index of the snapshot that was pinned at heldSince. The log after it is held
 	// for as long as holdUntil is not 0, and until that time even if there is no room.
 	hold                 uint64
@@ -98,6 +100,22 @@ func (g *Group) Needs(store uint64) bool {
 	return f.pressed || g.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
 }
 
+// SnapshotFoundNoRoom is told that a store has refused a snapshot for want of room.
+func (g *Group) SnapshotFoundNoRoom(store uint64) {
+	if f := g.followerOn(store); f != nil {
+		f.cramped = true
+	}
+}
+
+// LacksRoom reports whether a follower cannot catch up, since its disk has no room for a snapshot beside its old data.
+func (g *Group) LacksRoom(replica uint64) bool {
+	f := g.leader.follower(replica)
+	if f != nil && g.caughtUp(f) {
+		f.cramped = false
+	}
+	return f != nil && f.cramped
+}
+
 // SnapshotEnded must be called after every OfferSnapshot. Whatever the outcome, a heartbeat
 // finds out what the follower needs now.
 func (g *Group) SnapshotEnded(store uint64, installed bool) {
@@ -108,7 +126,7 @@ func (g *Group) SnapshotEnded(store uint64, installed bool) {
 	now := g.clock.Now()
 	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
 	if f.failures++; installed {
-		f.holdUntil, f.advancedAt, f.failures = now+holdAfter, now, 0
+		f.holdUntil, f.advancedAt, f.failures, f.cramped = now+holdAfter, now, 0, false
 		g.heartbeat(f.replica)
 	}
 	if installed || f.failures >= maxSnapshotFailures {

@@ -1433,7 +1433,9 @@ type Transfer struct {
 	Last     bool            `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	Reason   string          `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// In an offer, the most that the snapshot holds. In a NEXT, about how large a chunk may be.
-	Bytes         int64 `protobuf:"varint,40,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes int64 `protobuf:"varint,40,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// A refusal is because the receiver's disk has no room for the snapshot.
+	NoRoom        bool `protobuf:"varint,41,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1524,13 @@ func (x *Transfer) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Transfer) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -1856,7 +1865,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"A\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xcf\x02\n" +
+	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xe8\x02\n" +
 	"\bTransfer\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.seam.wire.v1.Transfer.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x124\n" +
@@ -1865,7 +1874,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
-	"\x05bytes\x18( \x01(\x03R\x05bytes\"X\n" +
+	"\x05bytes\x18( \x01(\x03R\x05bytes\x12\x17\n" +
+	"\ano_room\x18) \x01(\bR\x06noRoom\"X\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\t\n" +
 	"\x05CHUNK\x10\x01\x12\n" +

@@ -261,7 +261,7 @@ func (r *Receiver) verdict(t *incoming, err error) {
 	m := &wire.Transfer{Kind: wire.Transfer_INSTALLED, Id: t.id}
 	if err != nil {
 		r.Refused.Add(1)
-		m.Kind, m.Reason = wire.Transfer_REFUSED, err.Error()
+		m.Kind, m.Reason, m.NoRoom = wire.Transfer_REFUSED, err.Error(), errors.Is(err, errNoRoom)
 	}
 	r.host.Send(t.from, m)
 }

@@ -22,6 +22,8 @@ type Offer struct {
 	// Pin gets the snapshot when its turn comes, and passes it to pinned on any
 	// goroutine; or passes nils, if it is no longer wanted.
 	Pin func(pinned func(*wire.SnapshotHeader, *mvcc.View))
+	// NoRoom, if it is set, is called on the loop when the receiver's disk has no room for it.
+	NoRoom func()
 	// Ended is called once, on the loop.
 	Ended func(installed bool)
 }
@@ -128,6 +130,9 @@ func (s *Sender) Step(from uint64, m *wire.Transfer) {
 	switch t := s.active[i]; {
 	case m.Kind == wire.Transfer_REFUSED:
 		s.options.Logger.Debug("snapshot refused", "store", from, "reason", m.Reason)
+		if m.NoRoom && t.NoRoom != nil {
+			t.NoRoom()
+		}
 		s.abandon(t)
 	case m.Kind == wire.Transfer_INSTALLED && t.state == awaitingVerdict:
 		s.Sent.Add(1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
@@ -156,6 +157,22 @@ func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
 	if got, err := s.Run("delete m"); err != nil || got != "" {
 		t.Fatalf("A and C are up, and the range takes no delete: %s%v\n%s", got, err, s.Status())
 	}
+}
+
+// C's disk has all its reserve, so it takes writes. But a snapshot may use only a third of that.
+func TestVoterWithNoRoomForASnapshotIsReplacedWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
+	const disk = 2 << 20
+	config := Config()
+	config.Settings.LogMaxEntries = 4
+	s := start(t, config)
+	do(t, s, "transfer a A", "crash C kill", "fill a e 4000", "run 5s", "start C")
+	s.Nodes[2].Store().SetFree(storeenv.Reserve(disk), disk)
+	do(t, s, "run 30s", "until ^C r1 ", "put a 1") // with nowhere to go, it keeps its vote
+	if levelRanges(s, s.Nodes[2]) != 0 {
+		t.Fatal("C had room after all")
+	}
+	do(t, s, "join", "until-no ^C r1 ", "until ^D r1 .*live$")
 }
 
 func TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt(t *testing.T) {
