@@ -28,3 +28,21 @@ That case hung 3 of 191 runs before the fix of the depth, so that did not cause 
 
 The case with the whole reserve free once reported a peak above the disk's size, as did a trial that measured 10 MB above it. By reading, a measurement that began before the test shrank
 its disk could be stored after it. The test's disk now excludes that with a lock, and every demand is as it was.
+
+## Why no order of cuts can fix it
+
+The tables of level 0 lie in sublevels, and each flush of scattered keys adds one that spans the same keys as the last. Pebble takes all the sublevels of a span into one compaction, up to 100 MiB at least, and has no option for fewer.
+A cut makes that span narrow, but a file is freed only when all of its width has been rewritten, and by then so has that width of every other sublevel. So before the first byte comes back, the disk must hold a
+second copy of one table from each sublevel. That is why the sweep failed, and the two ideas above would fail too. Both of the rare hangs that were examined had such a backlog.
+
+`TestBacklogThatIsLargerThanTheRoomIsCompacted` builds one on purpose, and so shows the bug every time. With 32 sublevels of 6.4 MiB in all, and 1 MiB to be kept for the logs:
+
+| free | level 0 shrinks |
+| --- | --- |
+| 2.25, 4 or 6 MiB | not in 40 s, and the cuts leave about 1 MB free |
+| 8 or 12 MiB | within half a second |
+
+So the room that is needed is one table for each sublevel, and making that much by hand should end the wait. A table is a quarter of a memtable, and the reserve is at least 16 memtables on a disk of up to 8 GiB.
+
+Three things could remove the need, and none was tried. Pebble could be changed to compact only the oldest sublevels. The dead parts of a divided file could be punched out, but a mistake there would destroy
+data. Or the engine could keep a file as large as that need, which nothing else could then take; that would cost every disk the room at all times.

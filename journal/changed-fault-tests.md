@@ -350,7 +350,7 @@ These were read.
 | --- | --- |
 | New faults, scans across ranges, the check of order across keys, wrong clocks, and the Go client's rules for retries | Stricter. But every seed now tells another story, so the seeds that once failed are only so many more seeds. |
 | With a wrong clock, only that clock jumps, and a key with six writes in doubt gets no more | Kept. It is one seed in four, and the others jump any clock as before. |
-| After a reboot, the storm's operator declares wiped stores gone | Right, as a reused address is [no longer proof](identity.md). It is a weaker promise: the cluster used to recover from that unaided. |
+| After a reboot, the storm's operator declares wiped stores gone | Right, as a reused address is [no longer proof](identity.md). It is a weaker promise: the cluster used to recover from that unaided. [No rule can do so safely](undecidable-disks.md#x13-a-reboot-while-another-voter-is-away). Without a reboot it still does, as `TestLostOrDamagedStoreIsRebuiltFromPeers` shows. |
 | The seeds with mistakes or a bad disk have three nodes or more, and a rewind spares a sole voter | Right: losing one disk of two, or a sole voter's, is outside the promises. |
 | The seeds with a bad disk have no lasting fault, and a failure to close the damaged store is excused | Right, but no seed has damage during a lasting fault. The seeds with mistakes have no rehearsals. |
 | In those seeds, whoever hears of a node's new store hears that its last is gone | Fair: a node durably marks the old store gone as it sets it aside. It does not if the folder last ran at another address, which these seeds never do. |

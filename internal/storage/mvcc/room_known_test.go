@@ -3,7 +3,9 @@
 package mvcc
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
@@ -27,4 +29,23 @@ func TestDiskBelowWhatIsKeptFreeGetsItsSpaceBack(t *testing.T) {
 		return
 	}
 	checkSpaceComesBack(t, smallKeepFree*3/4, 3)
+}
+
+// Every table of a backlog spans the same keys, so however they are cut, none is freed until all have been rewritten.
+func TestBacklogThatIsLargerThanTheRoomIsCompacted(t *testing.T) {
+	if knownbug.Shows(t, "no-room-to-compact") { // every time
+		return
+	}
+	e, disk := openLeaving(t, 0)
+	for ts := range int64(stallSublevels / 2) {
+		putLarge(t, e, 160, largeValue, 3+ts)
+		check(t, flush(e))
+	}
+	disk.leave(smallReserve / 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // with room for it, it takes a tenth of that
+	defer cancel()
+	for ; e.Overloaded() && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		_ = e.Reclaim(ctx)
+	}
+	equal(t, e.Overloaded(), false)
 }
