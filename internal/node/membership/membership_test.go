@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -162,6 +163,26 @@ func TestNewsReachesEveryone(t *testing.T) {
 	agree(hosts, "a store that nobody has heard from to die", 99, has(placement.Dead))
 	hosts[7].start()
 	spread(hosts, 3, 1)
+}
+
+func TestNodeIsInformedOnlyOnceItHasAllOfItsNeighborsRoutes(t *testing.T) {
+	t.Parallel()
+	const routes = 8 * routesPerMessage
+	hosts := form(newHosts(t, 2))
+	hosts[1].kill()
+	key := func(i uint64) []byte { return binary.BigEndian.AppendUint64(nil, i) }
+	for i := range uint64(routes) {
+		hosts[0].cfg.Directory.Learn(&seampb.Route{Range: &seampb.Descriptor{Id: 1 + i, Generation: 1, Start: key(i), End: key(i + 1)}})
+	}
+	hosts[1].start(hosts[0])
+	eventually(t, "the node to be informed", hosts[1].Informed)
+	if hosts[1].cfg.Directory.Lookup(key(routes-1)) == nil {
+		t.Error("it lacks a route that its neighbor has")
+	}
+	hosts[0].kill()
+	if hosts[1].start(hosts[0]); hosts[1].Informed() {
+		t.Error("it is informed, though it has heard from nobody")
+	}
 }
 
 func TestRacingFoundersMakeOneCluster(t *testing.T) {
