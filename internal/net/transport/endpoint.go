@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/net/socket"
@@ -162,12 +163,18 @@ func (e *Endpoint) hold(c *Conn) {
 
 // Dial connects to a store at addr, or to whichever is there if store is 0.
 func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr string) (*Conn, error) {
+	return e.dial(ctx, lane, store, addr, func() {})
+}
+
+// dial calls reached once TCP has connected, and only the hellos are left.
+func (e *Endpoint) dial(ctx context.Context, lane Lane, store uint64, addr string, reached func()) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := socket.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	reached()
 	out := socket.Wrap(raw)
 	c := &Conn{Conn: out, raw: raw, out: out}
 	if e.port.certs != nil {
@@ -212,8 +219,11 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 // Redial connects to a store at whichever address where gives for it. While no attempt has ended it
 // starts another every so often, since TCP would wait a second and more to
 // repeat a lost SYN. The first to end decides.
+//
+// Attempts that TCP has connected space out the next. Their peer is more likely
+// slow than out of reach, and each further hello would make it slower.
 func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where func(store uint64) string) (*Conn, error) {
-	const stagger = 150 * time.Millisecond
+	const stagger, maxStaggers = 150 * time.Millisecond, 4
 	type outcome struct {
 		conn *Conn
 		err  error
@@ -223,13 +233,14 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome)
+	var reached atomic.Int64
 	for {
 		addr := where(store)
 		if addr == "" {
 			return nil, fmt.Errorf("no address is known for store %d", store)
 		}
 		attempts.Go(func() {
-			conn, err := e.Dial(ctx, lane, store, addr)
+			conn, err := e.dial(ctx, lane, store, addr, func() { reached.Add(1) })
 			select {
 			case outcomes <- outcome{conn, err}:
 			case <-ctx.Done():
@@ -243,7 +254,7 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 			return first.conn, first.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(stagger):
+		case <-time.After(stagger * time.Duration(min(1+reached.Load(), maxStaggers))):
 		}
 	}
 }

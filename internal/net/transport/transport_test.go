@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,6 +101,34 @@ func TestFramesArriveInOrderAndTeachTheWayBack(t *testing.T) {
 	}
 	b.Send(1, frame.Bytes("back"))
 	next(t, a.got)
+}
+
+// Hundreds of links that each sent a slow peer twenty hellos kept a busy cluster from ever connecting.
+func TestPeerThatIsSlowToAnswerGetsFewHellos(t *testing.T) {
+	t.Parallel()
+	slow, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer slow.Close()
+	var hellos atomic.Int64
+	go func() {
+		for conn, err := slow.Accept(); err == nil; conn, err = slow.Accept() {
+			defer conn.Close()
+			if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+				hellos.Add(1)
+			}
+		}
+	}()
+	a := attach(t, 1, "127.0.0.1:0", nil)
+	a.SetAddrOf(2, slow.Addr().String())
+	began := time.Now()
+	if _, err := a.Redial(t.Context(), Lane_STORE, 2, a.AddrOf); err == nil {
+		t.Fatal("it connected to a peer that never answered")
+	}
+	if n, took := hellos.Load(), time.Since(began); n > int64(took/(250*time.Millisecond)) {
+		t.Errorf("it was sent %d hellos in %v", n, took)
+	}
 }
 
 func TestBlackHoledConnectionIsReplaced(t *testing.T) {
