@@ -34,6 +34,7 @@ type control struct {
 
 	now, tickAt time.Duration
 	damagedAt   time.Duration
+	slack       time.Duration // by which the disk was last judged
 	ticks       int
 	calm        bool
 	shed        float64
@@ -189,6 +190,10 @@ func (c *control) unlessRunning(running *atomic.Bool, work func()) {
 func (c *control) health() peers.Health {
 	s := c.store
 	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
+	if c.stalled.Load() {
+		slack = min(slack, c.slack) // but a later one does not mend it
+	}
+	c.slack = slack
 	stalled := func(since int64, limit time.Duration) bool {
 		at := time.Duration(since)
 		return at != 0 && c.now-at > limit+slack
