@@ -135,9 +135,7 @@ func TestNearlyEmptyAccountsGetOverOneBurst(t *testing.T) {
 	cluster := steadyCluster(t, 3, nil)
 	l := newLoadedLedger(t, cluster.Endpoints(), 1, 8, 8, 1, 300)
 	l.flow(1000)
-	if l.watch(t, "before the burst", 5); l.sent.Load()-l.paid.Load()-l.declined.Load() > 500 {
-		t.Skip("this machine cannot carry the steady load")
-	}
+	l.watch(t, "before the burst", 5)
 	for range 5000 {
 		l.send(func() {})
 	}
@@ -183,7 +181,7 @@ func TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions(t *testing.T) {
 	}
 	for deadline, last := time.Now().Add(50*time.Second), ""; victims == nil; time.Sleep(2 * time.Second) {
 		if time.Now().After(deadline) {
-			t.Skip("the ranges did not spread over the nodes")
+			t.Fatal("the ranges did not spread over the nodes")
 		}
 		ranges, err := c.Ranges(ctx, []byte("r00"), []byte("s"))
 		check(t, err)

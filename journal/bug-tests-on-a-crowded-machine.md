@@ -15,10 +15,12 @@ the node, as an operator would. It still requires the same store, and every writ
 ## `TestNearlyEmptyAccountsGetOverOneBurst`
 
 147 transfers still failed 40 s after the burst. The cluster answered 540 to 1,300 a second of the 1,000 that were offered, and the failures had fallen from 2,800 in five seconds, so it was short of CPU and not in [the livelock](f36-nearly-empty-accounts.md).
-The test is unchanged. CI no longer runs the system tests beside the others.
+CI no longer runs the system tests beside the others.
+
+It used to skip if the load before the burst was not carried, and `TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions` if its ranges did not spread. A bug could have caused either, so neither skips now.
 
 ## The scenario `elastic`, under the race detector
 
 For 30 s it could not count the whole keyspace through the etcd API, while ranges split and merged about 15 times a second. Other requests were served, and no answer was wrong. The error does not name the call, so that it
 was the count is an inference. It failed so in one run of CI, and again at a load of 137. It had been [seen before](black-box-check.md), but [a stalled scan is now kept away for longer](f59-shares-by-certificate.md), which may have made it likelier.
-That was not measured, and **the cause is not shown**. The test is unchanged. Under the race detector the storms now run alone.
+A trace has since shown [two causes](bug-wide-scans-after-a-stall.md), and both are fixed. The test is unchanged. Under the race detector the storms run alone.

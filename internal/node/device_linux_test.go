@@ -42,19 +42,23 @@ func newLoopDevice(t *testing.T) *loopDevice {
 	if os.Geteuid() != 0 {
 		t.Skip("a loop device needs root")
 	}
-	if err := exec.Command("losetup", "--find").Run(); err != nil {
-		t.Skipf("there is no loop device: %v", err)
+	const probe = `mkfs.ext4 -q "$1/image" 4M && mkdir "$1/mount" && mount -o loop "$1/image" "$1/mount" && umount "$1/mount"`
+	if out, err := exec.Command("sh", "-c", probe, "sh", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("ext4 cannot be mounted on a loop device here: %v: %s", err, out)
 	}
 	image, err := os.Create(filepath.Join(t.TempDir(), "image"))
 	must(t, err)
 	d := &loopDevice{FS: vfs.Default, t: t, image: image, dir: t.TempDir(), failed: make(chan error, 1)}
+	t.Cleanup(func() { image.Close() })
+	if err := errors.Join(d.setImmutable(true), d.setImmutable(false)); err != nil {
+		t.Skipf("a file cannot be made immutable here: %v", err)
+	}
 	d.run("mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0", image.Name(), "2G")
 	d.loop = d.run("losetup", "--find", "--show", image.Name())
 	t.Cleanup(func() {
 		d.refuseWrites(false)
 		_ = exec.Command("umount", d.dir).Run()
 		d.run("losetup", "--detach", d.loop)
-		image.Close()
 	})
 	d.mount()
 	return d
@@ -73,14 +77,18 @@ func (d *loopDevice) run(command ...string) string {
 
 // refuseWrites makes the device's image immutable, or not.
 func (d *loopDevice) refuseWrites(refuse bool) {
-	const immutable = 0x10 // FS_IMMUTABLE_FL
-	flags, err := unix.IoctlGetUint32(int(d.image.Fd()), unix.FS_IOC_GETFLAGS)
-	if flags &^= immutable; refuse {
-		flags |= immutable
-	}
-	if err = errors.Join(err, unix.IoctlSetPointerInt(int(d.image.Fd()), unix.FS_IOC_SETFLAGS, int(flags))); err != nil {
+	if err := d.setImmutable(refuse); err != nil {
 		d.t.Errorf("while setting up: %v", err)
 	}
+}
+
+func (d *loopDevice) setImmutable(set bool) error {
+	const immutable = 0x10 // FS_IMMUTABLE_FL
+	flags, err := unix.IoctlGetUint32(int(d.image.Fd()), unix.FS_IOC_GETFLAGS)
+	if flags &^= immutable; set {
+		flags |= immutable
+	}
+	return errors.Join(err, unix.IoctlSetPointerInt(int(d.image.Fd()), unix.FS_IOC_SETFLAGS, int(flags)))
 }
 
 func (d *loopDevice) cutPower(kill func()) {
