@@ -25,7 +25,7 @@ Under the tag `system`: `TestLimitedReaderCannotShutOutAnothersScans`, `TestLimi
 ## What it cost
 
 Requests in flight may take a quarter more memory. A current scan waits for a repeated transaction on other keys of its ranges, for up to half of its fence's time.
-After a scan has stalled with its fences up, current scans of those busy ranges wait for up to four seconds, where it was one.
+After a scan has stalled with its fences up, current scans of those busy ranges waited for up to four seconds, where it was one. [That has been undone](bug-wide-scans-after-a-stall.md).
 
 ## What is left
 

@@ -19,9 +19,11 @@ const (
 	restCredit    = 250 * time.Millisecond
 	maxRest       = time.Second
 
-	// That rest is only asked for. What writers are owed is enforced, once it comes to maxOwed: as long as they
-	// waited, and longFactor times the excess over longWait, beyond which transactions across ranges lose their holds.
-	maxOwed              = maxHold / 2
+	// That rest is only asked for. Writers are owed as long as they waited, which is enforced once it comes to maxOwed.
+	maxOwed = maxHold / 2
+	// Beyond longWait, transactions across ranges lose their holds. After such a wait there is no other for longFactor
+	// times the excess. Fences are still taken meanwhile, or one scan that a fault had stalled would stop all that
+	// follow; but the first to reach longWait bars them for the rest of that time.
 	longWait, longFactor = 250 * time.Millisecond, 4
 
 	// Those figures are for a range whose commits take up to promptCommit.
@@ -53,12 +55,6 @@ func (c commitTime) price(waited time.Duration) time.Duration {
 	return time.Duration(restFactor * excess / (slowness * slowness))
 }
 
-// owed is the time that writers are sure to get for a wait.
-func (c commitTime) owed(waited time.Duration) time.Duration {
-	waited = min(waited, maxHold)
-	return waited + longFactor*max(waited-c.hold(longWait), 0)
-}
-
 // fences keep a leader's writes out of its log while scans fix their timestamps. They
 // are not replicated, and no answer depends on them: one that lifts early, or is lost
 // with the leadership, costs its scan another attempt.
@@ -73,6 +69,8 @@ type fences struct {
 	restUntil, paidUntil time.Duration
 	// evenAt is when the writers will have had what they are owed. No fence is taken before barredUntil.
 	evenAt, barredUntil time.Duration
+	// briefUntil is when a wait may be long again.
+	briefUntil time.Duration
 }
 
 type fence struct {
@@ -113,14 +111,23 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	for _, e := range f.list {
 		until = max(until, min(e.until, f.blockedAt+maxHold))
 	}
+	brief := f.blockedAt < f.briefUntil
+	if brief {
+		until = min(until, f.blockedAt+commits.hold(longWait))
+	}
 	if until > now {
 		return until
 	}
 	waited := now - f.blockedAt
 	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
-	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + commits.owed(waited); f.evenAt-now >= maxOwed {
+	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, maxHold); f.evenAt-now >= maxOwed {
 		f.barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
+	}
+	if excess := min(waited, maxHold) - commits.hold(longWait); !brief && excess > 0 {
+		f.briefUntil = f.evenAt + longFactor*excess
+	} else if brief && excess >= 0 {
+		f.barredUntil = max(f.barredUntil, f.briefUntil)
 	}
 	f.list, f.blockedAt = f.list[:0], 0
 	return 0

@@ -47,3 +47,23 @@ func TestFencesThatNeverRestAreBarredHalfTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestFencesThatNeverRestAreSeldomLong(t *testing.T) {
+	var f fences
+	var long, waited time.Duration
+	for now := time.Hour; now < time.Hour+time.Minute; now += time.Millisecond {
+		if now >= f.barredUntil {
+			f.put(1, now, maxHold, now)
+		}
+		if f.holdUntil(now, 0) != 0 {
+			waited += time.Millisecond
+		} else if waited > longWait {
+			long, waited = long+waited, 0
+		} else {
+			waited = 0
+		}
+	}
+	if long == 0 || long > time.Minute/5+maxHold {
+		t.Errorf("long waits took %v of a minute", long)
+	}
+}

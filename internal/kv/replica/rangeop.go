@@ -30,6 +30,8 @@ func (q *requests) handleRangeOp(c Call) {
 			q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
 		case m.Replica == r.ID():
 			q.describe(c)
+		case r.leading.fences.any(r.host.Now()) && !r.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
+			q.park(c, "a scan has fenced it")
 		default:
 			r.leading.TransferTo(op.Store)
 			q.park(c, "leadership has not moved yet")
