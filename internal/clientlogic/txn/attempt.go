@@ -23,15 +23,12 @@ type transaction struct {
 
 	// asked is when its caller asked for it.
 	asked time.Duration
-	// since is its age, which outlasts an attempt.
-	since int64
+	standing
 	// goodBirth is a range's word on when to be born, if its time has run ahead.
 	goodBirth int64
 	// doubtedClock is set once it has been called too old, which a slow clock would explain the first time.
 	doubtedClock bool
-	// patience is how long its holds should be left alone, if it is known to be slow.
-	patience     time.Duration
-	pauses, bars int
+	pauses       int
 	// tight is the leg, if any, that a range has asked to be the home.
 	tight *seampb.Leg
 	// It was let in by the window in a period, and at a time.
@@ -88,6 +85,7 @@ func (t *transaction) attempt() {
 }
 
 func (t *transaction) done(result *seampb.TxnResult, err error) {
+	t.co.standings.ended(t.txn.RequestId, t.standing, err == nil)
 	t.co.leave(t, err == nil)
 	t.caller.Done(result, err)
 }
@@ -214,6 +212,7 @@ func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err 
 	co, held := a.co, commit.Txn.Held
 	switch {
 	case errors.Is(err, ErrUnknownOutcome): // only the home can say, and the leaders will ask it
+		a.tookTooLong() // for all that a repeat will know
 		a.done(nil, err)
 	case err != nil:
 		co.abort(a.id, held)
@@ -264,9 +263,14 @@ func (a *attempt) refused(resp *seampb.Response) {
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
 	case seampb.TxnReply_BARRED:
-		a.bars++
 		a.co.window.noteBar()
-		a.transaction.patience = patienceAfter(a.bars, a.co.cluster.Mono()-a.began, a.patience)
+		a.tookTooLong()
 	}
 	a.again()
+}
+
+// tookTooLong has the next attempt ask for more patience.
+func (a *attempt) tookTooLong() {
+	a.bars++
+	a.transaction.patience = patienceAfter(a.bars, a.co.cluster.Mono()-a.began, a.patience)
 }

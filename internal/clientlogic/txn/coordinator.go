@@ -59,6 +59,7 @@ type Coordinator struct {
 	closer     closer
 	recovering recovering
 	pace       pace
+	standings  standings
 	// finishing counts the steps in flight that no caller waits for.
 	finishing atomic.Int64
 	// generation is the highest of any range that it has heard of. An attempt that
@@ -78,6 +79,7 @@ func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
 		caller.Done(nil, err)
 		return
 	}
+	t.standing = co.standings.of(txn.RequestId)
 	co.enter(t)
 }
 
