@@ -28,9 +28,16 @@ func (b *ballots) grantedBy(response wire.Message_Kind) *ballot {
 }
 
 // mayCampaign reports whether the replica is a voter that knows who the voters are. Were a
-// committed change of members unapplied, it could be two configurations behind.
+// committed change of members unapplied, it could be two configurations behind. A paused
+// replica will never apply one, so it need not wait for those that concern only learners.
 func (g *Group) mayCampaign() bool {
-	return g.votes() && !slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.meta.Commit })
+	return g.votes() && !slices.ContainsFunc(g.changes, func(c loggedChange) bool {
+		return c.Members != nil && c.index <= g.meta.Commit && (!g.Paused() || changesVoters(c.Members))
+	})
+}
+
+func changesVoters(c *wire.MemberChange) bool {
+	return c.Kind != wire.MemberChange_ADD_LEARNER && c.Kind != wire.MemberChange_REMOVE_LEARNER
 }
 
 // seekVotes asks for votes in a new term. The requests wait for the log, so no restart

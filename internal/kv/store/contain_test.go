@@ -154,19 +154,60 @@ func TestPausedReplicaWithTheLongestLogHandsItOn(t *testing.T) {
 	if leader.Stats().Leaders == 0 {
 		leader, behind = behind, leader
 	}
+	c.leavePausedAhead(leader, behind)
+}
+
+// pauseAndMove pauses the second store's replica, which is needed throughout, and has its range begin to move off
+// the store that follows. A fourth store is to replace that one, and gets the range only if it is to catch up.
+func (c *stepped) pauseAndMove(catchUp bool) (leader, follower *steppedStore) {
+	c.pause()
+	c.distrust(2)
+	c.run(5 * time.Second)
+	if leader, follower = c.stores[0], c.stores[2]; leader.Stats().Leaders == 0 {
+		leader, follower = follower, leader
+	}
+	c.halted = nil
+	c.stores = append(c.stores, c.open(3, vfs.NewMem()))
 	c.tap = func(b *wire.Batch) {
-		if b.To == behind.ID() {
+		if !catchUp {
+			b.Transfer = nil
+		}
+	}
+	c.tell(func(s *placement.Store) {
+		if s.Leaving = s.ID == follower.ID(); s.ID == leader.ID() {
+			s.Status = placement.Silent
+		}
+	})
+	if !c.runUntil(10*time.Second, func() bool {
+		latest := c.stores[1].index.holder([]byte("m")).View().Latest
+		return latest.OnStore(c.stores[3].ID()) != nil && (!catchUp || latest.OnStore(follower.ID()) == nil)
+	}) {
+		c.t.Fatal("the range does not move")
+	}
+	return leader, follower
+}
+
+// leavePausedAhead has a write reach only the paused replica before the leader stops. The range must then serve again.
+func (c *stepped) leavePausedAhead(leader, behind *steppedStore) {
+	tap := c.tap
+	c.tap = func(b *wire.Batch) {
+		if tap(b); b.To == behind.ID() {
 			b.To = 0
 		}
 	}
 	if !c.ask(put("b", "1")) {
-		t.Fatal("the write was not acknowledged")
+		c.t.Fatal("the write was not acknowledged")
 	}
 	leader.stopped.Store(true)
-	c.tap = func(*wire.Batch) {}
+	c.tap = tap
 	if c.run(30 * time.Second); !c.ask(put("c", "2")) {
-		t.Error("the range has no leader that serves")
+		c.t.Error("the range has no leader that serves")
 	}
+}
+
+func TestPausedReplicaHandsItsLogOnThoughALearnerWasAdded(t *testing.T) {
+	c := newStepped(t)
+	c.leavePausedAhead(c.pauseAndMove(false))
 }
 
 // Or its store would wait for ever for a voter that has long been replaced.
