@@ -61,6 +61,7 @@ type callState struct {
 	spin     uint32 // random: the replica to begin with
 	turn     int    // failures since route was news
 	failures int
+	overdue  int // attempts that a node left unanswered for too long
 	last     *seampb.Error
 	inquiry  *inquiry // once a witness has been asked
 	detour   bool     // the attempt went past a shunned leader, to ask if it still leads

@@ -15,7 +15,8 @@ const (
 	// Slack loses one part in slackFade at each check.
 	maxSlack  = 500 * time.Millisecond
 	slackFade = 64
-	// A node answers every request within a few seconds, if only with an error.
+	// A node answers every request within a few seconds, if only with an error, unless its disks are very slow.
+	// So each attempt that goes unanswered gives the call's next one twice as long.
 	attemptTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
 	// Calls are looked over for canceled contexts after reapEach for each of them, up
@@ -173,7 +174,11 @@ func (cn *conn) reap(now time.Duration, late bool) (calls []*call) {
 	}
 	w.reaped, w.due = now, now+attemptTimeout
 	for tag, k := range cn.pending {
-		if now-k.sent > attemptTimeout || k.expired(now) != nil || late && k.isMovable() {
+		overdue := now-k.sent > attemptTimeout<<k.overdue
+		if overdue {
+			k.overdue++
+		}
+		if overdue || k.expired(now) != nil || late && k.isMovable() {
 			delete(cn.pending, tag)
 			calls = append(calls, k)
 		} else {

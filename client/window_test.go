@@ -101,3 +101,16 @@ func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 		t.Errorf("the read waited while %d of another caller's were sent", before)
 	}
 }
+
+// However slow a range's disks are, some attempt of a call that has the time is waited for long enough.
+func TestEachUnansweredAttemptGivesTheNextOneLonger(t *testing.T) {
+	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Hour}}
+	k := &call{callState: callState{c: c, ctx: t.Context()}}
+	for _, limit := range []time.Duration{attemptTimeout, 2 * attemptTimeout, 4 * attemptTimeout} {
+		cn := &conn{pending: map[uint64]*call{1: k}}
+		if early, late := cn.reap(k.sent+limit, false), cn.reap(k.sent+limit+time.Second, false); len(early) != 0 || len(late) != 1 {
+			t.Fatalf("%d attempts were given up on after %v, and %d a second later", len(early), limit, len(late))
+		}
+		k.sent += limit + time.Second
+	}
+}

@@ -1,6 +1,6 @@
-# With three equally slow disks, leadership keeps moving
+# With three equally slow disks, leadership kept moving
 
-This is open, and is a part of [F37](f37-slow-disks.md) that its fix did not close. It costs time and no data.
+This is a part of [F37](f37-slow-disks.md) that its first fix did not close. It cost time and no data.
 
 ## How it showed
 
@@ -8,13 +8,30 @@ This is open, and is a part of [F37](f37-slow-disks.md) that its fix did not clo
 
 ## The cause
 
-A store is sick once a sync has taken 1.5 s, and well again as soon as that sync ends. With syncs of 2 s the logs show each store changing between the two at every sync, out of step with the others,
-and transfers of leadership that time out again and again. By reading, a leader is also deposed, and gives up its writes, whenever it is sick while the other two happen to be well.
+Leadership moved on no evidence that it would do better elsewhere, and each move took several syncs.
 
-## What would fix it
+- A store is sick once a sync has taken 1.5 s, and well again as soon as that sync ends. With syncs of 2 s each store changed between the two, out of step with the others. A leader was deposed, and gave up its writes, whenever it was sick while the other two happened to be well.
+- Leaders were still moved for balance.
+- A transfer had 400 ms. The leader then took writes again, so its successor's request for votes, when it left the disk, was for too short a log. It deposed the leader and elected nobody.
+- A voter that had granted a pre-vote began its own campaign at once, unless it had already timed two steps. Two slow voters thus split their first vote two times in five.
 
-A store whose syncs stall again and again should stay sick between them. That also changes when its peers count it as unusable, and whether two such stores can elect a leader, so it needs the storms. It was not tried, for lack of time.
+## The fix
 
-## Changed tests
+Each batch says how long its sender has been waiting for its disk, and how long its last three syncs took (`peers/disk.go`). One long sync alone counts for at most 3 s, since a disk that hung once is not slow.
 
-The test is unchanged, but is now expected to fail. The simulator's tests of F37, and the two others on real nodes, must still pass.
+- A sick leader is deposed, and gives up its writes early, only if a majority has disks that are three times quicker than its own. A stall that goes on comes to exceed any slow disk, so a hung leader is still replaced.
+- No leader is moved by choice to a store whose syncs take 200 ms, unless that is three times quicker than the leader's.
+- A transfer gets six more syncs, of the quicker of its two disks.
+- Another member's slow disk bears out a voter's first slow step.
+
+Keeping a store sick between its syncs was the other way. It was not taken: three such stores would all be unusable to each other, and none could replace a leader that had hung.
+
+## The tests
+
+`TestEquallySlowDisksKeepTheirLeader`, `TestLeadersAreNotBalancedAmongSlowDisks`, `TestTransferAmongSlowDisksOutlastsItsSyncs` and `TestTwoSlowVotersDoNotSplitTheirVote` each show one cause in the simulator.
+`TestHungLeaderIsReplacedBySlowDisks` bounds the cure. `TestThreeSlowDisksAcknowledgeWrites` is unchanged, and an ordinary test again.
+
+## What it cost
+
+Batches have two more fields, which is a change of protocol. A hung leader is replaced after 1.5 s as before if the other disks sync in under 500 ms, and otherwise after three of their syncs.
+For a few syncs after a follower's own disk has hung, that can be 9 s. A transfer that fails between two slow disks pauses writes for longer. Leaders are not balanced while all disks are slow.

@@ -29,23 +29,25 @@ Four timers were fixed, and took no notice of the disks.
 each show one timer. On real nodes there are `TestNodesWithSlowDisksServeAfterAFailover`, `TestSlowLeaderThatIsNeededAcknowledgesWrites` and
 `TestThreeSlowDisksAcknowledgeWrites`. `TestOneHangDoesNotPutOffAnElection` bounds the cure: a disk that hung once is not taken for a slow one.
 
-## What it cost, and what is left
+## What it cost
 
 Syncs of under 15 ms change nothing. With slower ones, an election that fails is tried again later than it was. With syncs of 2.5 s, two
-voters elect a leader in 5 to 24 s.
+voters elect a leader in 5 to 11 s.
 
-Once a sync takes about 5 s, a write can still commit without being acknowledged: the leader's 5 s pass between two entries, and the client
-gives an attempt 10 s. The caller is told that the outcome is unknown.
+## What that left
 
-One seed in 400 of `TestLastingFaultsStraightAfterAStorm` ran out of time, with a node dead and every other disk taking 0.8 s over each step. Nothing
-had stopped: a snapshot that its range could not commit without waited its turn for a minute, behind those of other voters, in a budget that held one at a time.
+[Three equally slow disks](bug-equally-slow-disks.md) still kept their leadership moving, and [a transaction's repeats](bug-repeats-began-anew.md) could go unanswered.
 
-## A second reader
+**Syncs of over 5 s.** A write committed and was not acknowledged: the leader's 5 s passed between two entries, and the client gave an attempt 10 s.
+A leader now waits for three syncs of its range's slowest disk, if that is longer. A sync that has not ended counts for at most 3 s, so a majority that hangs still lets go of its callers, after 9 s
+where it took 5. The client gives each attempt of a call twice as long as the last one that went unanswered. A caller must still allow the time, as a call has 15 s by default, and
+the first attempts fail until two syncs have shown the disk to be slow and not hung. `TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds`, `TestWritesAreAcknowledgedHoweverSlowTheDisks` and
+`TestEachUnansweredAttemptGivesTheNextOneLonger` show this, and `TestWriteIsGivenUpOnWhileTheMajorityHangs` bounds it.
 
-A snapshot without which its range cannot commit now has slots of its own, and goes before those of other voters. Its header says so, which is a change of protocol.
-`TestSnapshotThatItsRangeNeedsGoesBeforeOtherVoters` and `TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt` show that.
+**Storms that ended in slow disks.** About one seed in 300 of `TestLastingFaultsStraightAfterAStorm` ran out of time, with a node dead and every other disk taking 0.8 s over each step. Nothing had stopped. There were three causes.
 
-It does not help if every snapshot is needed, as when one node of three is dead. Two seeds in 600 still run out of time so, with disks that take 0.7 or 0.8 s over each step and a budget that is full.
-Nothing has stopped in them: snapshots are installed throughout, in one of them only every 20 s or more.
-
-The write that commits unacknowledged is still open, and `TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds` is expected to fail. A more patient leader would gain little, as a client gives an attempt 10 s, and by default a call 15 s.
+- A snapshot that its range could not commit without waited behind those of other voters. It now has slots of its own, and goes first. Its header says so, which is a change of protocol.
+  `TestSnapshotThatItsRangeNeedsGoesBeforeOtherVoters` and `TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt` show that.
+- Where every snapshot was needed, each came in chunks of a sixteenth of the budget, and each chunk waited for both disks in turn (seed 66). A needed one now comes in chunks as large as the budget.
+  That changes nothing with a budget of 8 MiB or more. `TestNeededSnapshotTakesFewStepsOfASlowDisk` shows it.
+- One transfer of leadership after another timed out, and each then deposed the leader (seed 366). That is the third cause of [the moving leadership](bug-equally-slow-disks.md).

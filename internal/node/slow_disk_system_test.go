@@ -150,3 +150,12 @@ func TestSlowLeaderThatIsNeededAcknowledgesWrites(t *testing.T) {
 	slow()
 	writeEachRange(t, kv, 3)
 }
+
+// Every node is up, and every disk takes 2 s over a sync. Each store is thus sick and well by turns,
+// and leaders must not be handed to whichever is well.
+func TestThreeSlowDisksAcknowledgeWrites(t *testing.T) {
+	t.Parallel()
+	_, kv, slow := slowLogCluster(t, 0, 0, 1, 2)
+	slow()
+	writeEachRange(t, kv, 3)
+}

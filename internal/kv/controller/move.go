@@ -61,6 +61,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 			member.Exhausted = health == peers.Exhausted || !m.Learner && ctl.group.LacksRoom(m.Replica)
 			member.CaughtUp = member.Reachable && ctl.group.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
 			member.Lagging = ctl.env.Peers.Lagging(m.Store)
+			member.SlowToTakeOver = !ctl.env.Peers.Disk(m.Store).WorthLeading(ctl.env.Peers.Disk(ctl.env.Store))
 			if m.Learner && !member.CaughtUp {
 				member.StalledFor = ctl.group.StalledFor(m.Replica)
 				ctl.ReconcileIn(retrySoon)

@@ -61,6 +61,7 @@ type Table struct {
 	mu       sync.Mutex
 	peers    map[uint64]*peer
 	own      Health
+	disk     DiskTimes
 	lastTick time.Duration
 	ticks    int
 	delay    peak
@@ -74,6 +75,7 @@ type peer struct {
 	adoptedAt             time.Duration
 	health                Health
 	lagging               bool
+	disk                  DiskTimes
 	// uselessTicks is how long it has been watched, and silent or sick.
 	uselessTicks int
 	path
@@ -186,6 +188,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
 	b.Sent, b.Echo = int64(now), p.heard
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
+	b.DiskStall, b.DiskUsual = uint32(t.disk.Stall.Milliseconds()), uint32(t.disk.Usual.Milliseconds())
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
 	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floor.Load()
 	t.clock.ownWord(t.self).putIn(b)
@@ -239,6 +242,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		p.heard = b.Sent
 		if !t.overdue(p, now) {
 			p.health, p.lagging, p.word = Healthy, b.Lagging, wordOf(b, now)
+			p.disk = DiskTimes{time.Duration(b.DiskStall) * time.Millisecond, time.Duration(b.DiskUsual) * time.Millisecond}
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)

@@ -65,6 +65,8 @@ type Member struct {
 	Exhausted bool
 	// Lagging is about its whole store, which is catching up or overwhelmed.
 	Lagging bool
+	// SlowToTakeOver is set if its disk would make a transfer take long, and is no better than the leader's.
+	SlowToTakeOver bool
 	// Wait is what its store adds to a write that it leads. Shed is the part of its ranges,
 	// from 0 to 1, that the store should not lead, because it is slower than its peers.
 	Wait time.Duration

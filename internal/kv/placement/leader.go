@@ -64,7 +64,7 @@ func (p *plan) unfitToLead() string {
 // fit reports whether s, a voter, is worth handing over to when there is no need.
 func (p *plan) fit(s *store) bool {
 	m, _ := p.member(s)
-	return s.open() && p.ready(s) && !m.Lagging && m.Shed == 0
+	return s.open() && p.ready(s) && !m.Lagging && !m.SlowToTakeOver && m.Shed == 0
 }
 
 // leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait
@@ -80,7 +80,7 @@ func (p *plan) leaveSlowStore() Step {
 			return p.fit(s) && m.Wait < own.Wait
 		}
 		// Both may be slow only while they lead everything. Each range has a favorite, and never goes back.
-		return p.ready(s) && s.open() && m.Wait < own.Wait/2 && mix(p.r.ID, s.ID) > mix(p.r.ID, p.leader.ID)
+		return p.ready(s) && s.open() && !m.SlowToTakeOver && m.Wait < own.Wait/2 && mix(p.r.ID, s.ID) > mix(p.r.ID, p.leader.ID)
 	})
 }
 

@@ -59,15 +59,25 @@ func (g *Group) trustsLeader() bool {
 	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.tooSickToLead(store)
 }
 
-// tooSickToLead reports whether a store is too sick to lead, and the others can do without it.
-func (g *Group) tooSickToLead(store uint64) bool {
-	return g.env.Peers.AnySick() && g.env.Peers.Health(store) == peers.Sick && g.Healthy() && g.enoughAtLeast(peers.Exhausted)
+// tooSickToLead reports whether a store is sick, and this one and enough others have better disks.
+func (g *Group) tooSickToLead(store uint64) bool { return g.outdoesSick(store) && g.outdone(store) }
+
+func (g *Group) sickPeer(store uint64) bool {
+	return g.env.Peers.AnySick() && g.env.Peers.Health(store) == peers.Sick
+}
+
+// outdoesSick reports whether a store is sick, and this one has a better disk.
+func (g *Group) outdoesSick(store uint64) bool {
+	return g.sickPeer(store) && g.env.Peers.Disk(g.env.Store).Outdoes(g.env.Peers.Disk(store))
 }
 
 // Healthy reports whether this store is fit to lead, which it is while its disk answers.
 func (g *Group) Healthy() bool { return g.env.Peers.Health(g.env.Store) > peers.Sick }
 
 func (g *Group) watchLeader() {
+	if g.sickPeer(g.storeOf(g.lead)) {
+		g.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
+	}
 	quiet := commitOverdue
 	if g.log.LastIndex() <= g.meta.Commit && g.Recorded() {
 		quiet = max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())
@@ -161,7 +171,7 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 	switch {
 	case g.lead != 0 && m.Term > g.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
-	case g.leader != nil && g.leader.quorum && g.Healthy():
+	case g.leader != nil && g.leader.quorum && (g.Healthy() || !g.outdoneBy(from.Store)):
 		g.heartbeat(m.From)
 		return
 	case g.leader != nil:
@@ -169,7 +179,7 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return
-	case g.lead != 0 && g.Healthy() && g.env.Peers.Health(g.storeOf(g.lead)) == peers.Sick:
+	case g.lead != 0 && g.outdoesSick(g.storeOf(g.lead)):
 		// The sender knows whether the others can do without that store. This replica's
 		// descriptor may be old, or it may have none.
 	case g.lead != 0:

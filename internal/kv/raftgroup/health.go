@@ -69,15 +69,53 @@ func (g *Group) membersAtLeast(health peers.Health) quorum.Set {
 
 // enoughAtLeast reports whether the members in that health, or better, can commit by themselves.
 func (g *Group) enoughAtLeast(health peers.Health) bool {
-	return g.members.Majority(g.membersAtLeast(health) & g.members.Where(func(m quorum.Member) bool {
-		return m.Incarnation == g.env.Peers.Incarnation(m.Store)
-	}))
+	return g.members.Majority(g.membersAtLeast(health) & g.countingInFull())
+}
+
+// countingInFull returns the members that answer, as the incarnations that the range has recorded.
+func (g *Group) countingInFull() quorum.Set {
+	return g.members.Where(func(m quorum.Member) bool {
+		return m.Incarnation != 0 && m.Incarnation == g.env.Peers.Incarnation(m.Store)
+	})
+}
+
+// outdone reports whether the members whose disks are better than a store's can commit by themselves.
+func (g *Group) outdone(store uint64) bool {
+	disk := g.env.Peers.Disk(store)
+	better := g.members.Where(func(m quorum.Member) bool { return g.env.Peers.Disk(m.Store).Outdoes(disk) })
+	return g.members.Majority(better & g.countingInFull())
+}
+
+// outdoneBy reports whether a store has a better disk than this one.
+func (g *Group) outdoneBy(store uint64) bool {
+	return g.env.Peers.Disk(store).Outdoes(g.env.Peers.Disk(g.env.Store))
+}
+
+// MajoritySync is how long to allow for a sync, on this disk and on the quickest others that make a majority with it.
+func (g *Group) MajoritySync() time.Duration {
+	answering, quickest := g.membersAtLeast(peers.Sick), g.SlowestSync()
+	for _, m := range g.members.Members {
+		limit := g.env.Peers.Disk(m.Store).Sync()
+		within := g.members.Where(func(o quorum.Member) bool { return g.env.Peers.Disk(o.Store).Sync() <= limit })
+		if g.members.Majority(within & answering) {
+			quickest = min(quickest, limit)
+		}
+	}
+	return max(quickest, g.env.Peers.Disk(g.env.Store).Sync())
+}
+
+// SlowestSync is how long to allow for a sync, on the slowest disk of the members that answer.
+func (g *Group) SlowestSync() (slowest time.Duration) {
+	for _, m := range g.members.Members {
+		slowest = max(slowest, g.env.Peers.Disk(m.Store).Sync())
+	}
+	return slowest
 }
 
 // GivingWay reports whether another replica may soon lead, or does: this one does not, or has no quorum,
-// or its disk has stalled and the others can do without it.
+// or its disk has stalled and those with better ones can do without it.
 func (g *Group) GivingWay() bool {
-	return !g.Leads() || !g.leader.quorum || !g.Healthy() && g.enoughAtLeast(peers.Exhausted)
+	return !g.Leads() || !g.leader.quorum || !g.Healthy() && g.outdone(g.env.Store)
 }
 
 // CaughtUp reports whether a follower has about all of a leader's log, and counts in full.

@@ -42,9 +42,6 @@ type leader struct {
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.
 	awaitsReplay bool
-	// fetching is set while old entries are fetched from the disk. The last fetch began at fetched.
-	fetching bool
-	fetched  uint64
 }
 
 type follower struct {
@@ -62,6 +59,9 @@ type follower struct {
 	// the log held then.
 	checkedMatch, checkedLast uint64
 	unanswered                int
+	// fetching is set while old entries are fetched for it from the disk. The last fetch began at fetched.
+	fetching bool
+	fetched  uint64
 
 	catchUp
 }

@@ -31,13 +31,20 @@ func (g *Group) holdCampaign() {
 	})
 }
 
-// noteStep goes by the quicker of two steps, one after the other, since a disk that hung once is not slow.
+// noteStep believes a slow step only as far as the one before it, or another member's disk, bears it out.
+// A disk that hung once is not slow.
 func (g *Group) noteStep(since time.Duration) {
 	now := g.clock.Now()
 	if since >= g.stepEnded {
 		g.stepEnded, g.stepsTook = now, [2]time.Duration{g.stepsTook[1], now - since}
 	}
-	if wait := min(syncsPerElection*min(g.stepsTook[0], g.stepsTook[1]), longestPatience); wait > campaignStagger {
+	borneOut := g.stepsTook[0]
+	for _, m := range g.members.Members {
+		if m.Store != g.env.Store {
+			borneOut = max(borneOut, g.env.Peers.Disk(m.Store).Sync())
+		}
+	}
+	if wait := min(syncsPerElection*min(borneOut, g.stepsTook[1]), longestPatience); wait > campaignStagger {
 		g.heldUntil = max(g.heldUntil, now+g.clock.Jitter(wait))
 	}
 }

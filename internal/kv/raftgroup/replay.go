@@ -10,21 +10,23 @@ package raftgroup
 const replayBytes = 2 << 10
 
 // readFor appends to dst the entries of one append to a follower, or none if they must wait.
-func (g *Group) readFor(dst [][]byte, lo, hi uint64) [][]byte {
+// Each follower has a fetch of its own, or one that is far behind would keep the others from theirs.
+func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
+	lo := f.next
 	if lo > g.applied.Index || g.log.Cached(lo) {
 		return g.read(dst, lo, hi, maxAppendBytes)
 	}
-	l, allowance := g.leader, g.host.ReplayAllowance()
+	allowance := g.host.ReplayAllowance()
 	switch {
-	case l.fetching:
+	case f.fetching:
 		return nil
 	case *allowance <= 0:
 		g.awaitReplay()
 		return nil
-	case l.fetched == lo: // it is not asked about again, so that the follower gets on
-		l.fetched, dst = 0, g.read(dst, lo, lo+1, 0)
+	case f.fetched == lo: // it is not asked about again, so that the follower gets on
+		f.fetched, dst = 0, g.read(dst, lo, lo+1, 0)
 	default:
-		dst = g.readCached(dst, lo, min(hi, lo+uint64(*allowance)))
+		dst = g.readCached(f, dst, lo, min(hi, lo+uint64(*allowance)))
 	}
 	for _, e := range dst {
 		*allowance -= 1 + len(e)/replayBytes
@@ -33,15 +35,15 @@ func (g *Group) readFor(dst [][]byte, lo, hi uint64) [][]byte {
 }
 
 // readCached reads what needs no disk. If that is nothing, it starts a fetch.
-func (g *Group) readCached(dst [][]byte, lo, hi uint64) [][]byte {
+func (g *Group) readCached(f *follower, dst [][]byte, lo, hi uint64) [][]byte {
 	entries, fetch, err := g.log.TryEntries(dst, lo, hi, maxAppendBytes)
 	if err != nil {
 		g.host.Fail(err)
 	}
-	if l := g.leader; fetch != nil {
-		l.fetching = true
+	if fetch != nil {
+		f.fetching = true
 		g.host.Fetch(func() error { fetch(); return nil }, func() {
-			if l.fetching, l.fetched = false, lo; g.Leads() {
+			if f.fetching, f.fetched = false, lo; g.Leads() {
 				g.awaitReplay()
 			}
 		})

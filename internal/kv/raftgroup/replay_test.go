@@ -25,7 +25,7 @@ func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 		{"while already waiting", first + 10, 0, 1},
 		{"to be applied", first + 50, 50, 1},
 	} {
-		if entries := g.readFor(nil, step.from, first+100); len(entries) != step.read || host.awaits != step.awaits {
+		if entries := g.readFor(&follower{flow: flow{next: step.from}}, nil, first+100); len(entries) != step.read || host.awaits != step.awaits {
 			t.Errorf("%s: read %d entries, and has waited %d times", step.what, len(entries), host.awaits)
 		}
 	}

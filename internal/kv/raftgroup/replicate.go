@@ -105,7 +105,7 @@ func (g *Group) sendEntries(f *follower) bool {
 		return false
 	}
 	m := wire.NewMessage()
-	if m.Entries = g.readFor(m.Entries, f.next, min(end, g.log.TermEnd(f.next))); len(m.Entries) == 0 {
+	if m.Entries = g.readFor(f, m.Entries, min(end, g.log.TermEnd(f.next))); len(m.Entries) == 0 {
 		return false
 	}
 	m.EntriesTerm, _ = g.log.Term(f.next)

@@ -60,6 +60,8 @@ type contention struct {
 	overdue map[uint64]int
 	// decisionsAt is when the decisions are next looked over.
 	decisionsAt time.Duration
+	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old hold.
+	entryTakes time.Duration
 }
 
 // waiting is what a call keeps while it waits for holds.
@@ -298,13 +300,14 @@ func (q *requests) recoverHold(h holds.Hold) {
 	r.env.Recoverer.RecoverHold(h.Hold)
 }
 
-func patienceOf(h holds.Hold) time.Duration {
-	return min(max(time.Duration(h.Patience), usualPatience), maxPatience)
+// patienceOf is never less than an entry takes in this range, since its coordinator waits for others like it.
+func (q *requests) patienceOf(h holds.Hold) time.Duration {
+	return max(min(time.Duration(h.Patience), maxPatience), usualPatience, q.replica.leading.contention.entryTakes)
 }
 
 // isOverdue reports whether a hold's recovery has long gone unanswered.
 func (q *requests) isOverdue(h holds.Hold) bool {
-	return h.Undecided() && q.replica.host.Now() >= h.At+patienceOf(h)+lostAfter
+	return h.Undecided() && q.replica.host.Now() >= h.At+q.patienceOf(h)+lostAfter
 }
 
 // watchHolds makes sure that sweepHolds will run in time.
@@ -330,8 +333,12 @@ func (q *requests) sweepHolds() {
 		return
 	}
 	maps.DeleteFunc(n.asked, func(_ holds.ID, at time.Duration) bool { return now >= at+askAgain })
+	measured := false
 	for h := range table.Holds().All() {
-		if h.Undecided() && r.clock.Due(h.At+patienceOf(h)) {
+		if !measured && now >= h.At+usualPatience { // few holds get so old, and asking takes a lock that all ranges share
+			measured, n.entryTakes = true, syncsPerEntry*r.raft.MajoritySync()
+		}
+		if h.Undecided() && r.clock.Due(h.At+q.patienceOf(h)) {
 			q.recoverHold(h)
 		}
 		if q.isOverdue(h) {

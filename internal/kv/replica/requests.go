@@ -129,7 +129,7 @@ func (q *requests) park(c Call, why string) {
 	} else if r.raft.CutOff() {
 		limit = cutOffTimeout
 	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.state == Live {
-		limit = proposalTimeout // it waits for an entry, as a write does, and a retry would need another
+		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {
 	case r.clock.Due(c.since + limit):
@@ -165,9 +165,12 @@ func (q *requests) startOver() {
 func (q *requests) expire() {
 	r := q.replica
 	q.unpark()
-	givingWay := len(q.proposed) > 0 && r.raft.GivingWay()
+	if len(q.proposed) == 0 {
+		return
+	}
+	givingWay, timeout := r.raft.GivingWay(), q.entryTimeout()
 	q.proposed = slices.DeleteFunc(q.proposed, func(p proposal) bool {
-		deadline := max(p.at, q.appliedAt) + proposalTimeout
+		deadline := max(p.at, q.appliedAt) + timeout
 		if givingWay {
 			deadline = p.at + parkTimeout // another replica may well be able to say what became of it
 		}

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// proposalTimeout is how long the log may stand still before the writes in it are reported as unknown.
+	// The log may stand still for proposalTimeout, or for syncsPerEntry of its slowest disk, before the
+	// writes in it are reported as unknown. An entry waits for the sync that is under way, and then for its own.
 	proposalTimeout = 5 * time.Second
+	syncsPerEntry   = 3
 	// entryBytes is the size at which an entry takes no more writes.
 	entryBytes = 256 << 10
 	// maxScans is how many steps that read a span may be in the log and not yet applied.
@@ -145,6 +147,11 @@ func (q *requests) await(index uint64, writes *wire.Writes, calls []Call) {
 	r := q.replica
 	q.proposed = append(q.proposed, proposal{rangestate.Position{Index: index, Term: r.raft.Term()}, r.host.Now(), writes, calls})
 	r.clock.WakeIn(proposalTimeout)
+}
+
+// entryTimeout is how long a leader waits for its log to get on.
+func (q *requests) entryTimeout() time.Duration {
+	return max(proposalTimeout, syncsPerEntry*q.replica.raft.SlowestSync())
 }
 
 // proposedAt returns the writes of the next entry to apply, if it was proposed here.

@@ -10,7 +10,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -19,9 +18,6 @@ const (
 	// Slower upkeep is done once in this many heartbeats.
 	checkpointTicks = 5
 	maintainTicks   = 10
-	// A store is sick, and loses its leaders, once something has taken this long.
-	logStall    = 1500 * time.Millisecond
-	engineStall = 4 * time.Second
 )
 
 // control is the loop for what belongs to no range: heartbeats, snapshot
@@ -52,8 +48,9 @@ type control struct {
 
 func newControl(s *Store, firstTransfer uint64) *control {
 	c := &control{store: s}
+	budget, largestChunk := s.env.Settings.SnapshotBudget, min(s.env.Settings.SnapshotRate, 512<<10)
 	c.sender = transfer.NewSender(c, transfer.SenderOptions{
-		FirstID: firstTransfer, ChunkBytes: int(min(s.env.Settings.SnapshotBudget/16, s.env.Settings.SnapshotRate, 512<<10)),
+		FirstID: firstTransfer, ChunkBytes: int(min(budget/16, largestChunk)), NeededChunkBytes: int(min(budget, largestChunk)),
 		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
 	})
 	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
@@ -91,7 +88,7 @@ func (c *control) run() (next time.Duration) {
 func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
-	if since := time.Duration(s.logBusySince.Load()); since != 0 && c.now-since > peers.Interval {
+	if since := time.Duration(s.logSyncs.busySince.Load()); since != 0 && c.now-since > peers.Interval {
 		s.env.Peers.NoteSync(c.now - since) // it may not end within the window
 	}
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
@@ -186,42 +183,6 @@ func (c *control) unlessRunning(running *atomic.Bool, work func()) {
 		})
 	}
 }
-
-func (c *control) health() peers.Health {
-	s := c.store
-	slack := s.env.Peers.Slack(s.env.Store) // a wait for the CPU is not the disk's fault
-	if c.stalled.Load() {
-		slack = min(slack, c.slack) // but a later one does not mend it
-	}
-	c.slack = slack
-	stalled := func(since int64, limit time.Duration) bool {
-		at := time.Duration(since)
-		return at != 0 && c.now-at > limit+slack
-	}
-	sick, limit := stalled(s.logBusySince.Load(), logStall) || stalled(s.syncer.busySince.Load(), engineStall), engineStall
-	if sick {
-		limit = logStall
-	}
-	readHangs := time.Duration(s.reads.Poll())*peers.Interval > limit+slack
-	hung := readHangs || slices.ContainsFunc(s.workers, func(w *worker) bool { return stalled(w.busySince.Load(), limit) }) ||
-		stalled(s.callFetches.busySince(), limit) || stalled(s.replicaFetches.busySince(), limit)
-	c.hung.Store(hung)
-	c.stalled.Store(sick || hung)
-	switch {
-	case sick || hung:
-		return peers.Sick
-	case s.env.Space() >= storeenv.Exhausted:
-		return peers.Exhausted
-	}
-	return peers.Healthy
-}
-
-// Stalled reports whether the disk has stopped answering.
-func (s *Store) Stalled() bool { return s.control.stalled.Load() }
-
-// Hung reports whether a worker, a fetch or a read of a table is stuck, and with it the requests that it holds.
-// Their senders had better try elsewhere.
-func (s *Store) Hung() bool { return s.control.hung.Load() }
 
 func (c *control) lost(store uint64) {
 	c.sender.Lost(store)

@@ -61,9 +61,8 @@ type Store struct {
 	// Scans of whole ranges are queued by their urgency.
 	jobs [replica.Urgent + 1]jobQueue
 
-	// logBusySince is when the log's current sync began, or 0.
-	logBusySince atomic.Int64
-	reads        pagecache.Watch
+	logSyncs syncTimes
+	reads    pagecache.Watch
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]

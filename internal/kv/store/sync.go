@@ -2,7 +2,6 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -12,15 +11,15 @@ import (
 // writeLog queues a batch. One sync serves all the batches that queued during the last.
 func (s *Store) writeLog(b *raftlog.Batch, done func()) {
 	if s.env.Log.Write(b, done) {
-		s.logBusySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
+		s.logSyncs.busySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
 		s.runtime.Go(TaskLog, s.flushLog)
 	}
 }
 
 func (s *Store) flushLog() {
-	s.logBusySince.CompareAndSwap(0, int64(s.runtime.Mono()))
+	s.logSyncs.busySince.CompareAndSwap(0, int64(s.runtime.Mono()))
 	err := s.env.Log.Flush()
-	s.logBusySince.Store(0)
+	s.logSyncs.busySince.Store(0)
 	if err != nil {
 		s.fail(err)
 	}
@@ -28,10 +27,11 @@ func (s *Store) flushLog() {
 
 func (s *Store) logSynced(sequence uint64) {
 	s.testify(sequence)
-	if since := s.logBusySince.Load(); since != 0 {
+	if since := s.logSyncs.busySince.Load(); since != 0 {
 		now := int64(s.runtime.Mono())
-		s.logBusySince.CompareAndSwap(since, now)
+		s.logSyncs.busySince.CompareAndSwap(since, now)
 		s.env.Peers.NoteSync(time.Duration(now - since))
+		s.logSyncs.note(time.Duration(now-since), time.Duration(now))
 	}
 }
 
@@ -44,7 +44,7 @@ type syncer struct {
 	checkpointing []*replica.Replica
 	// wanted is set when somebody is in a hurry, and running while a task is out.
 	wanted, running bool
-	busySince       atomic.Int64
+	syncTimes
 }
 
 type syncWaiter struct {
@@ -88,8 +88,11 @@ func (s *Store) runSync() {
 	y.waiting, y.checkpointing, y.wanted = nil, nil, false
 	y.mu.Unlock()
 
-	y.busySince.Store(int64(s.runtime.Mono()))
+	began := s.runtime.Mono()
+	y.busySince.Store(int64(began))
 	err := s.env.Engine.Sync()
+	now := s.runtime.Mono()
+	y.note(asLogSync(now-began), now)
 	y.busySince.Store(0)
 	if err != nil {
 		s.fail(err)

@@ -208,6 +208,9 @@ type Batch struct {
 	HighWater int64 `protobuf:"fixed64,95,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	// The sender's disk is not keeping up.
 	Sick bool `protobuf:"varint,9,opt,name=sick,proto3" json:"sick,omitempty"`
+	// How long the sender has been waiting for its disk, and how long its last few syncs took, in milliseconds.
+	DiskStall uint32 `protobuf:"varint,83,opt,name=disk_stall,json=diskStall,proto3" json:"disk_stall,omitempty"`
+	DiskUsual uint32 `protobuf:"varint,84,opt,name=disk_usual,json=diskUsual,proto3" json:"disk_usual,omitempty"`
 	// The sender is catching up after an absence.
 	Lagging bool `protobuf:"varint,17,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// How much longer than usual the sender's own work has lately waited, in nanoseconds.
@@ -387,6 +390,20 @@ func (x *Batch) GetSick() bool {
 		return x.Sick
 	}
 	return false
+}
+
+func (x *Batch) GetDiskStall() uint32 {
+	if x != nil {
+		return x.DiskStall
+	}
+	return 0
+}
+
+func (x *Batch) GetDiskUsual() uint32 {
+	if x != nil {
+		return x.DiskUsual
+	}
+	return 0
 }
 
 func (x *Batch) GetLagging() bool {
@@ -1720,7 +1737,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xd1\b\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\t\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1741,7 +1758,11 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"clockFloor\x12\x1d\n" +
 	"\n" +
 	"high_water\x18_ \x01(\x10R\thighWater\x12\x12\n" +
-	"\x04sick\x18\t \x01(\bR\x04sick\x12\x18\n" +
+	"\x04sick\x18\t \x01(\bR\x04sick\x12\x1d\n" +
+	"\n" +
+	"disk_stall\x18S \x01(\rR\tdiskStall\x12\x1d\n" +
+	"\n" +
+	"disk_usual\x18T \x01(\rR\tdiskUsual\x12\x18\n" +
 	"\alagging\x18\x11 \x01(\bR\alagging\x12\x14\n" +
 	"\x05delay\x18\x12 \x01(\x03R\x05delay\x12\x1a\n" +
 	"\bwatching\x18\n" +

@@ -45,6 +45,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.ClockFloor = m.ClockFloor
 	r.HighWater = m.HighWater
 	r.Sick = m.Sick
+	r.DiskStall = m.DiskStall
+	r.DiskUsual = m.DiskUsual
 	r.Lagging = m.Lagging
 	r.Delay = m.Delay
 	r.Watching = m.Watching
@@ -542,6 +544,12 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Pace.EqualVT(that.Pace) {
+		return false
+	}
+	if this.DiskStall != that.DiskStall {
+		return false
+	}
+	if this.DiskUsual != that.DiskUsual {
 		return false
 	}
 	if this.HighWater != that.HighWater {
@@ -1112,6 +1120,20 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xf9
+	}
+	if m.DiskUsual != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsual))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.DiskStall != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskStall))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Pace != nil {
 		size, err := m.Pace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2688,6 +2710,12 @@ func (m *Batch) SizeVT() (n int) {
 		l = m.Pace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiskStall != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskStall))
+	}
+	if m.DiskUsual != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskUsual))
+	}
 	if m.HighWater != 0 {
 		n += 10
 	}
@@ -3867,6 +3895,44 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskStall", wireType)
+			}
+			m.DiskStall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskStall |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsual", wireType)
+			}
+			m.DiskUsual = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskUsual |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
@@ -7565,6 +7631,44 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskStall", wireType)
+			}
+			m.DiskStall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskStall |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsual", wireType)
+			}
+			m.DiskUsual = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskUsual |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)

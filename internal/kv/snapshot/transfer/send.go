@@ -31,9 +31,11 @@ type Offer struct {
 // SenderOptions size a Sender.
 type SenderOptions struct {
 	// FirstID should be random, so that boots do not share IDs.
-	FirstID        uint64
-	ChunkBytes     int
-	BytesPerSecond int64
+	FirstID uint64
+	// ChunkBytes leaves room for many transfers at once. Each chunk waits for both disks in turn, however
+	// small it is, so a snapshot without which its range cannot commit goes in chunks of up to NeededChunkBytes.
+	ChunkBytes, NeededChunkBytes int
+	BytesPerSecond               int64
 	// Fail is told if the store's own data cannot be read.
 	Fail   func(error)
 	Logger *slog.Logger
@@ -140,7 +142,11 @@ func (s *Sender) Step(from uint64, m *wire.Transfer) {
 	case m.Kind == wire.Transfer_WAIT && (t.state == awaitingRequest || t.state == awaitingVerdict):
 		t.deadline = s.host.Now() + stallTimeout
 	case m.Kind == wire.Transfer_NEXT && t.state == awaitingRequest && m.Sequence == t.sequence:
-		t.chunkBytes = int(min(max(m.Bytes, 1), int64(s.options.ChunkBytes)))
+		most := s.options.ChunkBytes
+		if t.Priority == ForMajority {
+			most = max(most, s.options.NeededChunkBytes)
+		}
+		t.chunkBytes = int(min(max(m.Bytes, 1), int64(most)))
 		t.state, t.deadline = awaitingRate, s.turn(t)
 	}
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,21 @@ func TestSlowDisksElectALeader(t *testing.T) {
 				t.Errorf("in %d of %d runs, two voters that reach each other had elected nobody after %v", late, len(took), limit)
 			}
 		})
+	}
+}
+
+// A voter that has granted a pre-vote must leave the candidate time, though it has yet to see a second slow sync of its own.
+func TestTwoSlowVotersDoNotSplitTheirVote(t *testing.T) {
+	for seed := range uint64(5) {
+		config := Config()
+		config.Seed = seed + 1
+		s := start(t, config)
+		do(t, s, "transfer a C", "put a 1", "run 200ms")
+		s.SlowDisk(s.Nodes[0], 2500*time.Millisecond)
+		s.SlowDisk(s.Nodes[1], 2500*time.Millisecond)
+		if got := do(t, s, "watch candidates ^(.)>[AB] r1 MsgVote term", "crash C kill", "until ^[AB] .* leader", "count candidates"); got != "candidates: 1\n" {
+			t.Errorf("seed %d: %s", config.Seed, got)
+		}
 	}
 }
 
@@ -101,6 +117,122 @@ func TestSlowLeaderThatIsNeededAnswersAWriteItself(t *testing.T) {
 	}
 }
 
+// The leader must not give up on an attempt before its disk has answered, when nobody else could answer sooner.
+func TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "transfer a A", "crash C kill", "run 2s")
+	slowSyncs(s, s.Nodes[0], 6*time.Second)
+	if got := do(t, s, "on A put a 1"); got != "" {
+		t.Errorf("%s%s", got, do(t, s, "run 10s", "stored A a"))
+	}
+}
+
+// The first syncs cannot be told from a disk that hangs. Once two have ended, a leader waits for as long as they take.
+func TestWritesAreAcknowledgedHoweverSlowTheDisks(t *testing.T) {
+	for _, slow := range []string{"A", "B", "AB"} {
+		s := start(t, Config())
+		do(t, s, "transfer a A", "crash C kill", "run 2s")
+		for _, name := range slow {
+			slowSyncs(s, s.Nodes[name-'A'], 25*time.Second)
+		}
+		do(t, s, "on A put a 1", "run 20s", "on A put a 2", "run 20s")
+		if got := do(t, s, "on A put a 3", "on A put a 4"); got != "" {
+			t.Errorf("with %s slow: %s", slow, got)
+		}
+	}
+}
+
+// A leader whose majority hangs must still let go of its callers, and of the memory that they hold.
+func TestWriteIsGivenUpOnWhileTheMajorityHangs(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "transfer a A", "stall b B log", "stall c C log")
+	for range 3 {
+		if got := do(t, s, "begin write on A put a 1", "run 10s", "answered write", "run 1m"); !strings.Contains(got, "UNKNOWN_OUTCOME") {
+			t.Fatal(got)
+		}
+	}
+}
+
+func elections(s *Script) (count uint64) {
+	for _, n := range s.Nodes {
+		count += n.Store().Stats().Elections
+	}
+	return count
+}
+
+// Each store is sick in the middle of a sync and well between two, out of step with the others. None is any better to lead.
+func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
+	for _, takes := range []time.Duration{1600 * time.Millisecond, 2 * time.Second, 3500 * time.Millisecond} {
+		s := start(t, Config())
+		do(t, s, "transfer a A", "run 1s")
+		for i, n := range s.Nodes {
+			slowSyncs(s, n, takes-time.Duration(i)*takes/8)
+		}
+		before := elections(s)
+		for range 20 {
+			if got := do(t, s, "on A add a 1"); strings.Contains(got, ":") {
+				t.Fatalf("with syncs of %v: %s", takes, got)
+			}
+		}
+		if held := elections(s) - before; held > 0 {
+			t.Errorf("with syncs of %v there were %d elections", takes, held)
+		}
+	}
+}
+
+// A transfer would pause its range for several syncs, which balance is not worth.
+func TestLeadersAreNotBalancedAmongSlowDisks(t *testing.T) {
+	config := Config()
+	config.Still = false
+	s := start(t, config)
+	do(t, s, "drain B", "drain C")
+	for key := 'b'; key < 'm'; key++ {
+		do(t, s, fmt.Sprintf("split %c", key))
+	}
+	do(t, s, "until-no ^[BC] .* leader")
+	for _, n := range s.Nodes {
+		slowSyncs(s, n, time.Second)
+	}
+	do(t, s, "on A put a 1")
+	s.Nodes[1].Draining, s.Nodes[2].Draining = false, false
+	before := elections(s)
+	for range 60 {
+		do(t, s, "put a 1")
+	}
+	if held := elections(s) - before; held > 0 {
+		t.Errorf("there were %d elections", held)
+	}
+}
+
+// If the leader took writes again while its successor's votes waited for the disks, the successor would lose, and nobody would lead.
+func TestTransferAmongSlowDisksOutlastsItsSyncs(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "transfer a A")
+	for _, n := range s.Nodes {
+		slowSyncs(s, n, time.Second)
+	}
+	do(t, s, "on A put a 1", "crash C kill", "run 2s", "watch asked r1 MsgTimeoutNow", `watch terms r1 MsgVote (term=\d+)`, "drain A", "until-held asked")
+	for i := range 10 {
+		do(t, s, "run 450ms", fmt.Sprintf("begin write%d on A put a 2", i))
+	}
+	if terms := do(t, s, "count terms"); terms != "terms: 1\n" || do(t, s, "status ^B .* leader") == "" {
+		t.Errorf("B was not elected at once; %s%s", terms, s.Status())
+	}
+}
+
+// Slow disks are better than one that does not answer at all.
+func TestHungLeaderIsReplacedBySlowDisks(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "transfer a A")
+	for _, n := range s.Nodes[1:] {
+		slowSyncs(s, n, 2*time.Second)
+	}
+	do(t, s, "put a 1", "stall hung A log", "put a 2")
+	if got := do(t, s, "get a"); got != "a=2\n" {
+		t.Error(got)
+	}
+}
+
 // A write that waits behind another commits after two syncs, which is longer than a leader waits for a log that stands still.
 func TestWriteIsNotGivenUpOnWhileTheLogGetsOn(t *testing.T) {
 	s := start(t, Config())
@@ -120,6 +252,18 @@ func TestSlowDisksFinishAMerge(t *testing.T) {
 		if do(t, s, "begin merging merge m", "run 50s"); s.Nodes[0].Store().Stats().Merges != 1 {
 			t.Errorf("with syncs of %v there is no merge:\n%s", takes, s.Status())
 		}
+	}
+}
+
+// The range cannot commit without C, and each chunk of C's snapshot waits for both disks in turn.
+func TestNeededSnapshotTakesFewStepsOfASlowDisk(t *testing.T) {
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.SnapshotBudget = 4, 8<<10
+	s := start(t, config)
+	do(t, s, "transfer a A", "crash C kill", "fill a c 100", "run 2s", "crash B kill", "run 2s")
+	got := do(t, s, `watch chunks ^A>C snapshot CHUNK id=\d+(?: sequence=\d+)?`, "start C", "put a 1", "count chunks")
+	if got != "chunks: 1\n" {
+		t.Error(got)
 	}
 }
 
@@ -177,5 +321,29 @@ func TestLeaderWithAFrozenLogIsReplacedAfterASplit(t *testing.T) {
 	}
 	if got := do(t, s, "put m 2", "get m"); got != "m=2\n" {
 		t.Fatal(got)
+	}
+}
+
+// A transaction's Prepares are answered a sync or two apart. Its coordinator is new, and asks for no patience.
+func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "split h", "split p", "transfer a A", "transfer h B", "transfer p C", "settle")
+	for i, n := range s.Nodes {
+		slowSyncs(s, n, 200*time.Millisecond+time.Duration(i)*150*time.Millisecond)
+	}
+	do(t, s, "put a 1", "put h 1", "put p 1")
+	const transactions = 5
+	attempts := 0
+	s.HoldSteps(sim.KeepStep, func(step string) bool {
+		if strings.HasSuffix(step, "prepare p") {
+			attempts++
+		}
+		return false
+	})
+	for range transactions {
+		do(t, s, "txn put a 2 put h 2 put p 2", "run 1s")
+	}
+	if attempts != transactions {
+		t.Errorf("%d transactions took %d attempts", transactions, attempts)
 	}
 }
