@@ -4,7 +4,7 @@
 
 `TestTransferThatARecoveryDividedIsNotConfirmed` failed once on a crowded machine: a repeat was told that a transfer was done, and one of its three writes was missing.
 The transfer had committed well after the time that was shown, so it was none of the four known cases, `repeat-at-the-gap`, `proof-is-shared`, `proof-is-split-off` and `dated-after-recovery`.
-That run left no trace of the transfer's steps. The cause below gives the same report in the simulator, from a script and from 4 of 12 random runs.
+That run left no trace of the transfer's steps. The cause below gives the same report in the simulator, from a script and from 4 of 12 random runs with no dated IDs.
 
 ## The cause
 
@@ -42,7 +42,7 @@ this bug, `repeat-at-the-gap` and `dated-after-recovery` by itself. `eval/gaps_t
 
 - **More transactions stay unknown for good**, even where the survivor lacked nothing: those that committed in a rebuilt span after the time shown, unless their holds outlasted the recovery, and every dated one that
   touches a rebuilt span and had not committed by then. That includes dates up to half a second after the rebuilding began. The runbook says what to do.
-- A range keeps the proofs of 16 spans. A span that begins at its own home gets none.
+- A range keeps the proofs of 16 spans. A span that begins at its own home gets none. A span that is rebuilt from a remnant confirms nothing from before.
 - A coordinator whose routes are from before a recovery makes one attempt in vain. If that attempt's Commit had to be sent twice to a rebuilt home, its outcome is unknown until it is repeated.
 - The repeat of a declined transaction waits for one more commit, and needs all its ranges.
 - `TxnCommand`, `Outcome`, `TxnReply`, `Rebuild` and `Progress` have new fields, and there is a status `REBUILT`. A decision, and the record of a request ID, grow by about 13 bytes.
