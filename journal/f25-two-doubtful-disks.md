@@ -28,4 +28,4 @@ Votes are some 60 bytes longer. The store's identity, tenures, gossip, status an
 - `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` ended the wait by a forced removal of one old disk, which is [now refused](bug-forced-removal-beside-an-old-disk.md). It gives the word instead, and requires the same answers before and after.
 - `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` cut the failure detector's lanes too, so its third node never heard the others get further, and it showed the undecidable case. It now leaves gossip open until the third has heard.
   It then cuts tunnels as well as news. It fails if the votes carry no evidence.
-- These tests slept three seconds for the third node to hear. They now wait until it has.
+- These tests slept three seconds for the third node to hear. They now wait until it has, and have it lead once, which shows that it holds the write before the lost one.

@@ -16,12 +16,12 @@ import (
 
 // accept gives up what the machine's old disk has lost, as "seam status" says to.
 func (m *machine) accept() {
-	t := m.site.t
+	t, operator := m.site.t, m.site.operator(m)
 	t.Helper()
-	m.awaitNode("its old disk to be reported", func(n *seampb.NodeStatus) bool { return slices.Contains(n.OldDisks, m.node.StoreID()) })
-	if answer, err := m.site.operator(m).Init(t.Context(), true); !answer.GetAccepted() {
-		t.Fatalf("the word was not taken: %v", err)
-	}
+	eventually(t, "the word for an old disk to be taken", func() bool {
+		answer, _ := operator.Init(t.Context(), true)
+		return answer.GetAccepted()
+	})
 }
 
 // hearGoOn waits until the machine knows that the others are past any backup from before they started.
@@ -40,6 +40,7 @@ func onlyGossip(lane transport.Lane) bool {
 func (s *site) leaveThirdBehind(all []*machine) (backups []string) {
 	backups = []string{all[0].backUp(), all[1].backUp()}
 	s.put("later", all...)
+	all[2].lead() // which shows that it has that write
 	all[0].lead() // or the third would log the write that it cannot commit
 	all[2].hearGoOn(all[:2]...)
 	s.isolate(all[2])
@@ -143,7 +144,7 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	all[1].kill()
 	s.isolate()
 	s.start(all[0])
-	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) > 0 })
+	all[2].awaitNode("the old disk to be reported", func(n *seampb.NodeStatus) bool { return slices.Equal(n.OldDisks, storesOf(all[0])) })
 	if err := s.operator(all[2]).DeclareGone(t.Context(), &seampb.NodeStatus{Store: dead}); err == nil || !strings.Contains(err.Error(), "old copy") {
 		t.Fatalf("the forced removal gave %v", err)
 	}
@@ -168,6 +169,7 @@ func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
 	s.start(all...)
 	s.awaitWhole(all...)
 	s.put("new", all...)
+	all[0].hearGoOn(all...)
 	s.kill(all...)
 	for i, m := range all {
 		m.dir = backups[i]
