@@ -32,6 +32,7 @@ type Pool struct {
 	connections int
 	used        atomic.Int64
 	dropped     atomic.Uint64
+	refused     atomic.Bool
 
 	mu      sync.Mutex
 	clients map[string]map[*Account]bool
@@ -48,6 +49,9 @@ func (p *Pool) Used() int64 { return p.used.Load() }
 
 // Dropped counts the connections that were closed to make room.
 func (p *Pool) Dropped() uint64 { return p.dropped.Load() }
+
+// Refused reports whether an account has been refused bytes since the last call.
+func (p *Pool) Refused() bool { return p.refused.Swap(false) }
 
 // An Account is what one connection holds.
 type Account struct {
@@ -263,6 +267,7 @@ func (a *Account) Take(bytes int64) bool { return a.TakeBeside(a.Held(), bytes) 
 func (a *Account) TakeBeside(held, bytes int64) bool {
 	p := a.pool
 	if a.CrowdedBy(held) || bytes > p.Largest() {
+		a.NoteRefusal()
 		return false
 	}
 	if p.Used()+bytes > Overdraft*p.limit {
@@ -271,6 +276,7 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 		for p.Used()+bytes > Overdraft*p.limit {
 			victim := p.largest()
 			if victim == nil || victim.client == a.client && victim.Held() <= a.Held()+bytes {
+				a.NoteRefusal()
 				return false
 			}
 			p.shed(victim)
@@ -279,6 +285,9 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 	a.add(bytes)
 	return true
 }
+
+// NoteRefusal is for a caller that turns a request away for want of memory, and has not asked to Take it.
+func (a *Account) NoteRefusal() { a.pool.refused.Store(true) }
 
 // TakeSpare is Take for work that can be done without. It never makes the pool tight,
 // unless the connection holds little.

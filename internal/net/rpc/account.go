@@ -99,6 +99,7 @@ func (call *Call) mayGrow(size int) bool {
 	if call.announced == 0 {
 		// To refuse at the start wastes no transfer.
 		if l.announced > 0 && l.announced+int64(size) > l.account.Limit()/2 || call.c.crowds() {
+			l.account.NoteRefusal()
 			return false
 		}
 		call.announce(size)

@@ -132,6 +132,9 @@ func New(cfg Config) *Server {
 	go func() {
 		for sleep.For(s.closing, memory.ReviewEvery) {
 			s.pool.Review(time.Now())
+			if s.pool.Refused() {
+				s.noteOverload()
+			}
 			s.callers.forget(time.Now())
 		}
 	}()

@@ -406,3 +406,11 @@ func TestNodeThatHasNeverKnownTheTimeGivesItsOwnClientABirth(t *testing.T) {
 		t.Errorf("it is born at %d", now)
 	}
 }
+
+func TestRefusalForWantOfMemoryShowsAsOverload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	account := f.pool.Open("client", false, func() {}, time.Now())
+	defer account.Close()
+	f.eventually("the node to say that it is overloaded", func() bool { return !account.Take(f.pool.Largest()+1) && f.Overloaded() })
+}
