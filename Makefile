@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
+.PHONY: build demo test test-race test-system system-storms system-others test-known-bugs test-bench chaos threads sim model mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -26,14 +26,24 @@ test-race:
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
 tagged_files = $(shell grep -rl --include='*_test.go' '^//go:build $(1)' .)
 tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1)) /dev/null | cut -c6- | paste -sd'|' -)
-tagged = -run '^($(call tagged_tests,$(1)))$$' $(sort $(dir $(call tagged_files,$(1))))
+tagged_packages = $(sort $(dir $(call tagged_files,$(1))))
+only_tagged = -run '^($(call tagged_tests,$(1)))$$'
+SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only_tagged,system)
 test-system:
 	.ci/install-system-packages
-	SEAM_ROOM_FOR_STORMS=1 PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call tagged,system)
+	$(MAKE) -k -j2 system-storms system-others
+
+system-storms:
+	SEAM_ROOM_FOR_STORMS=1 $(SYSTEMTEST) ./internal/testing/chaos/
+
+# The client's tests measure what the machine can carry, and then count on it. The floods of the others come afterwards.
+system-others:
+	$(SYSTEMTEST) ./client/
+	$(SYSTEMTEST) $(filter-out ./client/ ./internal/testing/chaos/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
 test-known-bugs:
-	$(GOTEST) -v -tags system,knownbugs $(call tagged,knownbugs)
+	$(GOTEST) -v -tags system,knownbugs $(call only_tagged,knownbugs) $(call tagged_packages,knownbugs)
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
 # make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS='scenario grow'.

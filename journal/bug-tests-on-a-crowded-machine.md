@@ -24,3 +24,9 @@ It used to skip if the load before the burst was not carried, and `TestLostHomeH
 For 30 s it could not count the whole keyspace through the etcd API, while ranges split and merged about 15 times a second. Other requests were served, and no answer was wrong. The error does not name the call, so that it
 was the count is an inference. It failed so in one run of CI, and again at a load of 137. It had been [seen before](black-box-check.md), but [a stalled scan is now kept away for longer](f59-shares-by-certificate.md), which may have made it likelier.
 A trace has since shown [two causes](bug-wide-scans-after-a-stall.md), and both are fixed. The test is unchanged. Under the race detector the storms run alone.
+
+## `TestClusterGetsOverTheBacklogOfAnOutage`
+
+It measures what the cluster can carry, and then offers half of that for over a minute. On two cores of a crowded machine it got over the outage in 15 s, and from 30 s on carried ever less.
+A run four minutes later measured a seventh of the first one's capacity, and passed. So the machine's speed changes by far more than the test allows for, though that was not measured during the failure.
+The test is unchanged. The client's system tests now run before those that flood a node, and beside only the storms.
