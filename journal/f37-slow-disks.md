@@ -51,3 +51,6 @@ the first attempts fail until two syncs have shown the disk to be slow and not h
 - Where every snapshot was needed, each came in chunks of a sixteenth of the budget, and each chunk waited for both disks in turn (seed 66). A needed one now comes in chunks as large as the budget.
   That changes nothing with a budget of 8 MiB or more. `TestNeededSnapshotTakesFewStepsOfASlowDisk` shows it.
 - One transfer of leadership after another timed out, and each then deposed the leader (seed 366). That is the third cause of [the moving leadership](bug-equally-slow-disks.md).
+
+After these fixes 1,200 seeds passed, and then 599 of 600 on later code. Seed 511 has no slow disk. A disk error from its storm ended in a power cut of one node just after all were ready and another had been killed,
+and a range then rightly waits for the dead node (R19). So the test let a fault outlast its storm. It has not been changed.
