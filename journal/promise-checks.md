@@ -148,3 +148,51 @@ that put one in their first branch. The other keys were not compared, and the ca
 | N11 | **Open.** Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | Not found. Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
 | N12 | **Open.** When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | Not found. The cluster was then in the state of N10, and this was not tried on a sound one. |
 | N4 | **Still open.** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
+
+## The fourth check
+
+A fourth reader had four cores of a machine whose load average was 56 to 115 after the first minutes. Two runs, or a run and a build or tests, nearly always shared those cores,
+so many runs did a third of the usual operations or fewer. A commit with + also had the new scenarios, and the fixes that this check had made by then.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 61a023f | `mixed` | 452703032 | 18,635 + 31,091 | passed |
+| 61a023f | `limited` | 785528033 | 15,245 + 19,434 | passed |
+| 61a023f | `clocks` | 107555336 | 10,498 + 19,441 | **failed** `replay-deadline`: the whole machine was suspended during it, and every log has the gap |
+| 61a023f | `recover` | 289981554 | 13,087 + 7,924 | passed |
+| 61a023f | `every-fault`, `every-fault-tls` | 576658848, 255462345 | 85,152; 77,590 | passed |
+| 61a023f | `copies` | 384789267 | 10,712 | **failed** `sufficient`, and `script`: it was not whole a minute after a reboot, at 67 operations a second |
+| 61a023f | `tangle` | 616775975 | 18,900 | **failed** `sufficient` |
+| 61a023f+ | `forger`, as first written | 471790387 | 86,173 | **failed**: N13 |
+| 61a023f+ | `intruder`, as first written, three times | 607406359 | 53,960; 9,631; 18,897 | **failed**: N14, and see below. The second met the suspension. |
+| 61a023f+ | `intruder`, with the fix of N14 | 607406359 | | stopped by hand after two attacks, to shorten the script |
+| 61a023f+ | `intruder` | 447924492 | 78,447 | passed; no node took over 304 MiB of its 512 |
+| 61a023f+ | `forger` | not kept | 15,904 | **failed** `sufficient` |
+| aa8f639+ | `power` | 621614344 | 13,364 + 8,180 | passed |
+| aa8f639+ | `fsync`, `disk-needed`, `disk-all-full` | 836090871, 479308844, 726029338 | 431; 278; 780 | passed |
+| aa8f639+ | `undecided`, `dead-callers`, `corrupt`, `unmended` | 660472392, 7997690, 996119253, 828415886 | 1,098; 1,743; 4,038; 6,150 | passed |
+| aa8f639+ | `swamped` | 847058849 | 228 | **failed**: N16 |
+| aa8f639+ | `forger` | 211172238 | 7,895 | **failed**: N15 |
+| aa8f639+ | `copies`, again | 384789267 | 21,798 | **failed** `sufficient`, for three kinds of transaction |
+| aa8f639+ | `tangle` and `clocks`, again | 616775975, 107555336 | 33,738; 11,108 + 14,052 | passed |
+| 3a9edb8+ | `forger` and `swamped`, with the fixes of N15 and N16 | 211172238, 847058849 | 42,435; 228 | passed |
+| 3a9edb8+ | `slow-syncs` | 884025067 | 9,385 + 5,167 | **failed**: N11, for six writes |
+| 3a9edb8+ | `access` | 692761996 | 6,561 | passed |
+| 3a9edb8+ | `bank` | 640294233 | 9,798 | **failed** `sufficient` |
+| 11f6cc0+ | `mixed` | 239375484 | 16,363 + 8,753 | **failed**: N17 |
+| 11f6cc0+ | `forger` | 298286390 | 27,012 | **failed** `sufficient` |
+| 11f6cc0+, and 61a023f | `bank`, each with the cores to itself | 640294233 | 11,872; 10,415 | passed; **failed** `sufficient` |
+| 11f6cc0+, and 61a023f | 25 s of a replay with `kill` and `pause`, side by side | 5 | 4,038 + 3,435; 4,165 + 2,884 | passed |
+
+The last two rows were to learn whether the latest changes had slowed transactions, and they had not. Crowding is the likely cause of the failures of `sufficient`, but only `tangle` and `bank` passed with the same seed and more room.
+The scenarios `alone`, `dated-ids`, `deposed`, `elastic`, `fold-one-down`, `forgetful-reboot`, `kept`, `reboot-in-turn`, `space` and `wide` were not finished or not played, so P38, P52 and P54 were not checked again.
+
+The first run of `intruder` ended with status calling 176 ranges under-replicated. Status's reasons were not recorded, as they now are, and no later run showed it. It is not explained.
+
+| | bug | cause |
+| --- | --- | --- |
+| N13 | **Open.** A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so can raise that alert. No answer was wrong. | Status goes by [the callers that a leader sends away](f52-links-that-fail-in-turn.md), whoever they are. `forger` and `intruder` therefore deal no fault that first waits for a whole cluster, such as `wipe`. |
+| N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bug-large-last-value.md) |
+| N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
+| N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
+| N17 | **Open.** As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | Not found. The three that are printed are transactions on the busiest keys. The six wrong answers that are printed fit the loss of `a/13` to `a/15` at one moment. A span delete that was being repeated had been answered up to `a/13`, and no further, so it is probably the fourth, and missing from the model. That is not proved, and the other cases were not traced. |
