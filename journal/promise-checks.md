@@ -183,8 +183,9 @@ so many runs did a third of the usual operations or fewer. A commit with + also 
 | 11f6cc0+ | `forger` | 298286390 | 27,012 | **failed** `sufficient` |
 | 11f6cc0+, and 61a023f | `bank`, each with the cores to itself | 640294233 | 11,872; 10,415 | passed; **failed** `sufficient` |
 | 11f6cc0+, and 61a023f | 25 s of a replay with `kill` and `pause`, side by side | 5 | 4,038 + 3,435; 4,165 + 2,884 | passed |
+| 6a6ec5d | `mixed`, again, with the cores to itself | 239375484 | 18,435 + 19,257 | passed |
 
-The last two rows were to learn whether the latest changes had slowed transactions, and they had not. Crowding is the likely cause of the failures of `sufficient`, but only `tangle` and `bank` passed with the same seed and more room.
+The two comparisons with 61a023f were to learn whether the latest changes had slowed transactions, and they had not. Crowding is the likely cause of the failures of `sufficient`, but only `tangle` and `bank` passed with the same seed and more room.
 The scenarios `alone`, `dated-ids`, `deposed`, `elastic`, `fold-one-down`, `forgetful-reboot`, `kept`, `reboot-in-turn`, `space` and `wide` were not finished or not played, so P38, P52 and P54 were not checked again.
 
 The first run of `intruder` ended with status calling 176 ranges under-replicated. Status's reasons were not recorded, as they now are, and no later run showed it. It is not explained.
@@ -195,4 +196,4 @@ The first run of `intruder` ended with status calling 176 ranges under-replicate
 | N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bug-large-last-value.md) |
 | N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
 | N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
-| N17 | **Open.** As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | Not found. The three that are printed are transactions on the busiest keys. The six wrong answers that are printed fit the loss of `a/13` to `a/15` at one moment. A span delete that was being repeated had been answered up to `a/13`, and no further, so it is probably the fourth, and missing from the model. That is not proved, and the other cases were not traced. |
+| N17 | **Open.** As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | Not found. The three that are printed are transactions on the busiest keys. The six wrong answers that are printed fit the loss of `a/13` to `a/15` at one moment. A span delete that was being repeated had been answered up to `a/13`, and no further, so it is probably the fourth, and missing from the model. That is not proved, and the other cases were not traced. This run and that of `slow-syncs` came before 43c5886. The seed passed once after it, but with more room too, so that shows no fix. |
