@@ -30,3 +30,11 @@ A trace has since shown [two causes](bug-wide-scans-after-a-stall.md), and both 
 It measures what the cluster can carry, and then offers half of that for over a minute. On two cores of a crowded machine it got over the outage in 15 s, and from 30 s on carried ever less.
 A run four minutes later measured a seventh of the first one's capacity, and passed. So the machine's speed changes by far more than the test allows for, though that was not measured during the failure.
 The test is unchanged. The client's system tests now run before those that flood a node, and beside only the storms.
+
+## The storms on two cores
+
+`TestStormOfSlowNodes` lasts nine seconds, and must see 20 of most operations succeed. On two cores of a busy machine it fell short twice: once beside a compiler, and once beside `TestProgressWhileFaultsLast`,
+with 19 swaps among 1,430 operations. Beside a lighter storm it made 36 to 53, among over 2,000. It is unchanged, and **can still fail there**.
+
+Beside that compiler, `TestStormOfFiveNodes` failed the check that status tells the truth. For those 8 s the cluster split, merged and moved ranges as usual, but the run made only 4,586 operations in 50 s, and
+the probe's count got no answer within its 2 s. Status does not report ranges that are merely slow, so **a starved cluster can still fail that check**.
