@@ -109,7 +109,7 @@ func (k *call) goOnUncovered(u scan.Uncovered) {
 }
 
 // Provisional reports whether a timestamp that a [Covering] read returned may be earlier than an acknowledged write.
-func Provisional(timestamp int64) bool { return scan.Provisional(timestamp) }
+func Provisional(timestamp int64) bool { return seampb.Provisional(timestamp) }
 
 // insistOnCover makes a read at a provisional timestamp prove that it misses no acknowledged write. Only the leader can,
 // by finding that what is read has not been written to since.

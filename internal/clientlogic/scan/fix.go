@@ -92,8 +92,8 @@ func try(c Cluster, spans []keys.Span, want aim, first int64, attempt int) (time
 	for _, p := range pieces {
 		timestamp = max(timestamp, p.closed)
 	}
-	if want.provisionalFloor != 0 {
-		timestamp = provisionalFrom(max(timestamp, want.provisionalFloor))
+	if timestamp = seampb.NotProvisional(timestamp); want.provisionalFloor != 0 {
+		timestamp = seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
 	}
 	ok, err = seal(c, pieces, timestamp)
 	return timestamp, ok, err

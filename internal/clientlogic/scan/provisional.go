@@ -7,22 +7,6 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// While some range's majority is out of reach, no timestamp can be shown to cover all acknowledged writes. A covering
-// read is then made at a provisional one, which is known by its low bits, so that it can be told wherever
-// and whenever it is used again. One that has those bits by chance is only treated with needless care.
-const (
-	provisionalEvery = 1 << 24
-	provisionalBits  = 0x5ea3d7
-)
-
-// Provisional reports whether a timestamp may have been given to a covering read without proof.
-func Provisional(timestamp int64) bool { return timestamp%provisionalEvery == provisionalBits }
-
-// provisionalFrom returns the first provisional timestamp that is no earlier than another.
-func provisionalFrom(timestamp int64) int64 {
-	return timestamp + (provisionalBits-timestamp)&(provisionalEvery-1)
-}
-
 // Uncovered is how a [Cluster] fails a fresh read that had to cover all writes, and could not.
 type Uncovered struct {
 	// Floor is no earlier than the writes that could be heard of, nor than the clock.
@@ -42,7 +26,7 @@ func (u Uncovered) Fix(c Cluster, spans ...keys.Span) (int64, error) {
 		return 0, err
 	}
 	raise := bounds(spans[0])
-	raise.Mode, raise.Timestamp, raise.Confirmed = seampb.Read_AT, provisionalFrom(max(resp.Timestamp, u.Floor)), true
+	raise.Mode, raise.Timestamp, raise.Confirmed = seampb.Read_AT, seampb.ProvisionalFrom(max(resp.Timestamp, u.Floor)), true
 	resp, err = askOne(c, raise)
 	return resp.GetTimestamp(), err
 }

@@ -47,7 +47,9 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 }
 
 // tick gives the command a timestamp of its own, later than another.
-func (a *attempt) tick(after int64) { a.s.Closed = max(a.proposed.At, a.s.Closed+1, after+1) }
+func (a *attempt) tick(after int64) {
+	a.s.Closed = seampb.CommitFrom(max(a.proposed.At, a.s.Closed+1, after+1))
+}
 
 func (a *attempt) table() *holds.Table {
 	if a.s.Holds == nil {

@@ -38,7 +38,7 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 		return true, nil
 	}
 	s.Closed = max(proposed.At, s.Closed+1)
-	s.Closed = max(s.Closed, w.Born+1)
+	s.Closed = seampb.CommitFrom(max(s.Closed, w.Born+1))
 	if len(w.RequestId) > 0 {
 		return false, a.byRequestID(proposed, out)
 	}

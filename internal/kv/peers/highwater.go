@@ -1,6 +1,10 @@
 package peers
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+)
 
 // A store's high-water mark is no earlier than any write that it has logged. A leader raises its own before
 // it proposes an entry, and every batch carries the sender's to the receiver. So an acknowledged write is at or
@@ -23,10 +27,11 @@ func (r *rising) raise(to int64) {
 // MayClose notes that a range has reached a timestamp, or has an entry that raises it so far.
 func (t *Table) MayClose(timestamp int64) { t.highWater.closed.raise(timestamp) }
 
-// MayWrite notes that a range has an entry with so many writes. Each commits just after all that came before it.
+// MayWrite notes that a range has an entry with so many writes. Each commits just after all that came before it,
+// but one may have to skip a provisional timestamp.
 func (t *Table) MayWrite(writes int) {
 	h := &t.highWater
-	h.mark.raise(h.closed.Add(int64(writes)))
+	h.mark.raise(h.closed.Add(int64(writes) + seampb.SkippedTimestamps))
 }
 
 // HighWater returns the mark.

@@ -169,3 +169,21 @@ func TestReadsAreCurrentAndPagingGoesOnWhileARangeIsCutOff(t *testing.T) {
 		t.Errorf("the first page counts %d keys, and the next has %v", page.Count, rest.Kvs)
 	}
 }
+
+// A provisional revision is often ahead of the clock, and the range's next write then comes straight after it.
+func TestValueBeforeAWriteCanBeReadWhileARangeIsCutOff(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCutOff(t), t.Context()
+	for range 10 {
+		_, err := c.Put(ctx, "k", "old")
+		check(t, err)
+		_, err = c.Get(ctx, "k")
+		check(t, err)
+		put, err := c.Put(ctx, "k", "new")
+		check(t, err)
+		got, err := c.Get(ctx, "k", clientv3.WithRev(put.Header.Revision-1))
+		if check(t, err); len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "old" {
+			t.Fatalf("before the write, the key was %v", got.Kvs)
+		}
+	}
+}
