@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -28,6 +29,8 @@ type cutOff struct {
 	client.Local
 	addr string
 	kv   seampb.KVClient
+	// lostBefore is where the keys end for which it gives no answer.
+	lostBefore string
 }
 
 func (n cutOff) Addr() string                         { return n.addr }
@@ -44,7 +47,9 @@ func (n cutOff) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.
 
 func (n cutOff) Submit(reqs []*seampb.Request, to client.Responder) {
 	for _, req := range reqs {
-		go func() { to.Respond(n.ask(to.Context(), req)) }()
+		if string(req.Key()) >= n.lostBefore {
+			go func() { to.Respond(n.ask(to.Context(), req)) }()
+		}
 	}
 }
 
@@ -65,10 +70,10 @@ func (n cutOff) ask(ctx context.Context, req *seampb.Request) *seampb.Response {
 }
 
 // startCutOff returns a client of the etcd API on such a node, which repeats no call.
-func startCutOff(t *testing.T, splits ...string) *clientv3.Client {
+func startCutOff(t *testing.T, lostBefore string, splits ...string) *clientv3.Client {
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1})
 	split(t, cluster, splits...)
-	c, err := client.New(client.Config{Local: cutOff{addr: cluster.Endpoints()[0], kv: seampb.NewKVClient(cluster.Conn(0))}})
+	c, err := client.New(client.Config{Local: cutOff{addr: cluster.Endpoints()[0], kv: seampb.NewKVClient(cluster.Conn(0)), lostBefore: lostBefore}})
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
 	port, err := net.Listen("tcp", "127.0.0.1:0")
@@ -96,7 +101,7 @@ func revisionOf(resp clientv3.OpResponse) int64 {
 // A range that was cut off cannot tell a write above the revision from one that it had acknowledged beforehand, by a faster clock.
 func TestNoReadPassesOverAWriteAtARevisionThatMayNotCoverIt(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCutOff(t, "b", "c", "z"), t.Context()
+	c, ctx := startCutOff(t, "", "b", "c", "z"), t.Context()
 	span, get := clientv3.WithRange("d"), []clientv3.Op{clientv3.OpGet("a")}
 	never := []clientv3.Cmp{clientv3.Compare(clientv3.Version("a"), "<", 0)}
 	for name, op := range map[string]clientv3.Op{
@@ -137,7 +142,7 @@ func TestNoReadPassesOverAWriteAtARevisionThatMayNotCoverIt(t *testing.T) {
 
 func TestReadsAreCurrentAndPagingGoesOnWhileARangeIsCutOff(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCutOff(t, "b"), t.Context()
+	c, ctx := startCutOff(t, "", "b"), t.Context()
 	for _, key := range []string{"a1", "a2", "b1", "b2", "c"} {
 		_, err := c.Put(ctx, key, "")
 		check(t, err)
@@ -173,7 +178,7 @@ func TestReadsAreCurrentAndPagingGoesOnWhileARangeIsCutOff(t *testing.T) {
 // A provisional revision is often ahead of the clock, and the range's next write then comes straight after it.
 func TestValueBeforeAWriteCanBeReadWhileARangeIsCutOff(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCutOff(t), t.Context()
+	c, ctx := startCutOff(t, ""), t.Context()
 	for range 10 {
 		_, err := c.Put(ctx, "k", "old")
 		check(t, err)
@@ -186,4 +191,17 @@ func TestValueBeforeAWriteCanBeReadWhileARangeIsCutOff(t *testing.T) {
 			t.Fatalf("before the write, the key was %v", got.Kvs)
 		}
 	}
+}
+
+// An STM that asks for several keys at once reads them in one Txn, all at the revision of its first read.
+func TestSTMGoesOnWhileTheFirstRangeIsLost(t *testing.T) {
+	t.Parallel()
+	c := startCutOff(t, "b", "b")
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := concurrency.NewSTM(c, func(s concurrency.STM) error {
+		s.Put("total", s.Get("config")+s.Get("from", "to"))
+		return nil
+	}, concurrency.WithAbortContext(ctx))
+	check(t, err)
 }

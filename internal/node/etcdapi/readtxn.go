@@ -34,6 +34,9 @@ func (s *kvServer) readTxn(ctx context.Context, r *pb.TxnRequest) (_ *pb.TxnResp
 	if gatherSpans(r, named); len(named) > maxTxnSpans {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
+	if key := firstRead(r); len(named) == 0 && key != nil { // it reads only the past, and must need no other range for its revision
+		named[namedSpan{}] = spanOf(key, nil)
+	}
 	t := readTxn{s: s, held: claimFor(ctx)}
 	defer t.held.release()
 	if t.revision, err = s.c.CoveringInstant(ctx, slices.Collect(maps.Values(named))...); err != nil {
@@ -57,6 +60,18 @@ func gatherSpans(r *pb.TxnRequest, named map[namedSpan]client.Span) {
 			add(get.Key, get.RangeEnd)
 		}
 	}
+}
+
+// firstRead returns the first key that a Txn reads if its compares hold, or nil.
+func firstRead(r *pb.TxnRequest) []byte {
+	for _, op := range r.GetSuccess() {
+		if get := op.GetRequestRange(); get != nil {
+			return get.Key
+		} else if key := firstRead(op.GetRequestTxn()); key != nil {
+			return key
+		}
+	}
+	return nil
 }
 
 func spanOf(key, rangeEnd []byte) client.Span {
