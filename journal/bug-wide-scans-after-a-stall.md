@@ -16,3 +16,7 @@ A first form did not bar the rest, and ten transfers beside such a reader then t
 
 **What is left.** `elastic` passed under the race detector on two cores that a compiler shared. The full `wide` has not been judged: its 27 nodes saturate four cores, where even plain scans mostly time out.
 A scan that a fault has stalled still keeps the writers of its other ranges waiting for up to a second.
+
+## A second reader
+
+The brief fences had [a bug of their own](bug-brief-fences-in-turn.md), which is fixed. The wait of a transfer is bounded, and no answer rests on either. No test was changed.

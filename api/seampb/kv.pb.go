@@ -1237,6 +1237,7 @@ type Fix struct {
 	Step  Fix_Step               `protobuf:"varint,1,opt,name=step,proto3,enum=seam.v1.Fix_Step" json:"step,omitempty"`
 	// Names the fence. Random, or 0 in a SEAL that follows none.
 	Fence uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// LOOK: nanoseconds for which a fence is known to be needed. It waits until the range would allow that.
 	// FENCE: nanoseconds after which it lifts by itself. The node has a cap of its own.
 	// SEAL: nanoseconds for which its entry may be put off, unless a write comes.
 	Hold int64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`

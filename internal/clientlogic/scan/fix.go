@@ -57,10 +57,18 @@ type aim struct {
 	provisionalFloor int64
 }
 
+// attempts is what a scan keeps from one attempt to the next.
+type attempts struct {
+	first  int64 // when the first began
+	failed int
+	// lasted is how long the last two took from their fences to their seals. One alone may have been stalled by a fault.
+	lasted [2]time.Duration
+}
+
 func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
-	first := c.Now()
-	for attempt := range maxAttempts {
-		timestamp, ok, err := try(c, spans, want, first, attempt)
+	sofar := attempts{first: c.Now()}
+	for ; sofar.failed < maxAttempts; sofar.failed++ {
+		timestamp, ok, err := try(c, spans, want, &sofar)
 		if ok || err != nil {
 			return timestamp, err
 		}
@@ -68,9 +76,9 @@ func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 	return 0, ErrTooBusy
 }
 
-func try(c Cluster, spans []keys.Span, want aim, first int64, attempt int) (timestamp int64, ok bool, err error) {
+func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
 	began := c.Now()
-	pieces, rest, err := look(c, spans, want.fresh)
+	pieces, rest, err := look(c, spans, want.fresh, min(sofar.lasted[0], sofar.lasted[1]))
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
@@ -79,13 +87,14 @@ func try(c Cluster, spans []keys.Span, want aim, first int64, attempt int) (time
 		resp, err := askOne(c, bounds(pieces[0].Span))
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
-	busy, quiet := divide(pieces, attempt > 0)
+	busy, quiet := divide(pieces, sofar.failed > 0)
 	if len(busy) > 0 && rest > 0 {
 		if err := c.Pause(rest); err != nil {
 			return 0, false, err
 		}
 	}
-	if busy, err = fence(c, busy, first, (firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second))<<attempt); err != nil {
+	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second)
+	if busy, err = fence(c, busy, sofar.first, hold<<sofar.failed); err != nil {
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
@@ -96,16 +105,17 @@ func try(c Cluster, spans []keys.Span, want aim, first int64, attempt int) (time
 		timestamp = seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
 	}
 	ok, err = seal(c, pieces, timestamp)
+	sofar.lasted[sofar.failed%2] = time.Duration(c.Now() - fenced)
 	return timestamp, ok, err
 }
 
-// look finds the ranges, and waits for any that cannot serve, while nothing is
-// fenced. It also returns how long their writers should be left alone.
-func look(c Cluster, spans []keys.Span, fresh bool) (pieces []piece, rest time.Duration, err error) {
+// look finds the ranges, and waits for any that cannot serve, or cannot take a fence for as long as
+// is needed, while nothing is fenced. It also returns how long their writers should be left alone.
+func look(c Cluster, spans []keys.Span, fresh bool, needed time.Duration) (pieces []piece, rest time.Duration, err error) {
 	lately := c.Now() - int64(busyFor)
 	w := Walk{Width: MaxWidth}
 	w.Read = func(span keys.Span) *seampb.Read {
-		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK})
+		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK, Hold: int64(needed)})
 		read.Fresh = fresh && bytes.Equal(span.Start, spans[0].Start) // the largest timestamp counts, so one is enough
 		return read
 	}

@@ -45,6 +45,9 @@ func (q *requests) handleLook(c Call) {
 		q.park(c, "another scan has fenced it")
 	} else if !r.clock.Due(f.barredUntil) {
 		q.park(c, "its writers have waited long for other fences")
+	} else if time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !r.clock.Due(f.briefUntil) {
+		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
+		q.park(c, "its fences are brief for now")
 	} else {
 		c.Respond(q.bounded(c, &seampb.Response{Written: r.written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
 	}
