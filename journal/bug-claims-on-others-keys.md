@@ -15,3 +15,7 @@
 
 **An age is still believed on the keys that its caller may write.** A node cannot tell a false age from one that was earned by waiting, and a caller can earn any, so neither a bound nor a signed ticket would take it away.
 A bound would also make honest transactions all equally old once disks are slow. Such a caller can keep others from a key that it could as well delete.
+
+## A second reader
+
+This was only read. Comparing claims relies on legs being in order. Coordinators sort them, and a caller that does not only loses its own place, or overtakes on keys that it may write. The respelled mutant is caught.

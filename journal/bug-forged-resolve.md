@@ -41,3 +41,5 @@ So this is a limit, and not a bug that is open. The forger cannot write a key th
 ## Changed tests
 
 That test replaces the expected failure `TestCallerCannotHalveItsOwnTransaction`, whose steps it keeps.
+
+A further review agrees with the two histories, and with the change: the old test demanded what the second history forbids.

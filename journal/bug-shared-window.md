@@ -13,3 +13,7 @@ With one certificate or none, the windows are as they were.
 **The tests** are `TestCallsThatWaitHoldBackOnlyTheirOwnCallers`, and `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` under the tag `system`.
 
 **The cost.** With many certificates, a node may owe another 512 calls of each kind for each of them. Two certificates in 65,536 share their windows. At the other node, the calls still count as the first node's.
+
+## A second reader
+
+This was only read, and nothing was found. Two certificates share their windows if 16 bits of their hashes agree, which neither can choose.

@@ -68,7 +68,7 @@ If B did, A's write must be the later. Both sides give the same answers either w
 | have nodes remember the revision | the side that matters never hears of it |
 | a high bit | etcd's STM compares the revision with `mod_revision`, and would see no conflict |
 | odd revisions, with all writes even | refuses the common read at `mod_revision - 1` |
-| one pattern of the low 24 bits | keeps the order, moves the read by at most 17 ms, and is met by chance once in 16 million |
+| one pattern of the low 24 bits | keeps the order, moves the read by at most 17 ms, and [can be kept from all other revisions](bug-provisional-without-cause.md) |
 
 The last was built. A read that cannot be covered is made at the next such **provisional** timestamp. For one key, a current read finds the range's timestamp, and the range is then raised past the
 provisional one. A span is looked at, fenced and sealed, even within one range. A `Txn` whose compare failed is run again as one that only reads. A read through the etcd API at a provisional revision becomes a
@@ -78,11 +78,23 @@ The Go client's `At` is as it was, unless `Covering` is given too. The guess by 
 **The tests** are `TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks`, `TestReadSaysWhetherWhatItCoversHasChanged` and those in `etcdapi/provisional_test.go`. The mutants are `provisional-unchanged`, `provisional-scan` and `provisional-else`.
 
 **The cost.** While any range has no majority within reach, an STM or a later page fails if its keys have changed since its first read, even in a healthy range. A range cannot know that it was among
-those that answered. Such reads need the leader, and a scan within one range may hold back its writes for a moment. Current reads then wait a tenth of a second, and no longer a quarter. With no fault, one revision in 16 million
-looks provisional, and a read at it is refused if its keys have changed. `Read` has a new field.
+those that answered. Such reads need the leader, and a scan within one range may hold back its writes for a moment. Current reads then wait a tenth of a second, and no longer a quarter.
+`Read` has a new field.
 
 ## Changed tests
 
 - `TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks` asked for a revision above a write that nobody could hear of, which is impossible, as shown above. With the same partition and clocks, it now
   reads the key at the revision, and demands the write or a refusal.
 - Two cases of `TestCoveringReadHearsFromEveryMajority` expected the guess by the clock, and now expect a provisional timestamp. The others now demand exactly the mark.
+
+## A second reader of provisional revisions
+
+Five real processes were split three and two, and the clocks of the two were put three seconds ahead. They acknowledged puts, deletes and span deletes, and the other side then gave out revisions by seven kinds of `Range` and `Txn`.
+All 21 were provisional, and earlier than their write. No get, page, count or read in a writing `Txn` at them passed over it, during the partition or after. Two bugs were found and fixed:
+[reads were refused without cause](bug-provisional-without-cause.md), and [some needed the first range](bug-past-reads-needed-the-first-range.md).
+
+STMs on the healthy ranges went on, and their books balanced. At the two serializable levels, 8 of 69 on ten crowded accounts and 4 of 132 on 200 accounts ended with the refusal, where they would else have met a conflict and begun again.
+None did at `RepeatableReads`. A node could remember which ranges its round had covered, but two nodes can give out the same revision, so that would prove nothing.
+
+On three nodes and on five, with 150 ranges, no node that had the others within reach gave out a provisional revision while one was silent, restarted in turn, or was dead and being replaced.
+The changed tests are as strict as can be met.

@@ -40,8 +40,10 @@ Keys that the directory lacks no longer count against readiness, once each of th
 can stop their range. If the range turns up with a voter on this node, the node is not ready until that is recorded. No timer is involved. The store's high-water mark and the vetting of its disk still wait for every key,
 so etcd's revisions are [provisional](f04-revisions-for-other-keys.md) meanwhile, as they must be with a range away.
 
-The tests are `TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway`, and `TestNodeIsInformedOnlyOnceItHasAllOfItsNeighborsRoutes`. Six real nodes were also seen to become ready with the fix and not without. That test was not kept, since its set-up waited for the balancer to reach a certain layout, which once took too long. While a whole cluster is starting, a node may now be ready, and then not, before all the others are up.
+The tests are `TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway`, and `TestNodeIsInformedOnlyOnceItHasAllOfItsNeighborsRoutes`. Six real nodes were also seen to become ready with the fix and not without. That test was not kept, since its set-up waited for the balancer to reach a certain layout, which once took too long. `TestUnheardOfRangeKeepsANodeUnreadyOnlyUntilItsNeighborsHaveSpoken` covers what `/readyz` makes of the two. While a whole cluster is starting, a node may now be ready, and then not, before all the others are up.
 
 ## Changed tests
 
 The first of those, once an expected failure, asks the store for the count that `/readyz` now uses. It also checks that the store does not vouch for its mark.
+
+A second reader agrees: the count alone did not show that `/readyz` uses it, which the test of the server now does.
