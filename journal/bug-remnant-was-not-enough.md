@@ -35,3 +35,8 @@ A voter whose disk has stalled counts for nothing. One that is in another incarn
 The file has a line for each record, and the state in its last line. Remnants are saved in two more cases, and on a nearly full disk the snapshot then waits.
 
 An answer is still no proof of a copy. A voter that the old replica never knew counts in any incarnation, and a voter counts whose replica is damaged. The plan of a recovery does not list a remnant's holds.
+
+## A second reader
+
+By reading, a remnant's old holds and decisions can do no harm: a decision is true whenever it is resolved, a hold is dropped if its home has forgotten it, and the span confirms neither without proof.
+The guide to transactions said that whatever committed by the time shown is confirmed, which is not so of a remnant, and now says that. The changed test still requires that the repeat does not apply twice.

@@ -51,8 +51,7 @@ this bug, `repeat-at-the-gap` and `dated-after-recovery` by itself. `eval/gaps_t
 
 A request ID with no date applies again if its record was lost. The rebuilt range has the same disk whether the ID was used on the lost stores or is new, and new ones must be served.
 
-An answer that is on its way during a recovery can be of a write that is lost, as that of a single write can. So can the answer to a coordinator that had its decision before the home was lost, and then finds all its holds in ranges that lived.
-Those writes are in what the command shows, and a repeat is not confirmed.
+An answer that is on its way during a recovery can be of a write that is lost, as that of a single write can. That write is in what the command shows, and a repeat is not confirmed.
 
 A date is compared with the time of the recovery, so that rule does rest on the survivors' clocks, as the rebuilt range's history does.
 
@@ -65,3 +64,15 @@ That of the dropped hold sets the gap as a recovery now does, and a script check
 
 **The replay** required every named transaction to be answered, which a recovery now prevents for some. If its faults include `recover`, those transactions also put a receipt. One whose error blames a recovery, and which began before
 the latest one ended, is judged by that receipt, and must still be whole or absent. Any other still fails `replay-undecided`. A replay of 60 s passed, and left 11 to their receipts.
+
+## A second reader
+
+The three proofs held against splits, merges, two recoveries in a row and survivors whose clocks were all an hour behind. Transactions that never ask a rebuilt span got round them, and
+[that is fixed](bug-living-home-committed-lost-votes.md), with two smaller holes.
+
+The rule for dates leans on clocks less than it seems. A second application needs a leg that survived, and no store's clock is more than half a second behind a timestamp that it has heard was committed, whatever its wall clock says.
+
+An undated transaction that was first sent during the outage is answered after the recovery, unless the survivor still led and logged its Commit. A test now requires that. A dated one is not. If its ID's range was rebuilt, nothing can show that the lost stores never had it,
+since they may have served callers for long after the survivors last heard them. If that range lived it could be shown, but only if every hold that is dropped on a rebuilt home's word left a record. That was not built.
+
+The changed tests in `eval` ask what they did. The replay's excuse is sound, as the receipt still fixes the transaction's fate. But the error for an undated ID that was too old also spoke of a recovery, and would have been excused. It no longer does.

@@ -12,6 +12,10 @@ import (
 // Span returns the keys that the range holds.
 func (d *Descriptor) Span() keys.Span { return keys.Span{Start: d.Start, End: d.End} }
 
+// Era returns the generation that a cluster's last recovery begins, given how many it has had. It is above
+// that of every range before, and the ranges that are then rebuilt have higher ones.
+func Era(recoveries int) uint64 { return uint64(recoveries) << 44 }
+
 // OnStore returns the member on a store, or nil.
 func (d *Descriptor) OnStore(store uint64) *Member {
 	for _, m := range d.GetMembers() {

@@ -1990,7 +1990,7 @@ type ReplicaInfo struct {
 	LoggedMemberChanges uint32 `protobuf:"varint,63,opt,name=logged_member_changes,json=loggedMemberChanges,proto3" json:"logged_member_changes,omitempty"`
 	// The store that the last of them takes out of the voters, or 0.
 	LoggedOutgoing uint64 `protobuf:"varint,70,opt,name=logged_outgoing,json=loggedOutgoing,proto3" json:"logged_outgoing,omitempty"`
-	// The replica has every write up to this. It is before closed while a transaction that may write holds a key.
+	// The replica has every write up to this. It is before closed while a transaction holds a key that it may write, or its request ID.
 	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
 	Timeouts      uint64 `protobuf:"varint,80,opt,name=timeouts,proto3" json:"timeouts,omitempty"`

@@ -37,6 +37,9 @@ func (l *Leg) Meets(o *Leg) bool {
 	return bytes.Equal(l.Key, o.Key)
 }
 
+// LeavesMark reports whether resolving the leg may store anything.
+func (l *Leg) LeavesMark() bool { return len(l.Writes) > 0 || l.Name != nil }
+
 // Clip returns the part of the leg that is in a span, or nil. It shares memory with both.
 func (l *Leg) Clip(s keys.Span) *Leg {
 	switch {

@@ -165,7 +165,7 @@ const (
 	TxnReply_NAMES_FULL TxnReply_Status = 7
 	// An add cannot be reserved, so its key had better be the home.
 	TxnReply_TIGHT TxnReply_Status = 8
-	// The attempt began without knowing of a recovery of the range, and so may have votes that are lost.
+	// The attempt began without knowing of a recovery, and so may have votes that are lost.
 	TxnReply_REBUILT TxnReply_Status = 11
 	// The last two are of an attempt that has committed, and mean DONE too.
 	// To an AWAIT: a recovery may have undone some of the legs.

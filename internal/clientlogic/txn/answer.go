@@ -30,7 +30,7 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 			co.close(a.id, a.home, a.homeRange, commit.Replay)
 		}
 	}
-	if !slices.ContainsFunc(a.held, leavesMark) {
+	if !slices.ContainsFunc(a.held, (*seampb.Leg).LeavesMark) {
 		co.resolve(a.id, held, outcome, closeIf)
 		a.done(result, nil)
 		return
@@ -82,9 +82,6 @@ func (a *attempt) await(decided *seampb.Outcome, legs []*seampb.Leg, then func(e
 		then(err)
 	})
 }
-
-// leavesMark reports whether resolving a leg may store anything.
-func leavesMark(l *seampb.Leg) bool { return len(l.Writes) > 0 || l.Name != nil }
 
 // answerWith returns a function that gives the caller a result, unless it is given an error.
 func (a *attempt) answerWith(result *seampb.TxnResult) func(error) {

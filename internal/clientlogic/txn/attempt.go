@@ -14,6 +14,8 @@ import (
 
 const maxPause = 50 * time.Millisecond
 
+var errForgotten = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
+
 // A transaction makes one attempt at a time. It begins another only when the last can never
 // commit (R25), so at most one does.
 type transaction struct {
@@ -244,8 +246,11 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		if a.txn.Date != 0 || a.doubtedClock {
-			a.done(nil, fmt.Errorf("%w: the transaction is older than the range's memory of request IDs, or than a recovery of its keys", ErrUnknownOutcome))
+		if a.txn.Date != 0 {
+			a.done(nil, fmt.Errorf("%w, or than a recovery of its keys", errForgotten))
+			return
+		} else if a.doubtedClock {
+			a.done(nil, errForgotten)
 			return
 		}
 		a.goodBirth, a.doubtedClock = resp.Timestamp, true

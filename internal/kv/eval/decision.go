@@ -21,17 +21,19 @@ import (
 // commit decides an attempt whose other legs have voted.
 func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked bool, err error) {
 	c, s := a.w.Txn, a.s
-	if known, err := a.recall(reply); known || err != nil {
+	switch known, err := a.recall(reply); {
+	case err != nil || reply.Outcome != nil:
 		return false, err
+	case a.w.Replay && a.s.Lost.mayHide(a.w.Key, c.Generation): // even if it is barred, which may have come later
+		return false, a.refuseAsTooOld(out)
+	case known:
+		return false, nil
 	}
 	if a.w.Born < s.GCThreshold {
 		if reply.Status = seampb.TxnReply_BAD_BIRTH; a.w.Replay {
 			return false, a.refuseAsTooOld(out)
 		}
 		return false, nil
-	}
-	if a.w.Replay && a.s.Lost.mayHide(a.w.Key, c.Generation) {
-		return false, a.refuseAsTooOld(out)
 	}
 	var few [4]ballot
 	ballots := few[:0]

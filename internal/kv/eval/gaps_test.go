@@ -72,7 +72,7 @@ func TestTransactionWhoseHoldARebuiltRangeDroppedIsNotConfirmed(t *testing.T) {
 	first := steps{r, 1}
 	vote := first.prepare(writing("a", seampb.Step_PUT))
 	r.Closed += 10
-	r.rebuild(r.Holds.Holds().Doubt(at("a")))
+	r.rebuild(r.Holds.Holds().Unstored())
 	if first.send(seampb.TxnCommand_RESOLVE, nil); r.confirms(at("a"), first.decision(vote+1)) {
 		t.Error("it is confirmed")
 	}
@@ -143,6 +143,18 @@ func TestRebuiltRangeVotesOnlyForAttemptsThatKnowOfIt(t *testing.T) {
 	commit.Generation = rebuiltGeneration
 	if reply := (steps{r, 4}).command(commit, true).Txn; reply.Status != seampb.TxnReply_DONE || !r.confirms(legs[0], reply.Outcome) {
 		t.Errorf("one that knows is answered {%v}, and must be confirmed", reply)
+	}
+}
+
+// A rebuilt home bars whatever it does not know, so its bar does not show that the first copy changed nothing.
+func TestBarOfARebuiltHomeLeavesACopyOfTheCommitInDoubt(t *testing.T) {
+	r := newReplica(t)
+	r.rebuild(0)
+	first := steps{r, 1}
+	first.command(&seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}, false)
+	commit := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{writing("a", seampb.Step_PUT)}}
+	if response := first.command(commit, true); response.Error == nil {
+		t.Errorf("it is answered {%v}", response)
 	}
 }
 

@@ -102,7 +102,7 @@ func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error
 	}
 	if outcome != nil {
 		unheld := !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp })
-		if unheld || slices.ContainsFunc(a.s.Lost, func(g Gap) bool { return g.doubts(outcome) }) {
+		if unheld || outcome.Generation < a.proposed.Era || slices.ContainsFunc(a.s.Lost, func(g Gap) bool { return g.doubts(outcome) }) {
 			reply.Status = seampb.TxnReply_UNSURE
 		}
 		a.noteOutlasted(taken, outcome)

@@ -26,7 +26,7 @@ type ballot struct {
 
 // poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
 func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, err error) {
-	if rebuilt := a.s.Lost.generation(); a.w.Txn.Generation < rebuilt {
+	if rebuilt := max(a.s.Lost.generation(), a.proposed.Era); a.w.Txn.Generation < rebuilt {
 		reply.Status, reply.Generation = seampb.TxnReply_REBUILT, rebuilt
 		return false, nil
 	}

@@ -19,6 +19,8 @@ type Proposal struct {
 	At, Latest int64
 	// NamesFull means that there is no room for more request IDs that are not dated.
 	NamesFull bool
+	// Era is the first generation since the cluster's latest recovery began, or 0.
+	Era uint64
 	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
 	Applied time.Duration
 }

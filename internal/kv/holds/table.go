@@ -141,9 +141,16 @@ func (s *Set) All() iter.Seq[Hold] { return s.On(Everything) }
 
 // Doubt returns the earliest vote of the undecided holds that may write to a leg's keys, or 0.
 // They commit later than that, so only reads at later timestamps must wait (R28).
-func (s *Set) Doubt(l *seampb.Leg) (earliest int64) {
+func (s *Set) Doubt(l *seampb.Leg) int64 {
+	return s.firstUndecided(l, func(held *seampb.Leg) bool { return len(held.Writes) > 0 })
+}
+
+// Unstored returns the earliest vote of the undecided holds that may store anything, even if only a request ID, or 0.
+func (s *Set) Unstored() int64 { return s.firstUndecided(Everything, (*seampb.Leg).LeavesMark) }
+
+func (s *Set) firstUndecided(l *seampb.Leg, counts func(*seampb.Leg) bool) (earliest int64) {
 	for h := range s.On(l) {
-		if h.Undecided() && len(h.Leg.Writes) > 0 && (earliest == 0 || h.Timestamp < earliest) {
+		if h.Undecided() && counts(h.Leg) && (earliest == 0 || h.Timestamp < earliest) {
 			earliest = h.Timestamp
 		}
 	}

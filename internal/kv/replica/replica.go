@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -219,7 +218,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	info.OldDisks = r.raft.OldDisks()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
-	info.Complete = cmp.Or(v.Holds.Doubt(holds.Everything), v.Closed) // R28
+	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed) // R28
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)
 	}

@@ -95,6 +95,7 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		if named {
 			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= controller.RequestLimit(r.env.Settings)
+			writes.Recoveries = r.env.Recoveries.Load()
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)

@@ -53,6 +53,7 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 		return fmt.Errorf("%w: it has been through a recovery that the folder around it has not", ErrOrphaned)
 	}
 	s.env.Directory.Confine(identity.Cluster)
+	s.env.Recoveries.Store(uint32(len(want.Lineage)))
 	return nil
 }
 
@@ -71,6 +72,7 @@ func (s *Store) Affiliate(a Affiliation) error {
 		return fmt.Errorf("%w: it belongs to %s, not %s", ErrForeign, identity.Cluster, a.Cluster)
 	}
 	identity.Cluster, identity.History, identity.Lineage = a.Cluster, a.History, a.Lineage
+	s.env.Recoveries.Store(uint32(len(a.Lineage)))
 	return s.saveIdentity(identity)
 }
 

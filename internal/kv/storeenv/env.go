@@ -28,6 +28,8 @@ type Env struct {
 	Doubtful func() bool
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks quorum.Disks
+	// Recoveries is the length of the cluster's lineage. It grows on every survivor before anything is rebuilt.
+	Recoveries atomic.Uint32
 
 	Settings  *settings.Settings
 	Log       *raftlog.Log

@@ -1385,6 +1385,8 @@ type Writes struct {
 	Latest int64 `protobuf:"fixed64,50,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The range takes no new request IDs that are not dated.
 	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
+	// How many recoveries the leader's store had been through, if there is a step of a transaction or a request ID.
+	Recoveries uint32 `protobuf:"varint,52,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1447,6 +1449,13 @@ func (x *Writes) GetNamesFull() bool {
 		return x.NamesFull
 	}
 	return false
+}
+
+func (x *Writes) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
 }
 
 func (x *Writes) GetChecksum() uint32 {
@@ -2138,13 +2147,16 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x9f\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xbf\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\x12\x1a\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\x12\x1e\n" +
+	"\n" +
+	"recoveries\x184 \x01(\rR\n" +
+	"recoveries\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xfb\x06\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +

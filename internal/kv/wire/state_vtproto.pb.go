@@ -467,6 +467,7 @@ func (m *Writes) CloneVT() *Writes {
 	r.Proposed = m.Proposed
 	r.Latest = m.Latest
 	r.NamesFull = m.NamesFull
+	r.Recoveries = m.Recoveries
 	r.Checksum = m.Checksum
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*seampb.Write, len(rhs))
@@ -1328,6 +1329,9 @@ func (this *Writes) EqualVT(that *Writes) bool {
 		return false
 	}
 	if this.NamesFull != that.NamesFull {
+		return false
+	}
+	if this.Recoveries != that.Recoveries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2839,6 +2843,13 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recoveries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recoveries))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.NamesFull {
 		i--
 		if m.NamesFull {
@@ -3926,6 +3937,9 @@ func (m *Writes) SizeVT() (n int) {
 	}
 	if m.NamesFull {
 		n += 3
+	}
+	if m.Recoveries != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6951,6 +6965,25 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NamesFull = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
+			}
+			m.Recoveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recoveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11058,6 +11091,25 @@ func (m *Writes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NamesFull = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
+			}
+			m.Recoveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recoveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

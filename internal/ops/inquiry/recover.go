@@ -350,7 +350,7 @@ func (r *Recovery) usable(loss Loss) error {
 func (r *Recovery) successor(loss Loss, random *rand.Rand) *seampb.Descriptor {
 	d := &seampb.Descriptor{
 		Cluster: r.canvass.Cluster, Id: firstRecoveredID + random.Uint64N(firstRecoveredID),
-		Start: loss.Start, End: loss.End, Generation: r.generation + leap,
+		Start: loss.Start, End: loss.End, Generation: max(r.generation, seampb.Era(len(r.Lineage()))) + leap,
 	}
 	replica := uint64(1)
 	if len(loss.Start) == 0 {

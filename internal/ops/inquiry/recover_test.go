@@ -1,6 +1,7 @@
 package inquiry
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -44,6 +45,26 @@ func TestSurvivorsThatArePassedOverAreCopied(t *testing.T) {
 	}
 	if copies := plan.Copies(); len(copies) != 1 || copies[0].Store != 'C' || len(copies[0].Keep) != 1 {
 		t.Errorf("got %v", copies)
+	}
+}
+
+// The one store that had the first recovery's range is lost in turn, and no other remembers it.
+func TestRebuiltRangeIsNewerThanThoseOfEarlierRecoveries(t *testing.T) {
+	generation := func(lineage ...uint64) uint64 {
+		c := canvass("CDEF", "- 5 ABC")
+		c.Lineage = lineage
+		plan, err := PlanRecovery([]uint64{'A', 'B'}, c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requests, err := plan.Next(rand.New(rand.NewPCG(1, 2)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return requests[0].Rebuilds[0].Range.Generation
+	}
+	if first, second := generation(7), generation(7, 8); first >= seampb.Era(2) || second <= seampb.Era(2) {
+		t.Errorf("the generations are %d and %d, and the second recovery begins at %d", first, second, seampb.Era(2))
 	}
 }
 

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -28,11 +30,15 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(plan.Losses) > 0 && slices.ContainsFunc(lost, func(n *Node) bool { return !n.identity.gone }) {
+		c.beginLineage(canvass)
+	}
 	for _, n := range lost {
 		if !n.identity.gone {
 			n.Retire()
 		}
 	}
+	canvass.Lineage = c.lineage
 	requests, err := plan.Next(rand.New(rand.NewPCG(c.rnd.Uint64(), 0)))
 	for _, req := range requests {
 		n := c.byID[req.Store].node
@@ -42,4 +48,18 @@ func (c *Cluster) Recover(via *Node, lost []*Node) (*inquiry.Recovery, error) {
 		n.rebuild = nil
 	}
 	return plan, err
+}
+
+// beginLineage tells the survivors' stores of a recovery. Real ones restart, too.
+func (c *Cluster) beginLineage(canvass *inquiry.Canvass) {
+	c.lineage = append(c.lineage, uint64(len(c.lineage)))
+	for _, n := range canvass.Nodes {
+		if canvass.Answers[n.Store] != nil {
+			c.byID[n.Store].node.act(func(p *process) {
+				if err := p.store.Affiliate(store.Affiliation{Lineage: c.lineage}); err != nil {
+					c.Failf("%s cannot follow the recovery: %w", n.Addr, err)
+				}
+			})
+		}
+	}
 }

@@ -20,7 +20,8 @@ var dividedSeeds = flag.Int("divided-seeds", 6, "how many runs TestRepeatsAfterA
 const lanes = "abcdefghijkl"
 
 // Two nodes of five die under transactions, splits and merges, some time after a third has fallen behind.
-// The callers live through the recovery, and then repeat every transaction.
+// The callers live through the recovery, and then repeat every transaction. In some runs the
+// survivors' clocks are all an hour behind, and in some it all happens twice.
 func TestRepeatsAfterARecoveryAreAnsweredTruly(t *testing.T) {
 	t.Parallel()
 	divided := 0
@@ -29,7 +30,7 @@ func TestRepeatsAfterARecoveryAreAnsweredTruly(t *testing.T) {
 		config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
 		config.Settings.NodeMemory, config.Settings.LogMaxBytes = 16<<20, 1<<20
 		d := &disaster{Cluster: New(config)}
-		d.play()
+		d.play(seed%3 == 0, seed%6 == 5)
 		if d.Close(); d.Err() != nil {
 			t.Errorf("seed %d: %v", seed, d.Err())
 		}
@@ -56,13 +57,14 @@ type disaster struct {
 type payment struct {
 	*seampb.Txn
 	own []string
-	// late is set if it began after the recovery, and result and err are its latest call's.
-	late   bool
+	// late is set if the recovery can cost it nothing: it began after the recovery, or late in the outage and has no date.
+	late bool
+	// These are its latest call's.
 	result *seampb.TxnResult
 	err    error
 }
 
-func (d *disaster) play() {
+func (d *disaster) play(slowClocks, twice bool) {
 	for _, lane := range lanes[1:] {
 		d.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte{byte(lane)}}})
 	}
@@ -71,13 +73,30 @@ func (d *disaster) play() {
 		d.callers = append(d.callers, d.NewCoordinator("caller"))
 	}
 	d.Pace.Link.Odds, d.Pace.Link.Worst = pick(d.Cluster, 0, 0.05), 100*time.Millisecond
+	if d.strike(slowClocks); twice && d.err == nil {
+		for _, p := range d.payments {
+			p.late = false
+		}
+		d.Add()
+		d.Add()
+		d.RunFor(20 * time.Second)
+		d.strike(false)
+	}
+}
+
+func (d *disaster) strike(slowClocks bool) {
 	var trio []*Node
 	for _, m := range pick(d.Cluster, d.Ranges()...).Members {
 		trio = append(trio, d.byID[m.Store].node)
 	}
 	d.rnd.Shuffle(len(trio), func(i, j int) { trio[i], trio[j] = trio[j], trio[i] })
 	lost, lagging := trio[:2], trio[2:3]
-	others := slices.DeleteFunc(slices.Clone(d.Nodes), func(n *Node) bool { return slices.Contains(lost, n) })
+	others := slices.DeleteFunc(d.running(), func(n *Node) bool { return slices.Contains(lost, n) })
+	if slowClocks {
+		for _, n := range others {
+			n.Skew = -time.Hour
+		}
+	}
 
 	d.load(300*time.Millisecond, 2*time.Millisecond)
 	d.Partition(lagging, d.Nodes)
@@ -93,9 +112,15 @@ func (d *disaster) play() {
 	for _, n := range others {
 		n.heal()
 	}
-	d.load(3*time.Second, 100*time.Millisecond)
+	d.load(2*time.Second, 100*time.Millisecond) // a survivor may still lead, and log a Commit that the recovery applies
+	before := len(d.payments)
+	d.load(time.Second, 100*time.Millisecond)
+	for _, p := range d.payments[before:] {
+		p.late = p.Date == 0
+	}
 	d.recover(lost)
 	d.judge(false)
+	before = len(d.payments)
 
 	d.callers[0] = d.NewCoordinator("newcomer")
 	for range 20 {
@@ -104,8 +129,8 @@ func (d *disaster) play() {
 		d.RunFor(100 * time.Millisecond)
 	}
 	d.finish()
-	for _, p := range d.payments {
-		if p.late && p.err != nil {
+	for i, p := range d.payments {
+		if i >= before && p.err != nil {
 			d.Failf("%v began after the recovery: %w", p.own, p.err)
 		}
 		d.RunUntil(settleLimit, func() bool { return d.open < 16 })
@@ -169,7 +194,7 @@ func (d *disaster) pay() *payment {
 		p.RequestId = fmt.Appendf(nil, "%c/id%d", lanes[d.rnd.IntN(len(lanes))], len(d.payments))
 	}
 	if d.chance(0.5) {
-		p.Date = d.TrueTime()
+		p.Date = pick(d.Cluster, d.running()...).Store().GuessTime()
 	}
 	d.payments = append(d.payments, p)
 	d.call(p)

@@ -55,19 +55,57 @@ func TestTransactionThatNoRecoveryTouchedIsConfirmedAfterAMerge(t *testing.T) {
 	}
 }
 
-// Only the lost stores have X's vote on k, and its home commits it after the recovery.
+// loseVote begins X, whose Commit is kept back, and loses the only stores that have its vote.
+func loseVote(t *testing.T, txn string) *Script {
+	s := startApart(t)
+	do(t, s, deafenSurvivor, "delay commit X commit", "delay inquire inquire", "begin X "+txn, "until-held commit")
+	do(t, s, "crash A,B kill", "release stay deaf")
+	return s
+}
+
+// Its home commits it during the outage, long after any time that the survivor knows of.
 func TestTransactionWhoseVoteARecoveryLostIsNotConfirmed(t *testing.T) {
 	t.Parallel()
-	s := startApart(t)
-	do(t, s, deafenSurvivor, "delay commit X commit", "delay inquire inquire", "begin X "+acrossBoth, "until-held commit")
-	do(t, s, "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "release commit")
+	s := loseVote(t, acrossBoth)
+	do(t, s, "delay resolve resolve", "release commit", "until-held resolve", "recover A,B C", "run 1s", "release resolve")
 	if got := do(t, s, "wait X"); strings.Contains(got, "committed") {
 		t.Errorf("its caller is told: %s", got)
 	}
 	expectUnconfirmed(t, s)
 }
 
-// The same, but X still waits for another vote, which the rebuilt range gives. So it can begin again, and be whole.
+// Its Commit comes after the recovery, to a home that lost nothing.
+func TestHomeThatLivedCommitsNoVoteFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	s := loseVote(t, acrossBoth)
+	do(t, s, "recover A,B C", "run 1s", "release commit")
+	if got := do(t, s, "wait X", "get a", "get k"); got != "committed\na=11\nk=11\n" {
+		t.Errorf("it must be whole:\n%s", got)
+	}
+}
+
+// Each checks the key that the other writes, so only one may succeed. X waits for no Resolve, as it only read h.
+func TestCheckWhoseHoldARecoveryLostIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := loseVote(t, "txn if h 10 put a 11")
+	do(t, s, "recover A,B C", "run 1s")
+	if got := do(t, s, "txn if a 10 put h 11", "release commit", "wait X"); got != "committed\ncommitted, otherwise\n" {
+		t.Errorf("the two are answered:\n%s", got)
+	}
+}
+
+// X has its decision from the lost stores, and after the recovery its one hold is still there.
+func TestTransactionWhoseDecisionARecoveryLostIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	s := startApart(t)
+	do(t, s, deafenSurvivor, "delay resolve resolve", "delay inquire inquire", "begin X txn put k 11 put a 11", "until-held resolve")
+	do(t, s, "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "release resolve")
+	if got := do(t, s, "stored C k", "wait X"); !strings.HasPrefix(got, "C stores k=\n") || strings.Contains(got, "committed") {
+		t.Errorf("the write must be lost, and its caller not told that it is done:\n%s", got)
+	}
+}
+
+// X's vote on k is lost, and it still waits for another, which the rebuilt range gives. So it can begin again, and be whole.
 func TestTransactionThatWaitedForARecoveryDropsItsOldVotes(t *testing.T) {
 	t.Parallel()
 	s := startApart(t)
@@ -85,4 +123,15 @@ func TestTransactionUnderWayAsTheSurvivorFellBehindIsNotConfirmed(t *testing.T) 
 	do(t, s, "delay resolve resolve|inquire", "begin X "+acrossBoth, "until-held resolve", "put i 1", "run 200ms")
 	do(t, s, deafenSurvivor, "release resolve", "wait X", "run 5s", "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s")
 	expectUnconfirmed(t, s)
+}
+
+// The same, but all that X holds there is its request ID. A repeat will apply again, so the time that is shown must be before X.
+func TestRecoveryShowsATimeBeforeARequestIDThatItLoses(t *testing.T) {
+	t.Parallel()
+	s := startApart(t)
+	do(t, s, "delay resolve resolve|inquire", "begin X txn id k add a 1", "until-held resolve", "put i 1", "run 200ms")
+	do(t, s, deafenSurvivor, "release resolve", "wait X", "run 5s", "crash A,B kill", "release stay deaf")
+	if got := do(t, s, "recover A,B C"); !strings.Contains(got, "up to a vote") {
+		t.Errorf("it shows:\n%s", got)
+	}
 }
