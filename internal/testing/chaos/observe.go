@@ -108,6 +108,7 @@ func (r *run) seam(ctx context.Context, answer any, args ...string) error {
 	common := []string{"--json", security, "--endpoints", strings.Join(r.endpoints, ",")}
 	out, err := exec.CommandContext(ctx, r.cfg.Binary, slices.Concat(args, common)...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		_ = json.Unmarshal(out, answer) // some commands still say what they have done
 		return fmt.Errorf("seam %s: %v: %s %.2000s", args[0], err, strings.TrimSpace(string(exit.Stderr)), out)
 	}
 	if err != nil || answer == nil {

@@ -78,12 +78,16 @@ func recoverUnder(t *testing.T, load func(r *run, victims []*local.Node) (killed
 	r.network.sever()
 	r.network.set(nil)
 
-	var shown struct{ Spans []shownSpan }
+	var shown []shownSpan
 	time.Sleep(3 * time.Second)
 	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
-		return r.seam(ctx, &shown, "range", "recover", "--yes", victims[0].Addr, victims[1].Addr)
+		var report struct{ Spans []shownSpan } // if the command stops halfway, its next run shows only what is left
+		err := r.seam(ctx, &report, "range", "recover", "--yes", victims[0].Addr, victims[1].Addr)
+		shown = append(shown, report.Spans...)
+		r.note("the recovery showed %d spans: %v", len(report.Spans), err)
+		return err
 	}))
-	return r, shown.Spans
+	return r, shown
 }
 
 // written returns the time of each key that the loads have put.
