@@ -5,8 +5,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -205,4 +210,34 @@ func TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer(t *testing.T) {
 	s.expectOnly("new", electionsWait, all[2])
 	all[0].accept()
 	s.expect("later", all[2])
+}
+
+// Two rebooted nodes save their lists of peers once, can then save them no more, and lose power again.
+func TestDisksThatCouldNotSaveTheirPeersAreNotTakenForOld(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	s.powerOff(all...)
+	s.setCuts(func(_, _ *machine, _ transport.Lane) bool { return true })
+	for _, m := range all[:2] {
+		var saves atomic.Int32
+		m.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, "PEERS.new") && saves.Add(1) > 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		s.start(m)
+		eventually(t, "the list to be saved", func() bool { return saves.Load() > 0 })
+		m.fs = nil
+	}
+	s.isolate()
+	s.start(all[2])
+	s.expectOnly("old", electionsWait, all...)
+
+	s.powerOff(all...)
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.expect("old", all...)
 }

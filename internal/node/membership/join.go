@@ -127,9 +127,9 @@ func (m *Membership) welcome(c *transport.Conn) {
 	}
 	if g.Locate || g.Vet || g.Roster {
 		if !g.Vet || m.takeSide(peer) == nil {
-			w := m.tell(peer, g)
-			m.saveVital()
-			c.Send(w)
+			if w := m.tell(peer, g); m.saveVital() == nil || g.Locate || m.mayBeHeard() {
+				c.Send(w)
+			}
 		}
 		return
 	}
@@ -162,6 +162,14 @@ func (m *Membership) welcome(c *transport.Conn) {
 	if m.saveVital() == nil || !w.Identity.complete() {
 		c.Send(w)
 	}
+}
+
+// mayBeHeard is false while the folder denies that a peer knows this incarnation.
+// If one admitted it all the same, the disk would pass for an old copy after its next reboot.
+func (m *Membership) mayBeHeard() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.protocol.savedUnheard
 }
 
 // tell answers a greeting that only asks.

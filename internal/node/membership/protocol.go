@@ -72,6 +72,8 @@ type Protocol struct {
 	// unheard and connected are those of Records.
 	unheard   bool
 	connected uint64
+	// savedUnheard is set while the folder says that nobody has heard of this incarnation.
+	savedUnheard bool
 	// agreed is the cluster's version. The roster has it once it is on disk.
 	agreed version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
@@ -132,6 +134,7 @@ func (s *Protocol) inherit(last *Tenure) *Tenure {
 	if last != nil {
 		s.connected, s.tenure.Memory, s.tenure.Accepted = records.Connected, last.Memory, same && last.Accepted
 		s.unheard = s.self.Incarnation != s.self.Store && (records.Unheard || !same)
+		s.savedUnheard = records.Unheard && same
 	}
 	if last != nil && records.Unheard && !same {
 		last = last.CloneVT()
@@ -347,7 +350,7 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	}
 	position, agreed := s.roster.position, s.agreed
 	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed, Copied: s.copied, Unheard: s.unheard, Connected: s.connected}
-	return records, func() { s.roster.saved, s.roster.version = position, agreed }
+	return records, func() { s.roster.saved, s.roster.version, s.savedUnheard = position, agreed, records.Unheard }
 }
 
 // News returns the records that have changed since a position. A store that is fenced has
