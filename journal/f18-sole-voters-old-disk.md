@@ -37,4 +37,7 @@ A moved node that reboots within its first moments, before it has saved that its
 The two histories above hold: nothing in the folder, the command line or the messages differs. The only other place to refuse is earlier, when the two nodes join a founder whose `--join` names neither. That founder would have to restart with a new
 command line while it is the only voter, which fails requests, against P47. Nothing that it could write instead would outlast the image. So this is one of the README's limits, and the expected failure that played the second history is gone.
 
+A later review accepts this, as a conflict between promises and no more: refusing to grow would close the case, and is ruled out only by P47 and by `--join` being optional.
+`TestFoundersImageWaitsAfterARebootOnlyIfItsJoinListNamesALaterNode` now plays that history, and pins both the limit and the README's way round it.
+
 Both changed tests are **as strict**. Each adds the operator's word to its set-up, and asserts what it did. `TestSoleVoterThatWasToldOfOthersWaitsToFindOne` only follows a renamed field.

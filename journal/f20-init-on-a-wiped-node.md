@@ -26,6 +26,7 @@ On real processes `seam init` gave up on a node that started 12 s late, though i
 What is left cannot be decided. In one history a new node, whose `--join` names only empty nodes, is given `init`. In the other those nodes were wiped, and the rest of their cluster is stopped or cut off. The folders are empty in both, the
 command lines are the same, and no member calls. To refuse both would found no cluster at all, against P47, and to ask for `--force` in both would only rename the command.
 So it is one of the README's limits. The expected failure that played the second history is gone, since no change could make it pass.
+A later review agrees, and `TestInitOnWipedSeedsIsRefusedOnlyIfTheyWereToldTheirCluster` pins both the limit and the README's way round it.
 
 - `TestFoundingWithMissingSeeds` is **stricter**: two foundings that passed must now be refused.
 - The fault `new-cluster-at-old-address` is **as strict**. The new node still has a seed that the old cluster does not know, and must still be founded unforced and stay apart.

@@ -29,3 +29,13 @@ Votes are some 60 bytes longer. The store's identity, tenures, gossip, status an
 - `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` cut the failure detector's lanes too, so its third node never heard the others get further, and it showed the undecidable case. It now leaves gossip open until the third has heard.
   It then cuts tunnels as well as news. It fails if the votes carry no evidence.
 - These tests slept three seconds for the third node to hear. They now wait until it has, and have it lead once, which shows that it holds the write before the lost one.
+
+## A second reader
+
+On real processes three nodes were restored one after another with no reboot, and each caught up unaided. All three at once waited, were named by `seam status`, and went on after two words. After a reboot they needed none.
+Two or three nodes whose `PEERS` was lost or an earlier one became whole after a power cut. Four and five nodes that were restored from backups of different times, and started in three orders, formed one cluster and refused to answer.
+Two bugs were found: [sound disks could be taken for old ones](bug-unsaved-introduction.md), which is fixed, and [backups go on serving once they are shown to be old](bug-backups-keep-serving.md), which is open.
+
+- `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` is **as strict**: the same answers are required before and after the operator acts.
+- `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` is **rightly corrected**. Its old set-up gave no node the evidence, so no change could have passed it. The counting node still gets none but by a vote.
+- The waits that replaced sleeps are **as strict**, and so are the tests that moved to `descent_test.go`, which make more reboots than they did.

@@ -21,3 +21,7 @@ The simulator's band of mistakes has a new fault, in which a node reboots 70 tim
 
 `TestTenureThatHasLapsedIsNotTakenForACopy` is renamed, since no tenure lapses. It and the other tests of many reboots now make 200, and require the same.
 `TestRestartsThatNobodyHearsOfWearOutNoEvidence` also requires that the tenure does not grow. The simulator's new fault changed the story of every seed in its band, and no check was loosened.
+
+## A second reader
+
+A process answered a vetting though it had failed to save that it might be heard of, which [split a cluster of sound disks](bug-unsaved-introduction.md). That is fixed. The changed tests are **as strict** or stricter.

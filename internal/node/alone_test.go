@@ -51,16 +51,23 @@ func TestFoundersOldDiskDoesNotServeAlone(t *testing.T) {
 	s.expect("new", founder)
 }
 
-// A snapshot of a file system brings back the very same files. The machine's sync counter still tells.
+// image copies a stopped machine's folder as a snapshot of its file system would, which brings back the very same files.
+func (m *machine) image() string {
+	t := m.site.t
+	image := t.TempDir()
+	must(t, os.CopyFS(image, os.DirFS(m.dir)))
+	must(t, os.Remove(filepath.Join(image, "PEERS")))
+	must(t, os.Link(filepath.Join(m.dir, "PEERS"), filepath.Join(image, "PEERS")))
+	return image
+}
+
+// The machine's sync counter still tells.
 func TestFoundersRolledBackDiskDoesNotServeAlone(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	founder := s.found(1)[0]
 	founder.kill()
-	backup := t.TempDir()
-	must(t, os.CopyFS(backup, os.DirFS(founder.dir)))
-	must(t, os.Remove(filepath.Join(backup, "PEERS")))
-	must(t, os.Link(filepath.Join(founder.dir, "PEERS"), filepath.Join(backup, "PEERS")))
+	backup := founder.image()
 	s.start(founder)
 	s.outgrow(founder, s.add(2, founder))
 	founder.dir = backup
@@ -167,4 +174,49 @@ func TestInitOnAWipedNodeFoundsNoSecondCluster(t *testing.T) {
 	s.start(all[1:]...)
 	s.awaitWhole(all...)
 	s.expect("old", all[0])
+}
+
+// An image has the very same files, and the reboot has lost the sync counter. Only --join can tell it from a power cut.
+func TestFoundersImageWaitsAfterARebootOnlyIfItsJoinListNamesALaterNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	founder := s.found(1)[0]
+	founder.kill()
+	image := founder.image()
+	s.start(founder)
+	all := s.outgrow(founder, s.add(2, founder))
+	founder.replaceDisk(image)
+	founder.join = addrsOf(all...)
+	s.start(founder)
+	founder.awaitDoubt("no member of its cluster has answered")
+	s.expectOnly("new", soleVotersWait, founder)
+
+	// This is one of the README's limits.
+	s.powerOff(founder)
+	founder.join = nil
+	s.start(founder)
+	s.expect("old", founder)
+}
+
+// The founder is its own only seed, so once it is wiped only --cluster can tell it from a new node.
+func TestInitOnWipedSeedsIsRefusedOnlyIfTheyWereToldTheirCluster(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	founder := s.found(1)[0]
+	first := founder.status().GetCluster()
+	s.outgrow(founder, s.add(2, founder))
+	founder.replaceDisk("")
+	founder.cluster = first
+	s.start(founder)
+	if _, err := s.operator(founder).Init(t.Context(), false); err == nil || !strings.Contains(err.Error(), first) {
+		t.Fatalf("init ended with %v", err)
+	}
+
+	// This is one of the README's limits.
+	founder.kill()
+	founder.cluster = ""
+	s.start(founder)
+	if second, err := s.operator(founder).Init(t.Context(), false); err != nil || second.Cluster == first {
+		t.Errorf("init gave %v, %v", second, err)
+	}
 }

@@ -56,6 +56,8 @@ type machine struct {
 	join                      []string
 	fs                        vfs.FS
 	node                      *node.Node
+	// cluster is its --cluster.
+	cluster string
 }
 
 func newSite(t *testing.T) *site {
@@ -127,7 +129,7 @@ func (s *site) start(machines ...*machine) {
 	for _, m := range machines {
 		var err error
 		m.node, err = node.Start(node.Config{
-			Dir: m.dir, FS: m.fs, Listen: m.listen, Advertise: m.addr, Join: m.join, Machine: m.addr, Insecure: true,
+			Dir: m.dir, FS: m.fs, Listen: m.listen, Advertise: m.addr, Join: m.join, Cluster: m.cluster, Machine: m.addr, Insecure: true,
 			SyncCounterDir: m.memory, Settings: s.settings, Workers: 1,
 			Logger: slog.New(slog.NewTextHandler(s, &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.addr),
 		})
