@@ -53,4 +53,13 @@ the first attempts fail until two syncs have shown the disk to be slow and not h
 - One transfer of leadership after another timed out, and each then deposed the leader (seed 366). That is the third cause of [the moving leadership](bug-equally-slow-disks.md).
 
 After these fixes 1,200 seeds passed, and then 599 of 600 on later code. Seed 511 has no slow disk. A disk error from its storm ended in a power cut of one node just after all were ready and another had been killed,
-and a range then rightly waits for the dead node (R19). So the test let a fault outlast its storm. It has not been changed.
+and a range then rightly waits for the dead node (R19). So the test let a fault outlast its storm.
+
+## Changed tests
+
+A second reader agreed about seed 511: the node's store had already failed when the test took it for ready, and a real node in that state says that it is not. The ending "ready" of `TestLastingFaultsStraightAfterAStorm` now also waits
+while any store has failed. Its faults, limits and demands are as they were, and a seed in which no store has failed at that moment runs as before.
+
+## A second reader
+
+The longer attempts do not slow a failover. A dead or paused node is noticed by its unanswered pings, whatever time its calls have left, and only an attempt that has already waited 10 s on a node that answers pings earns a longer one.

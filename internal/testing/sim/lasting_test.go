@@ -61,8 +61,11 @@ var stormEndings = []stormEnding{
 	}},
 	{"ready", true, func(c *Cluster, o *lastingFault) bool {
 		// A node reboots, may be killed again, and at the first moment that all are ready another dies.
+		// One whose store has failed is not ready: its power may yet be cut for a disk error of the storm's.
 		ready := func() bool {
-			return !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Store() == nil || n.Store().Unrecorded() != 0 })
+			return !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
+				return n.Store() == nil || n.process.failure.Load() != nil || n.Store().Unrecorded() != 0
+			})
 		}
 		if c.chance(0.7) {
 			c.RunUntil(progressLimit, ready)
