@@ -35,3 +35,9 @@ Keeping a store sick between its syncs was the other way. It was not taken: thre
 
 Batches have two more fields, which is a change of protocol. A hung leader is replaced after 1.5 s as before if the other disks sync in under 500 ms, and otherwise after three of their syncs.
 For a few syncs after a follower's own disk has hung, that can be 9 s. A transfer that fails between two slow disks pauses writes for longer. Leaders are not balanced while all disks are slow.
+
+## A second reader
+
+In the scenario `disk-hung` a frozen node's 29 ranges had new leaders after 1.0 s, and no write failed. In the simulator a leader whose log or whole disk hung, or whose syncs took 2 s, was replaced after 1.6 s.
+That took 8.3 s beside a follower with syncs of 1 s, one split vote included, and 9.3 s in an idle range straight after a follower's own hang of up to two minutes. These agree with the cost above.
+The tests and mutants that were touched only follow new names.

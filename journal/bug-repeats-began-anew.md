@@ -26,3 +26,8 @@ The run's logs do not show single attempts, so this was found by reading, and th
 
 Where a majority's syncs take over 50 ms, a dead caller holds others up for longer. A repeat through another client begins anew.
 A call is still answered only if its deadline allows for one whole attempt, which is up to four syncs.
+
+## A second reader
+
+A transaction's age only orders waiters and says who may wound whom, and its patience only says when a home is asked. The home alone decides, and each attempt has a nonce and a birth of its own, so no answer depends on what a repeat takes over.
+The wait of three syncs could [outlast the slow disks](bug-holds-spared-too-long.md), which is fixed. No existing test was changed.

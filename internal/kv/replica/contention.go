@@ -348,6 +348,9 @@ func (q *requests) sweepHolds() {
 			n.overdue[q.rangeOf(h.Home)]++
 		}
 	}
+	if n.entryTakes > usualPatience {
+		q.watchHolds() // the disks may soon be quicker, or be so already
+	}
 	if table.Decisions() == 0 || r.holdsDoubted() || !r.clock.Due(n.decisionsAt) {
 		return
 	}

@@ -347,3 +347,17 @@ func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
 		t.Errorf("%d transactions took %d attempts", transactions, attempts)
 	}
 }
+
+// The disks hang once, and a caller that is then slow to commit is waited for. A minute later that must be forgotten.
+func TestHoldIsNotSparedForDisksThatAreQuickAgain(t *testing.T) {
+	s := start(t, Config())
+	do(t, s, "split h", "transfer a A", "transfer h B", "settle", "txn put a 1 put h 1", "run 5s")
+	do(t, s, "stall a A log", "stall b B log", "stall c C log", "begin write put z 1", "run 3s", "release a", "release b", "release c")
+	do(t, s, "delay first X commit", "begin X txn put a 2 put h 2", "until-held first", "run 1s", "release first", "wait X", "run 1m")
+	if got := do(t, s, "delay second Y commit", "begin Y txn put a 3 put h 3", "until-held second", "holds h p"); !strings.Contains(got, " h") {
+		t.Fatalf("h is not held: %s", got)
+	}
+	if got := do(t, s, "run 400ms", "holds h p"); got != "holds:\n" { // a coordinator that has been slow asks for 350 ms
+		t.Error(got)
+	}
+}
