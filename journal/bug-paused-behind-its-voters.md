@@ -1,6 +1,6 @@
 # A paused replica could not campaign after a change of members
 
-This is open in part. It costs time and no data.
+It cost time and no data.
 
 ## How it showed
 
@@ -11,14 +11,32 @@ Nobody was elected: the third voter's log was too short, and the paused one did 
 
 No replica campaigns while a committed change of members is unapplied, since it could be two configurations behind. A paused replica applies nothing.
 
-## What was fixed
+## The fix
 
-Adding or removing a learner leaves the voters as they are, so a paused replica no longer waits for those. `TestPausedReplicaHandsItsLogOnThoughALearnerWasAdded` shows it.
+A change needs no data, and a paused replica already worked out the state that its committed changes lead to. Raft now runs by that state (`followed` in `raftgroup/pause.go`), and does for each change that is
+passed over what it does for one that is applied. To its range the replica is then an ordinary one that has applied so far, so elections need no new argument.
 
-## What is left
+Whatever concerns its data still goes by the applied state:
 
-After a change of voters it still cannot stand, and the range waits for its old leader. That takes faults on two of three voters, while the damaged store is still needed.
-`TestPausedReplicaHandsItsLogOnThoughAVoterWasReplaced` is expected to fail.
+- whether it is recorded, and by which members its reads count;
+- whether it has been removed, and which descriptors may dismiss it;
+- its snapshots, which it sends to no replica that the applied descriptor lacks.
 
-The replica would have to count votes by the members and incarnations that it has passed over. Those also decide whether it counts as recorded, and whether it has been removed and may be deleted,
-though its data is at an older index. That was not tried, since a mistake there could cost data where this costs time.
+It answers no survey, as before, since it has committed more than it has applied.
+
+`TestPausedReplicaHandsItsLogOnThoughALearnerWasAdded` and `TestPausedReplicaHandsItsLogOnThoughAVoterWasReplaced` show the bug. `TestPausedReplicaIsElectedOnlyByTheLatestVoters` and
+`TestPausedReplicaThatWasReplacedStandsNoMore` bound the cure.
+
+## What it cost, and what is left
+
+Nothing that is stored or sent has changed. If the new voter needs a snapshot and only the paused replica is left to send one, the range waits for another voter to return.
+
+## A second reader
+
+The first fix let a paused replica campaign past changes of learners alone. That was safe: such a change leaves the voters as they are, and each entry still carries the news that the change before it is committed.
+The second reader replaced that exception with the fix above, which has had no second reader of its own.
+
+Storms seldom pause a replica while its voters change. So some were run with a temporary hook that paused half of a node's replicas every 3 s, while replicas kept moving, and a third of them with old and wiped disks too.
+All passed, and in about half of them a paused replica led by voters that it had not applied.
+
+Considered and not taken: the paused replica could hand its last entries to a voter without leading. That is plainly safe only while the voter's log is a prefix of its own.

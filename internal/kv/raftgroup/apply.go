@@ -102,4 +102,4 @@ func (g *Group) MembersChanged(change *wire.MemberChange) {
 }
 
 // Removed reports whether the replica has applied its own removal.
-func (g *Group) Removed() bool { return g.state.Initialized() && g.memberStore(g.id) == 0 }
+func (g *Group) Removed() bool { return g.state.Initialized() && g.appliedMembers.Position(g.id) < 0 }

@@ -57,8 +57,9 @@ func (g *Group) suspects(words []quorum.Word) (forgetful, rivals quorum.Set) {
 
 // recordsOf returns the incarnations of a replica that are applied or logged.
 func (g *Group) recordsOf(replica uint64) []uint64 {
-	records := []uint64{g.state.IncarnationOf(replica)}
-	for _, c := range g.changes {
+	state, changes := g.followed()
+	records := []uint64{state.IncarnationOf(replica)}
+	for _, c := range changes {
 		records = append(records, c.Record.Of(replica))
 	}
 	return slices.DeleteFunc(records, func(incarnation uint64) bool { return incarnation == 0 })

@@ -112,8 +112,8 @@ type Group struct {
 	state   rangestate.State
 	applied rangestate.Position
 	durable uint64
-	// members follows from state and changes.
-	members *quorum.Config
+	// appliedMembers follows from state and changes. members, by which Raft counts, differs only if the replica is paused.
+	members, appliedMembers *quorum.Config
 }
 
 // shared is what a read uses of a group, on any goroutine.
@@ -148,7 +148,9 @@ func (g *Group) ID() uint64 { return g.id }
 func (g *Group) StartKey() []byte { return g.meta.Start }
 
 // Generation is that of the newest descriptor known to list the replica.
-func (g *Group) Generation() uint64 { return max(g.meta.Generation, g.desc().GetGeneration()) }
+func (g *Group) Generation() uint64 {
+	return max(g.meta.Generation, g.state.GetRange().GetGeneration())
+}
 
 // Term is the latest that the replica has seen.
 func (g *Group) Term() uint64 { return g.meta.Term }
@@ -193,7 +195,11 @@ func (g *Group) LeaderStore() uint64 {
 	return g.storeOf(g.lead)
 }
 
-func (g *Group) desc() *seampb.Descriptor { return g.state.GetRange() }
+// desc is the descriptor by which Raft runs.
+func (g *Group) desc() *seampb.Descriptor {
+	state, _ := g.followed()
+	return state.GetRange()
+}
 
 func (g *Group) logger() *slog.Logger { return g.env.Logger.With("range", g.rangeID) }
 

@@ -43,6 +43,8 @@ func (*idle) Publish()                                {}
 func (*idle) Started()                                {}
 func (*idle) Elected()                                {}
 func (*idle) RoleChanged()                            {}
+func (*idle) Route() *seampb.Route                    { return nil }
+func (*idle) MaySendSnapshot(uint64) bool             { return true }
 func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
 func (h *idle) Answer(to Sender, m *wire.Message)     { h.Send(to.Store, m) }
 

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -10,17 +11,26 @@ import (
 // keeps those records; count.go counts words by them,
 // and survey.go is for a range whose other voters are gone.
 
-// Members returns the configuration by which this replica counts.
-func (g *Group) Members() *quorum.Config { return g.members }
+// Members returns the configuration by which this replica's reads count.
+func (g *Group) Members() *quorum.Config { return g.appliedMembers }
 
-func (g *Group) recountMembers() { g.members = quorum.New(g.desc(), g.trusted) }
+func (g *Group) recountMembers() {
+	g.appliedMembers = membersOf(g.state, g.changes)
+	if g.members = g.appliedMembers; g.passedOver() {
+		g.members = membersOf(g.followed())
+	}
+}
+
+func membersOf(state rangestate.State, changes []loggedChange) *quorum.Config {
+	return quorum.New(state.GetRange(), func(replica uint64) uint64 { return trusted(state, changes, replica) })
+}
 
 // trusted returns the incarnation whose words count in full, or 0. One stops counting
 // as soon as its replacement is logged: the two may be copies that both still run, and
 // the record may be committed without this replica ever hearing so.
-func (g *Group) trusted(replica uint64) uint64 {
-	applied := g.state.IncarnationOf(replica)
-	for _, c := range g.changes {
+func trusted(state rangestate.State, changes []loggedChange, replica uint64) uint64 {
+	applied := state.IncarnationOf(replica)
+	for _, c := range changes {
 		if logged := c.Record.Of(replica); logged != 0 && logged != applied {
 			return 0
 		}
@@ -30,7 +40,7 @@ func (g *Group) trusted(replica uint64) uint64 {
 
 // Recorded reports whether this replica has applied the record of its own store's
 // incarnation. It then has all that it may have forgotten.
-func (g *Group) Recorded() bool { return g.members.Full(g.id, g.env.Incarnation) }
+func (g *Group) Recorded() bool { return g.appliedMembers.Full(g.id, g.env.Incarnation) }
 
 // Unrecorded reports whether the replica is a voter that is not Recorded. A learner from
 // before the restart may have become one unawares. It stays so until the next process would
@@ -68,9 +78,10 @@ func (g *Group) reviewIncarnations() {
 func (g *Group) proposeRecord() {
 	g.leader.reviewing = false
 	record := &wire.Incarnations{}
+	state, changes := g.followed()
 	for _, m := range g.members.Members {
-		newest := g.state.IncarnationOf(m.Replica)
-		for _, c := range g.changes {
+		newest := state.IncarnationOf(m.Replica)
+		for _, c := range changes {
 			if logged := c.Record.Of(m.Replica); logged != 0 {
 				newest = logged
 			}

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -11,8 +12,11 @@ import (
 // understands every entry, so it goes on logging and voting. To its range it is a follower that is
 // slow to apply, which no rule depends on. It may be elected, since its log may be the longest, and
 // then leads only until another voter has that log.
+//
+// Changes need no data, so it follows the committed ones, and counts votes and acknowledgements as a replica
+// would that had applied them. Whatever concerns its data goes by the applied state: reads, snapshots and its removal.
 
-// pause follows the committed changes, which need no data, in place of applying them.
+// pause is the range's state as of the entry up to which the log has been passed over.
 type pause struct {
 	state rangestate.State
 	index uint64
@@ -24,33 +28,58 @@ func (g *Group) Pause() { g.paused = new(pause) }
 // Paused reports whether Pause was called.
 func (g *Group) Paused() bool { return g.paused != nil }
 
+// passedOver reports whether the replica has followed its log further than it has applied it.
+func (g *Group) passedOver() bool { return g.paused != nil && g.paused.index > g.applied.Index }
+
+// followed returns the state by which Raft runs, and the changes that are logged after it.
+// Unless the replica is paused, that is the applied state.
+func (g *Group) followed() (rangestate.State, []loggedChange) {
+	if !g.passedOver() {
+		return g.state, g.changes
+	}
+	passed := sort.Search(len(g.changes), func(i int) bool { return g.changes[i].index > g.paused.index })
+	return g.paused.state, g.changes[passed:]
+}
+
 // PassOver is a paused replica's turn to apply. It reports whether Latest may have changed.
 func (g *Group) PassOver() (changed bool) {
 	if g.run == nil {
 		return false
 	}
 	p, through := g.paused, min(g.meta.Commit, g.stable)
-	if p.index <= g.applied.Index {
+	if !g.passedOver() {
 		*p = pause{g.state, g.applied.Index}
 	}
 	for _, c := range g.changes {
 		if p.index < c.index && c.index <= through {
-			term, _ := g.log.Term(c.index)
-			p.state, changed = p.state.Apply(c.Change, rangestate.Position{Index: c.index, Term: term}), true
+			g.passOver(c)
+			changed = true
 		}
 	}
 	p.index = max(p.index, through)
 	g.log.Release(through)
+	if changed {
+		g.Settle(true)
+	}
 	return changed
 }
 
-// Latest returns the range's descriptor, with the changes that a paused replica has passed over.
-func (g *Group) Latest() *seampb.Descriptor {
-	if p := g.paused; p != nil && p.index > g.applied.Index {
-		return p.state.GetRange()
+// passOver does for a change all that Raft would do if it were applied.
+func (g *Group) passOver(c loggedChange) {
+	term, _ := g.log.Term(c.index)
+	old := g.paused.state
+	*g.paused = pause{old.Apply(c.Change, rangestate.Position{Index: c.index, Term: term}), c.index}
+	switch g.recountMembers(); {
+	case g.paused.state == old:
+	case c.Record != nil:
+		g.RecordApplied(c.Record)
+	case c.Members != nil:
+		g.MembersChanged(c.Members)
 	}
-	return g.desc()
 }
+
+// Latest returns the range's descriptor, with the changes that a paused replica has passed over.
+func (g *Group) Latest() *seampb.Descriptor { return g.desc() }
 
 // giveWay has a paused leader ask one voter after another to take over, since that may be paused too.
 func (g *Group) giveWay() {

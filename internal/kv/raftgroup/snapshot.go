@@ -47,6 +47,8 @@ func (g *Group) needsSnapshotSince(f *follower) time.Duration {
 	switch {
 	case !g.owner.MaySendSnapshot(f.replica):
 		return 0
+	case g.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
+		return 0
 	case f.neededAt != 0:
 		return f.neededAt
 	case f.stuck != 0 && f.stuck <= g.applied.Index:

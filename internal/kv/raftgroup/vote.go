@@ -27,17 +27,11 @@ func (b *ballots) grantedBy(response wire.Message_Kind) *ballot {
 	return &b.votes
 }
 
-// mayCampaign reports whether the replica is a voter that knows who the voters are. Were a
-// committed change of members unapplied, it could be two configurations behind. A paused
-// replica will never apply one, so it need not wait for those that concern only learners.
+// mayCampaign reports whether the replica is a voter that knows who the voters are. Had it yet to
+// follow a committed change of members, it could be two configurations behind.
 func (g *Group) mayCampaign() bool {
-	return g.votes() && !slices.ContainsFunc(g.changes, func(c loggedChange) bool {
-		return c.Members != nil && c.index <= g.meta.Commit && (!g.Paused() || changesVoters(c.Members))
-	})
-}
-
-func changesVoters(c *wire.MemberChange) bool {
-	return c.Kind != wire.MemberChange_ADD_LEARNER && c.Kind != wire.MemberChange_REMOVE_LEARNER
+	_, changes := g.followed()
+	return g.votes() && !slices.ContainsFunc(changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.meta.Commit })
 }
 
 // seekVotes asks for votes in a new term. The requests wait for the log, so no restart

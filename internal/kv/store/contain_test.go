@@ -210,6 +210,13 @@ func TestPausedReplicaHandsItsLogOnThoughALearnerWasAdded(t *testing.T) {
 	c.leavePausedAhead(c.pauseAndMove(false))
 }
 
+// The paused replica has the longest log, and a majority only among voters that it has never applied.
+func TestPausedReplicaHandsItsLogOnThoughAVoterWasReplaced(t *testing.T) {
+	c := newStepped(t)
+	leader, _ := c.pauseAndMove(true)
+	c.leavePausedAhead(leader, c.stores[3])
+}
+
 // Or its store would wait for ever for a voter that has long been replaced.
 func TestPausedReplicaFollowsItsRangesDescriptor(t *testing.T) {
 	c := newStepped(t)
