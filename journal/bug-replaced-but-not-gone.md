@@ -16,7 +16,7 @@ A range with a gone voter and a rebooted one asks every store that is not gone, 
 Before a damaged store is moved, its last record of itself goes into a new file, `DAMAGED`, if it ran at the node's present address. Every later process takes the list up, wherever it runs.
 The file proves nothing: the peers and the ranges are asked as before, so a stale list or a copy of one can do no more than a process that had waited so long. A store that opens again after a crash is dropped from it.
 
-The folder that was set aside gets a file `STORE` with the ID, by which it is later released. Its path would not do, since a path is used again once an operator has deleted the folder.
+The folder that was set aside gets a file `STORE` with the ID of the store and of its last start, by which it is later released. Its path would not do, since a path is used again once an operator has deleted the folder.
 
 ## The tests
 
@@ -31,3 +31,8 @@ finds the damage is at a new address, or when no peer has heard of its last rebo
 
 The first test slept 10 s for the store to be declared gone, and now waits for that and demands it. `TestNodeDisownsOnlyWhatItRanItself` has the same cases, and calls the two functions that `Disown` became.
 Seven mutants follow their lines.
+
+## A second reader
+
+A copy of `DAMAGED`, a stale one, one from another cluster and one of a store that has opened again were followed through the code. None was found to have a store declared gone that a range names, or that has started since.
+But [the label could release the wrong folder](bug-release-of-an-earlier-folder.md), which is fixed. Both changed tests are as strict as they were, and the first is stricter.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -38,12 +39,18 @@ func (u *undeclared) review(settle func(*membership.Record) bool) {
 
 func (u *undeclared) save() { u.unsaved = u.folder.SaveDamaged(u.stores) != nil }
 
+// labelOf names a store in its last start. The proof is of that start alone: a folder of an
+// earlier one may have writes that were given up when a backup took its place.
+func labelOf(old *membership.Record) string {
+	return fmt.Sprintf("%d %x", old.Store, old.Tenure.GetBoot())
+}
+
 // disown declares each damaged store gone, once its ranges have replaced it, and none is disputed.
 func (in *instance) disown() {
 	in.n.undeclared.review(func(old *membership.Record) bool {
 		settled, gone := in.members().Disown(old, in.replacedBy)
 		if gone {
-			_ = in.n.folder().ReleaseStore(old.Store, in.members().ClusterID()) // if it fails, the folder is left to an operator
+			_ = in.n.folder().ReleaseStore(labelOf(old), in.members().ClusterID()) // if it fails, the folder is left to an operator
 		}
 		return settled
 	})

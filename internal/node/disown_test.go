@@ -73,3 +73,30 @@ func TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved(t *testing.T) {
 		return len(released) == 2 && os.IsNotExist(err)
 	})
 }
+
+// The first folder may have writes that were given up when its backup took over, so only the operator may delete it.
+func TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	m, backup := all[0], all[0].backUp()
+	s.awaitWhole(all...)
+	s.kill(all[1:]...) // so that it is not replaced
+	store := m.damage()
+	m.kill()
+	must(t, os.Rename(filepath.Join(m.dir, "store.aside"), filepath.Join(backup, "store.aside")))
+	m.replaceDisk(backup)
+	s.start(all...)
+	s.awaitWhole(all...)
+	if m.damage() != store {
+		t.Fatal("the backup did not run as the same store")
+	}
+	var released []string
+	eventually(t, "a release", func() bool {
+		released, _ = filepath.Glob(filepath.Join(m.dir, "store.aside*", "RELEASE"))
+		return len(released) > 0
+	})
+	if want := []string{filepath.Join(m.dir, "store.aside.2", "RELEASE")}; !slices.Equal(released, want) {
+		t.Errorf("got %v, want %v", released, want)
+	}
+}

@@ -122,7 +122,7 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		n.rebuilds.Add(1)
 	}
 	if aside != "" && damaged != nil && saved.Identity() != nil {
-		_ = n.folder().Label(aside, damaged.Store) // if it fails, the folder is left to an operator
+		_ = n.folder().Label(aside, labelOf(damaged)) // if it fails, the folder is left to an operator
 	}
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -16,7 +15,7 @@ import (
 const (
 	releaseFile = "RELEASE"
 	holdFile    = "HOLD"
-	// labelFile has a damaged store's ID. Its path would not do, as that is used again once it is deleted.
+	// labelFile says which damaged store it is. Its path would not do, as that is used again once it is deleted.
 	labelFile = "STORE"
 )
 
@@ -27,15 +26,13 @@ var errHeld = errors.New("it may hold writes that the cluster does not have, so 
 func (f Folder) Release(path, cluster string) error { return f.writeNote(path, releaseFile, cluster) }
 
 // Label notes which damaged store lies at path.
-func (f Folder) Label(path string, store uint64) error {
-	return f.writeNote(path, labelFile, strconv.FormatUint(store, 10))
-}
+func (f Folder) Label(path, label string) error { return f.writeNote(path, labelFile, label) }
 
-// ReleaseStore is Release for the first folder that has a store's label, if one is left.
-func (f Folder) ReleaseStore(store uint64, cluster string) error {
+// ReleaseStore is Release for the first folder that has a label, if one is left.
+func (f Folder) ReleaseStore(label, cluster string) error {
 	asides, err := f.asides()
 	for _, a := range asides {
-		if f.noteSays(a.path, labelFile, strconv.FormatUint(store, 10)) {
+		if f.noteSays(a.path, labelFile, label) {
 			return f.Release(a.path, cluster)
 		}
 	}
