@@ -35,3 +35,8 @@ Two Raft logs that are damaged at different entries could likewise be mended fro
 ## Changed tests
 
 That test damaged a table's first block. Its steps are unchanged in the new test of three nodes, and it now damages the manifest.
+
+## A second reader
+
+No test had shown what the other readers make of a table that cannot be opened, and whose versions and deletions hide older ones. `TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight` now does: each fails or is right.
+A bad page in a table's index can still keep a store from opening, since neither end can then be read, and the README now says so. The changed test has its old steps and demands in both its forms.

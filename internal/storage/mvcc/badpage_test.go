@@ -18,7 +18,8 @@ import (
 const layeredKeys, layers = 48, 3
 
 // layered returns a disk with a table for each timestamp, whose versions and deletions hide those of the one before.
-func layered(t *testing.T) *vfs.MemFS {
+// If they are padded, the engine's own records get tables of their own, and opening needs none of the others.
+func layered(t *testing.T, padded bool) *vfs.MemFS {
 	disk, random, value := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), make([]byte, 1500)
 	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
 	for ts := int64(1); ts <= layers; ts++ {
@@ -31,6 +32,10 @@ func layered(t *testing.T) *vfs.MemFS {
 			}
 			check(t, b.Put(numbered("k", i), v))
 			b.PutRecord(numbered("k", i), RecordID{Kind: NamedRecord}, ts, value[:100])
+		}
+		for i := 0; padded && i < 2000; i++ {
+			_, _ = random.Read(value)
+			check(t, b.Put(numbered("padding", i), Version{Timestamp: ts, Created: 1, Count: ts, Value: value}))
 		}
 		check(t, errors.Join(b.Commit(), flush(e)))
 	}
@@ -107,7 +112,7 @@ func everyRead(t *testing.T, e *Engine) map[string]string {
 // An engine outlives a bad page, so nothing but each reader's own care keeps it from taking an error for the end of the data.
 func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
 	t.Parallel()
-	sound := layered(t)
+	sound := layered(t, false)
 	open := func() (vfs.FS, *Engine) {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
 		return disk, must(Open(disk, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
@@ -143,5 +148,36 @@ func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
 	}
 	if failed == 0 {
 		t.Error("no read met a bad page")
+	}
+}
+
+// A table that cannot even be opened must not pass for an empty one.
+func TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight(t *testing.T) {
+	t.Parallel()
+	sound, options := layered(t, true), Options{MemTableBytes: 8 << 20, Damaged: func(error) {}}
+	e := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
+	want, opened := everyRead(t, e), 0
+	check(t, e.Close())
+	for _, name := range tables(sound) {
+		size := int(must(sound.Stat("db/" + name)).Size())
+		for _, at := range []int{100, size - 500, size - 1} {
+			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[at] ^= 1; return b })
+			e, err := Open(disk, "db", options)
+			if errors.Is(err, ErrDamaged) {
+				continue
+			}
+			check(t, err)
+			opened++
+			for read, answer := range everyRead(t, e) {
+				if answer != want[read] {
+					t.Errorf("with byte %d of %s wrong, %s differs", at, name, read)
+				}
+			}
+			check(t, e.Close())
+		}
+	}
+	if opened == 0 {
+		t.Error("the engine never opened")
 	}
 }
