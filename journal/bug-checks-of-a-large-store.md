@@ -9,3 +9,5 @@
 **Which test shows it.** `TestStoreOfAnySizeChecksAllItsRangesWithinAnHour`. With the fixed rate it reports over four hours for 1,000 ranges. It tests the pace alone: no run has had a store that large.
 
 **What it cost.** A store of over 14 GiB reads more for its checks: all its data once an hour, as the setting always said. `range.check-every` lowers that.
+
+**A second reader.** By reading, a check is charged for history too, while the pace is set by the data without it. So a store that leads all its ranges and has much history takes longer than the hour. One that leads a third has room to spare.

@@ -27,3 +27,7 @@ left a node apart before the fix, and none after it.
 ## The cost
 
 None.
+
+## A second reader
+
+By reading, the dial still names the store, so another at that address is refused as before. Nothing was found.

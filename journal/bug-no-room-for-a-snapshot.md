@@ -22,3 +22,7 @@ The refusal says that it is for want of room. The leader then treats that one vo
 ## What it cost, and what is left
 
 `Transfer` has a new field, `no_room`. If no other store can take the replica, it keeps its vote and stays behind until its disk has room. It does not delete its old copy to make some, since that may be what a recovery needs.
+
+## A second reader
+
+By reading, only a want of disk space sets the flag, and not a full budget. It ends with an installed snapshot or with catching up, and the move follows the rules for an exhausted voter. Nothing was found.

@@ -1,6 +1,6 @@
 # A suspended forced removal missed another
 
-This is fixed. It cost a range its majority, so that only `seam range recover` could bring it back.
+This is fixed in part (`removals-miss-each-other`). It cost a range its majority, so that only `seam range recover` could bring it back.
 
 ## How it showed
 
@@ -24,5 +24,12 @@ again. That node is the endpoint, or another if the endpoint did not answer the 
 
 `RemoveRequest` has a new field, `written_off`. A command may ask once more when another runs beside it.
 
-Write-offs are still kept in memory. So two commands can miss each other if, within half a minute, every node that both asked restarts, and a partition keeps each one's first node from hearing of the other.
-To close it, write-offs would have to be durable. It is from reading, and no test shows it.
+Two commands can still miss each other if the first node records a mark and falls silent before it has told another. The rest forget the write-off, and agree to a second removal. When that node returns, both stores are gone.
+`TestForcedRemovalDoesNotMissOneThatASilentNodeRecorded` shows it every time, and is expected to fail. The first command reports that not every node has recorded its mark.
+
+## A second reader
+
+What is left was thought to need restarts within half a minute. It needs none, since a write-off also ends after a minute, and the node that has the mark can be silent for longer. The test restarts nodes only to save that minute.
+
+So writing the write-offs to disk would not close it. Each would have to name its first node, and last until that node has said that it made no mark and never will. If that node were then lost, an abandoned command would
+block the removal of that very node, for good, so there would have to be a way to withdraw one. That was not built. No way was found for the new refusal to make a command ask for ever.
