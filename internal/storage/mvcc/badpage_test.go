@@ -153,6 +153,9 @@ func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
 
 // A table that cannot even be opened must not pass for an empty one.
 func TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it copies large tables many times, which is slow under the race detector")
+	}
 	t.Parallel()
 	sound, options := layered(t, true), Options{MemTableBytes: 8 << 20, Damaged: func(error) {}}
 	e := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
