@@ -25,10 +25,12 @@ simulator found that. Such a sector is now judged like any other, and `TestUnrea
 **The cost.** Mending needs room for a copy of one log file, and waits if there is none. A start reads the engine's log from the disk.
 
 **What is left.** From inside one disk, the last frames of the Raft log, after the engine's last batch, look the same whether their write failed or they were lost
-later. They are given up, as they are if a bit flips there, and the rule for returning disks (R19) keeps the store from voting on what it forgot. A lone node has nobody
+later. Unless the sync counter shows that they were synced, they are given up, as they are if a bit flips there, and the rule for returning disks (R19) keeps the store from voting on what it forgot. A lone node has nobody
 to ask.
 
 ## A second reader
 
 The question was whether a store can lose an acknowledged frame to the mending and still count in full. By reading, it cannot. The sync counter is raised before any message leaves, so a log
 that ends before it gets a new incarnation, as any log does after a reboot. A lone node whose counter shows the loss waits for an operator. After a reboot it cannot know, as is said above. No test was changed.
+
+A later review found that by then [the frames had been written over](bug-mending-ignored-the-sync-counter.md).

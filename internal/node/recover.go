@@ -36,7 +36,7 @@ var (
 )
 
 func (n *Node) folder() quarantine.Folder {
-	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder)}
+	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder), Counted: n.countedSyncs}
 }
 
 // condemn returns nil unless an error shows that the store must never run again.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,24 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 		return nil, retireSyncCounter(dir, id)
 	}
 	return in.syncCounter, nil
+}
+
+// countedSyncs reads the counter of a store that is not running. It returns 0 if nothing is known.
+func (n *Node) countedSyncs(id uint64) uint64 {
+	last, _ := n.lastSyncCounterDir()
+	dir := cmp.Or(last, n.cfg.SyncCounterDir)
+	if dir == "" || id == 0 {
+		return 0
+	}
+	counter, err := synccounter.Open(dir, id)
+	if err != nil {
+		return 0
+	}
+	defer counter.Close()
+	if incarnation, syncs := counter.Load(); incarnation != 0 {
+		return syncs
+	}
+	return 0
 }
 
 func retireSyncCounter(dir string, id uint64) error {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
 	"os"
@@ -186,5 +187,47 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 		}
 		c.Restart(0) // as after the disk's repair
 		check()
+	}
+}
+
+// The engine is as a kill leaves it, with no note of the log's last syncs. Only the sync counter knows of those.
+func TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver(t *testing.T) {
+	t.Parallel()
+	disk := &scarredDisk{FS: vfs.Default}
+	var cfg node.Config
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, first *node.Config) { cfg = *first }})
+	kv, value := connect(t, c.Endpoints(), nil), bytes.Repeat([]byte("paid"), 1024)
+	state, earlier := filepath.Join(c.Dir(0), "store", "state"), ""
+	_, err := kv.Put(t.Context(), []byte("first"), nil)
+	must(t, err)
+	eventually(t, "a copy of the engine", func() bool {
+		earlier = t.TempDir()
+		return os.CopyFS(earlier, os.DirFS(state)) == nil
+	})
+	_, err = kv.Put(t.Context(), []byte("last"), value)
+	must(t, err)
+	c.Kill(0)
+	must(t, os.RemoveAll(state))
+	must(t, os.CopyFS(state, os.DirFS(earlier)))
+	findValue := func() (path string, at int) {
+		paths, _ := filepath.Glob(filepath.Join(c.Dir(0), "store", "log", "*.log"))
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			if at := bytes.Index(content, value); at >= 0 {
+				return path, at
+			}
+		}
+		t.Fatal("no log has the acknowledged value")
+		return "", 0
+	}
+	path, at := findValue()
+	disk.addScar(path, int64(at+1024), math.MaxInt64)
+
+	n, err := node.Start(node.Config{FS: disk, Dir: cfg.Dir, Listen: c.Endpoints()[0], SyncCounterDir: cfg.SyncCounterDir, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		n.Close()
+	}
+	if findValue(); err == nil || !strings.Contains(err.Error(), "no other nodes") {
+		t.Fatalf("got %v", err)
 	}
 }

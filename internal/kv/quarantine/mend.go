@@ -13,7 +13,7 @@ import (
 // A write that fails may leave sectors that can never be read, as on ext4, and a log then
 // seems to have lost them. Nothing was acknowledged on such a write, so they are only a torn
 // tail. The store's proof that it is whole (R21) tells that from a loss, as it does for
-// sectors that read wrongly.
+// sectors that read wrongly. Of the last syncs only the sync counter knows, so it is asked too.
 
 const sectorBytes = 512
 
@@ -43,7 +43,7 @@ func (f Folder) mend() error {
 			trial.files[path] = content
 		}
 	}
-	if err := store.Prove(trial, f.Store); err != nil {
+	if err := store.Prove(trial, f.Store, f.Counted); err != nil {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(trial.files)) {

@@ -25,6 +25,8 @@ type Folder struct {
 	FS vfs.FS
 	// Store is the path of the store's own folder.
 	Store string
+	// Counted returns how many syncs the machine's sync counter has for a store, or 0. Only mending asks.
+	Counted func(store uint64) (syncs uint64)
 }
 
 // Verdict is the proof that a store must never run again.

@@ -61,14 +61,14 @@ func TestOnlyThisDisksDamageCondemnsAStore(t *testing.T) {
 	} {
 		disk := vfs.NewMem()
 		create(t, disk, table, "content")
-		if v := (Folder{errorfs.Wrap(disk, test.disk), "data/store"}).Diagnose(test.cause); (v != nil) != test.condemned {
+		if v := (Folder{FS: errorfs.Wrap(disk, test.disk), Store: "data/store"}).Diagnose(test.cause); (v != nil) != test.condemned {
 			t.Errorf("%s: the verdict is %v", name, v)
 		}
 	}
 }
 
 func TestSettingAsideOverwritesNothing(t *testing.T) {
-	f := Folder{vfs.NewMem(), "data/store"}
+	f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 	var paths []string
 	for range 3 {
 		create(t, f.FS, "data/store/table", "content")
@@ -110,7 +110,7 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 		"a voter that's gone": {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Route.Range.Members[0].Store = 9 }), 2},
 		"a dispute":           {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Disputed = true }), 2},
 	} {
-		f := Folder{vfs.NewMem(), "data/store"}
+		f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 		create(t, f.FS, "data/store.aside/state/table", "content")
 		create(t, f.FS, "data/store.aside/"+releaseFile, "")
 		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"start":"YQ==","end":"Yw=="}`)
@@ -140,7 +140,7 @@ func TestOnlyAReleasedStoreIsDeleted(t *testing.T) {
 		"released to another cluster": {"theirs", false, 1},
 		"released after a dispute":    {"ours", true, 1},
 	} {
-		f := Folder{vfs.NewMem(), "data/store"}
+		f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 		create(t, f.FS, "data/store/table", "content")
 		if test.disputed && f.Hold() != nil {
 			t.Fatal("cannot hold it")
@@ -168,7 +168,7 @@ func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
 			Id: 1, Generation: 1<<32 + 9,
 			Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
 		}}}})
-		f := Folder{vfs.NewMem(), "data/store"}
+		f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"generation":"`+generation+`"}`)
 		all, _ := f.Kept()
 		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
@@ -184,7 +184,7 @@ func TestCopyFromADisputeIsTheOperatorsToDelete(t *testing.T) {
 		Id: 1, Generation: 1,
 		Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
 	}}}})
-	f := Folder{vfs.NewMem(), "data/store"}
+	f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 	create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", "{}")
 	if err := f.Hold(); err != nil {
 		t.Fatal(err)

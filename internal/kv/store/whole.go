@@ -51,17 +51,18 @@ func checkLogEnd(sequence, synced uint64) error {
 }
 
 // Prove returns ErrCorrupt unless both halves of the store in dir are whole, and reach as
-// far as the other vouches. It writes nothing. If a read fails, it returns that ReadError.
-func Prove(disk vfs.FS, dir string) error {
+// far as the other vouches, and the log as far as counted says that the store had synced it.
+// It writes nothing. If a read fails, it returns that ReadError.
+func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) error {
 	var unread atomic.Pointer[error]
-	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir)
+	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir, counted)
 	if first := unread.Load(); first != nil { // err is then only its consequence
 		return *first
 	}
 	return err
 }
 
-func prove(disk vfs.FS, dir string) error {
+func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
 	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder))
 	if err != nil {
 		return classify(err)
@@ -70,7 +71,7 @@ func prove(disk vfs.FS, dir string) error {
 	if err != nil {
 		return classify(err)
 	}
-	return checkLogEnd(sequence, synced)
+	return checkLogEnd(sequence, max(synced, counted(stamp.Store)))
 }
 
 // Replayed returns the paths of the files that Open reads from end to end: the logs and

@@ -21,7 +21,12 @@ func damages(seed uint64) bool { return seed/FirstDamageSeed == 1 }
 
 const storesSetAside = "stores set aside"
 
-func (n *Node) folder() quarantine.Folder { return quarantine.Folder{FS: n.disk, Store: dataDir} }
+func (n *Node) folder() quarantine.Folder {
+	return quarantine.Folder{FS: n.disk, Store: dataDir, Counted: func(store uint64) uint64 {
+		_, syncs := n.syncCounter.of(store)
+		return syncs
+	}}
+}
 
 // Damage harms some file in a folder, whether or not the node is running.
 func (n *Node) Damage(dir string, harm disk.Harm) {

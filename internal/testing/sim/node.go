@@ -64,6 +64,13 @@ type Node struct {
 // syncCounter is the shared memory of R19.
 type syncCounter struct{ store, incarnation, seq uint64 }
 
+func (c syncCounter) of(store uint64) (incarnation, seq uint64) {
+	if c.store != store {
+		return 0, 0
+	}
+	return c.incarnation, c.seq
+}
+
 // Crash is a way for a process to end.
 type Crash int
 

@@ -271,10 +271,7 @@ type syncCounterOf struct {
 }
 
 func (w syncCounterOf) Load() (incarnation, seq uint64) {
-	if saved := w.p.node.syncCounter; saved.store == w.store {
-		return saved.incarnation, saved.seq
-	}
-	return 0, 0
+	return w.p.node.syncCounter.of(w.store)
 }
 
 func (w syncCounterOf) Store(incarnation, seq uint64) {
