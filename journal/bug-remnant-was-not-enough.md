@@ -19,7 +19,7 @@ And any answer from another voter counted as a copy.
 A remnant now has the records under its keys, and the replica's progress, holds and decisions. A range that is rebuilt from it is like one that is rebuilt from a replica with nothing left to apply.
 But it confirms no repeat of an earlier transaction, since a remnant may have lain on its disk through another recovery.
 
-A voter whose disk has stalled counts for nothing. One that is in another incarnation than the old replica has on record counts only beside a second.
+A voter whose disk has stalled counts for nothing. Any other counts only if it leads the newer range, or is in the incarnation that the old replica has on record.
 
 ## Tests
 
@@ -34,9 +34,19 @@ A voter whose disk has stalled counts for nothing. One that is in another incarn
 
 The file has a line for each record, and the state in its last line. Remnants are saved in two more cases, and on a nearly full disk the snapshot then waits.
 
-An answer is still no proof of a copy. A voter that the old replica never knew counts in any incarnation, and a voter counts whose replica is damaged. The plan of a recovery does not list a remnant's holds.
+A voter still counts whose replica is damaged, if its store runs on. Only a leader is proof against that, and waiting for one each time would have a returning node save far more. The plan of a recovery does not list a remnant's holds.
 
 ## A second reader
 
 By reading, a remnant's old holds and decisions can do no harm: a decision is true whenever it is resolved, a hold is dropped if its home has forgotten it, and the span confirms neither without proof.
 The guide to transactions said that whatever committed by the time shown is confirmed, which is not so of a remnant, and now says that. The changed test still requires that the repeat does not apply twice.
+
+## A third reader
+
+The first fix let two answering voters count in any incarnation, and one that the old replica never knew. Both cleared the last copy, and the recovery started the span empty:
+`TestTwoRestoredVotersDoNotStandInForARemnant` and `TestRestoredNewcomerDoesNotStandInForARemnant` fail on it. Such a voter now counts only if this store's new replica follows it as its leader,
+which shows that it has the range. So a remnant is saved in one more case: if no voter is as it was, and no leader is heard within a second. `TestNoRemnantIsKeptOfARangeThatHasALeader` holds the other side.
+
+Scripts also tried to clear the last copy with only one disk lost, by having the answering voter miss the split too. That cannot be: a majority holds the split, and no store that holds it skips it (R12).
+
+`TestDamagedRemnantIsRefused` is stricter than it was. It keeps its four kinds of damage, and the state that has replaced the time is compared in full.

@@ -79,7 +79,7 @@ func (r *Replica) heldElsewhere(span keys.Span) bool {
 		if owner == nil {
 			return false
 		}
-		if voters := owner.Voters(); slices.Contains(voters, r.env.Store) && !r.keptBy(voters) {
+		if slices.Contains(owner.Voters(), r.env.Store) && !r.keptByOthers(owner) {
 			return false
 		}
 		if key = owner.End; keys.CompareEnds(key, span.End) >= 0 {
@@ -88,20 +88,19 @@ func (r *Replica) heldElsewhere(span keys.Span) bool {
 	}
 }
 
-// keptBy reports whether two other voters answer, and their disks too, or one that has not had a new incarnation
-// since this replica knew it. That one might be back on a disk from before the split, and count on this store in turn.
-func (r *Replica) keptBy(voters []uint64) bool {
-	answering := 0
-	for _, store := range voters {
+// keptByOthers reports whether another voter of a newer range answers, and its disk too, and has the range. It has if it
+// leads it. It also has if it is in the incarnation that this replica has on record, since a majority holds each split and
+// this store is not of it. Any other might be back on a disk from before the split, and count on this store in turn.
+func (r *Replica) keptByOthers(owner *seampb.Descriptor) bool {
+	local := r.host.Local(owner.Id)
+	return slices.ContainsFunc(owner.Voters(), func(store uint64) bool {
 		if store == r.env.Store || r.env.Peers.Health(store) <= peers.Sick {
-			continue
+			return false
 		}
 		m := r.desc().OnStore(store)
-		if answering++; answering > 1 || m == nil || r.rangeState.IncarnationOf(m.Replica) == r.env.Peers.Incarnation(store) {
-			return true
-		}
-	}
-	return false
+		return local != nil && local.View().Leader == store ||
+			m != nil && r.rangeState.IncarnationOf(m.Replica) == r.env.Peers.Incarnation(store)
+	})
 }
 
 func (r *Replica) saveRemnant(span keys.Span) {

@@ -90,3 +90,40 @@ func TestRestoredVoterDoesNotStandInForARemnant(t *testing.T) {
 		t.Errorf("after the recovery, %s", got)
 	}
 }
+
+// Both are back on disks from before the split, so each of the three hears two others.
+func TestTwoRestoredVotersDoNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	do(t, s, "backup A", "backup B")
+	missSplit(t, s)
+	do(t, s, "crash A,B kill", "restore A", "restore B", "start A,B", "run 5s", "release away right", "run 20s", "crash A,B kill", "run 5s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "get x"); got != "x=10\n" {
+		t.Errorf("after the recovery, %s", got)
+	}
+}
+
+// The right half has moved to E, which C's old replica never knew. E is back on a disk from before that.
+func TestRestoredNewcomerDoesNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	do(t, s, "drop left >E (r[12]|snapshot.*r[12])", "join", "backup E")
+	missSplit(t, s)
+	do(t, s, "until ^E r3 .*live", "run 20s", "fill i o 10", "run 1s")
+	do(t, s, "crash A,B,E kill", "restore E", "start E", "run 5s", "release away right left", "run 20s", "crash E kill", "run 5s")
+	if got := do(t, s, "recover A,B,E D", "get x"); !strings.Contains(got, "from a remnant on C") || !strings.HasSuffix(got, "\nx=10\n") {
+		t.Errorf("the recovery gave:\n%s", got)
+	}
+}
+
+// A and B are in incarnations that C does not know, but one of them leads the right half.
+func TestNoRemnantIsKeptOfARangeThatHasALeader(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	missSplit(t, s)
+	do(t, s, "crash A,B power-loss", "start A,B", "stay B", "run 10s", "release away right", "run 20s")
+	if got := do(t, s, "status ^C", "kept C"); !strings.Contains(got, "C r3 [p,-) live") || !strings.Contains(got, "C keeps []") {
+		t.Errorf("C is left with:\n%s", got)
+	}
+}
