@@ -12,3 +12,6 @@
 ## A second reader
 
 The fix was read, and no new case was tried. Nothing was found, and no test was changed.
+
+A later review found another way in. A kill during the writing of a remnant, or of a diverged replica's copy, left a file as large as a range, which nothing listed and no start removed.
+It goes with the staged files now. `TestUnfinishedCopyDoesNotKeepAStoreShut` fails without that, and shares its body with the first test, which is as it was.

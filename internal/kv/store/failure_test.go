@@ -136,12 +136,21 @@ func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
 // A node that is killed while it receives snapshots leaves their files behind, up to
 // snapshot.max-staged-bytes. If the disk is then full, those files hold the room that it needs to start.
 func TestLeftoverStagedFilesDoNotKeepAStoreShut(t *testing.T) {
+	opensBeside(t, "store/staging/000001.sst")
+}
+
+// The same if it is killed while it saves a remnant, or the copy of a replica that has diverged.
+func TestUnfinishedCopyDoesNotKeepAStoreShut(t *testing.T) {
+	opensBeside(t, "store/diverged/range-1-replica-1.jsonl.new")
+}
+
+func opensBeside(t *testing.T, leftover string) {
 	c := newStepped(t)
 	if !c.ask(put("a", "1")) {
 		t.Fatal("the write was refused")
 	}
 	disk := copyOf(t, c.stores[0].fs, "store")
-	const leftover = "store/staging/000001.sst"
+	_ = disk.MkdirAll(disk.PathDir(leftover), 0o700)
 	f, err := disk.Create(leftover, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,8 @@ import (
 const (
 	DivergedFolder = "diverged"
 	DivergedSuffix = ".jsonl"
+	// unfinishedSuffix follows that until the file is whole.
+	unfinishedSuffix = ".new"
 )
 
 // DivergedHeader is the first line of such a file. Each further line is a key with its
@@ -59,6 +62,20 @@ type keeper struct {
 	dir string
 }
 
+// dropUnfinished removes what a kill has left. No data is cleared until its copy has its name.
+func (k keeper) dropUnfinished() error {
+	names, err := k.fs.List(k.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, DivergedSuffix+unfinishedSuffix) {
+			err = errors.Join(err, k.fs.Remove(k.fs.PathJoin(k.dir, name)))
+		}
+	}
+	return err
+}
+
 func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (string, error) {
 	return k.write(DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}, replica, data, nil)
 }
@@ -73,7 +90,7 @@ func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state [
 		// A snapshot may have replaced the replica's data since the first copy.
 		path = fmt.Sprintf("%s-at-%d%s", name, h.At, DivergedSuffix)
 	}
-	f, err := k.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	f, err := k.fs.Create(path+unfinishedSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", err
 	}
@@ -96,7 +113,7 @@ func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state [
 		add(divergedItem{Value: state})
 	}
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
-		return "", errors.Join(err, k.fs.Remove(path+".new"))
+		return "", errors.Join(err, k.fs.Remove(path+unfinishedSuffix))
 	}
-	return path, errors.Join(k.fs.Rename(path+".new", path), syncDir(k.fs, k.dir), syncDir(k.fs, k.fs.PathDir(k.dir)))
+	return path, errors.Join(k.fs.Rename(path+unfinishedSuffix, path), syncDir(k.fs, k.dir), syncDir(k.fs, k.fs.PathDir(k.dir)))
 }

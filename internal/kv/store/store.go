@@ -140,9 +140,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 	})
-	// Staged snapshots have no owners now (R13), and may hold the room that opening needs.
+	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
 	if err == nil || errors.Is(err, syscall.ENOSPC) {
-		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)))
+		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)), s.keeper.dropUnfinished())
 	}
 	if err != nil {
 		return err
