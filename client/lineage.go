@@ -29,9 +29,11 @@ var (
 type lineage struct {
 	mu         sync.Mutex
 	recoveries []uint64
-	// known has the incarnation of the first store that the client used, and of each that another has
+	// known has the incarnation of the first store that the client used, and of each that a known one has
 	// spoken for. It is nil until the client has chosen a side.
 	known map[uint64]uint64
+	// informed is set by the first answer from that side, which is believed whoever gives it.
+	informed bool
 }
 
 func (l *lineage) chosen() bool {
@@ -57,21 +59,34 @@ func (l *lineage) follow(p *seampb.Process) (later bool, _ error) {
 	return len(theirs) > ours, nil
 }
 
-// hear takes a node's word for other processes. Its word for itself is worth nothing.
+// hear takes a known process's word for others. Any other may be a copy, and speak for copies.
 func (l *lineage) hear(from *seampb.Process, others ...*seampb.Address) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.known == nil || l.informed && l.known[from.GetStore()] != from.GetIncarnation() {
+		return
+	}
+	l.informed, l.known[from.GetStore()] = true, from.GetIncarnation()
 	for _, a := range others {
-		if l.known != nil && a.Store != from.GetStore() && (a.Live || l.known[a.Store] == 0) {
+		if a.Store != from.GetStore() && (a.Live || l.known[a.Store] == 0) {
 			l.known[a.Store] = a.Incarnation
 		}
+	}
+}
+
+// trust is for a process that is known to be on the client's side.
+func (l *lineage) trust(p *seampb.Process) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.known != nil {
+		l.known[p.GetStore()] = p.GetIncarnation()
 	}
 }
 
 func (l *lineage) forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.recoveries, l.known = nil, nil
+	l.recoveries, l.known, l.informed = nil, nil, false
 }
 
 // checkLineage refuses a node on the other side of a recovery. When one shows a later lineage, the
@@ -85,7 +100,7 @@ func (n *node) checkLineage(ctx context.Context, p *seampb.Process) error {
 		} else if !slices.Equal(theirs, own.GetProcess().GetLineage()) {
 			return errLeftBehind
 		}
-		c.lineage.hear(own.GetProcess(), &seampb.Address{Store: p.GetStore(), Incarnation: p.GetIncarnation(), Live: true})
+		c.lineage.trust(p)
 	}
 	later, err := c.lineage.follow(p)
 	if later {

@@ -837,3 +837,10 @@ The same reader made two tests stricter that had become looser.
 - `TestStartRefusesWithAClearError` took any of its seven errors from a node that had started and then exited. Six must again come from the start itself. The seventh, which needs the seeds' answer, may come later only if the start has waited its 500 ms for them.
 - `TestWipedNodeAndItsOldDisk` ran `init` only once the node had rejoined, when nothing could go wrong. It runs it at once again, so a founding that is under way must give way to the peers' call.
   Only the second that `init` allows them is stretched, and `TestNoPromiseBeforeOldPeersCouldHaveCalled` holds that.
+
+A third reader checked those two against `59bf68e`, and the model's test again.
+
+- `TestStartRefusesWithAClearError` is **as strict**, but for the seeds' late answer, which was a speed. The same error is still demanded, from a node that exits.
+- `TestWipedNodeAndItsOldDisk` is **as strict** about the outcome. It no longer shows that the peers call within the second, which was a speed too. With no seeds, nothing else reads the time that it changes.
+- `etcdapi/model_test.go` cannot be as it was. A follower that lags by 30 ms refuses by design, and P38 keeps the node from asking another, so the old test failed whenever a thread was held up for that long.
+  That a follower asks for the timestamp and gets it without a retry is held by the simulator's scripts, whose clock is exact.

@@ -42,3 +42,5 @@ time. An etcd client cannot even do that, and takes an answer from any endpoint.
 which the runbook demands. So no test is marked as expected to fail: none could pass.
 
 No other way across the two sides was found, by reading. The likeliest cost is a power cut that takes two disks. The survivor has then rebooted with nobody to speak for it, so every running client must be restarted.
+
+A later review found one by a test: [a stranger spoke for a copy](bug-stranger-spoke-for-a-copy.md).

@@ -95,15 +95,7 @@ func TestClientFollowsNoRecoveryUntold(t *testing.T) {
 	all := s.found(3)
 	lost, backup := storesOf(all[1:]...), all[0].backUp()
 	s.put("new", all...)
-	kv := s.client(all...)
-	get := func(within time.Duration) (string, error) {
-		ctx, cancel := context.WithTimeout(t.Context(), within)
-		defer cancel()
-		got, err := kv.Get(ctx, []byte("k"))
-		return string(got.Value), err
-	}
-	_, err := get(time.Minute)
-	must(t, err)
+	get := s.runningReader(all...)
 
 	s.kill(all...)
 	dir, memory := all[0].dir, all[0].memory
@@ -160,4 +152,41 @@ func (s *site) dial(m *machine) *grpc.ClientConn {
 	must(s.t, err)
 	s.t.Cleanup(func() { conn.Close() })
 	return conn
+}
+
+// A new node joins a copy, and each speaks for the other before the copy is recovered. The client knew neither process.
+func TestClientTakesNoStrangersWordForACopy(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	lost, backup := storesOf(all[1:]...), all[0].backUp()
+	s.put("new", all...)
+	get := s.runningReader(all...)
+
+	s.powerOff(all...)
+	all[0].replaceDisk(backup)
+	all[1].replaceDisk("")
+	s.start(all[:2]...)
+	eventually(t, "the new node to join", func() bool { return len(all[1].status().GetNodes()) == 4 })
+	if got, err := get(3 * time.Second); err == nil {
+		t.Fatalf("before the recovery, the copy answered with %q", got)
+	}
+	must(t, s.operator(all[0]).Recover(t.Context(), lost, nil))
+	if got, err := get(3 * time.Second); err == nil {
+		t.Fatalf("the copy answered with %q", got)
+	}
+}
+
+// runningReader returns a read of k by one client, which has already read it once.
+func (s *site) runningReader(endpoints ...*machine) (get func(within time.Duration) (string, error)) {
+	kv := s.client(endpoints...)
+	get = func(within time.Duration) (string, error) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), within)
+		defer cancel()
+		got, err := kv.Get(ctx, []byte("k"))
+		return string(got.Value), err
+	}
+	_, err := get(time.Minute)
+	must(s.t, err)
+	return get
 }
