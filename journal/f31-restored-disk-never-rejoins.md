@@ -28,6 +28,8 @@ What is left is open. It needs a disk that no peer heard its store get past, and
 To believe such peers is not safe in general. In one history A was restored, B and C were replaced by E and F, and E then rebooted. In the other B was replaced by E, and then copies of A and E went on together and removed C by force, while the originals
 of A, C and E are silent. The returning node knows neither E nor F, and is told the same in both. To let in both would break P51, and to keep out both costs one emptied folder.
 The test's own history has no reboot of E, and could be told apart by that. It was left, since the rule that would have to be loosened is the one that keeps recovered backups out.
+A later review tried it: a peer was believed if it brought just one old copy, and no store that the node did not know had ever rebooted. The expected failure then passed, but three cases of `TestVet` let in a
+copy that had declared its originals gone. Nor would the rule have helped once any new node had rebooted. It was dropped.
 
 `TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
 The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.
