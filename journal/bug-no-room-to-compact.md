@@ -44,5 +44,22 @@ second copy of one table from each sublevel. That is why the sweep failed, and t
 
 So the room that is needed is one table for each sublevel, and making that much by hand should end the wait. A table is a quarter of a memtable, and the reserve is at least 16 memtables on a disk of up to 8 GiB.
 
-Three things could remove the need, and none was tried. Pebble could be changed to compact only the oldest sublevels. The dead parts of a divided file could be punched out, but a mistake there would destroy
+Three things could remove the need, and only the last was tried. Pebble could be changed to compact only the oldest sublevels. The dead parts of a divided file could be punched out, but a mistake there would destroy
 data. Or the engine could keep a file as large as that need, which nothing else could then take; that would cost every disk the room at all times.
+
+## An attempt with ballast
+
+A trial build kept files of a table's size: one for each sublevel, four more, and as many as the logs' share takes. It made them only while the disk was not full, and deleted them all at the first compaction that was refused.
+Each trial had 32 sublevels on the tests' disk in memory, and so about 10 MiB of ballast, which is more than that disk's reserve. That ballast was made to stay while the backlog was built.
+
+| what else takes the disk | level 0 shrank |
+| --- | --- |
+| files that leave half the reserve, a quarter, or nothing, once | 30 of 30 |
+| a writer that takes 64 KiB each millisecond | 10 of 10 |
+| a writer that takes all that is free each millisecond | 0 of 10 |
+| `TestBacklogThatIsLargerThanTheRoomIsCompacted`, which fills it before the backlog and again after | 0 of 10 |
+
+The two tests that hang only now and then passed 114 and 110 runs, which is too few to tell at their rates.
+
+So ballast gets a node out once, but not always. Once it is given up, the room is anybody's, and it cannot be made again while the disk is full. To be sure, the tables and both logs would all have to be written into
+files that are never given back. The trial was dropped, as it leaves the expected failure failing, and every store would hold the ballast at all times. It was not run with whole nodes or on a real disk.

@@ -197,3 +197,17 @@ The first run of `intruder` ended with status calling 176 ranges under-replicate
 | N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
 | N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
 | N17 | **Open.** As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | Not found. The three that are printed are transactions on the busiest keys. The six wrong answers that are printed fit the loss of `a/13` to `a/15` at one moment. A span delete that was being repeated had been answered up to `a/13`, and no further, so it is probably the fourth, and missing from the model. That is not proved, and the other cases were not traced. This run and that of `slow-syncs` came before 43c5886. The seed passed once after it, but with more room too, so that shows no fix. |
+
+## Why `copies` does too little on four cores
+
+`copies` with the seed 833444718 failed `sufficient` after [the fix for stores that were never declared gone](bug-replaced-but-not-gone.md), so it was run again on four cores, with and without the latest changes.
+
+| commit | run | operations | etcd transfers, of 30 needed | verdict |
+| --- | --- | --- | --- | --- |
+| 0773736 | `copies`, beside other tests | 26,273 | 21 | **failed** `sufficient` |
+| 0773736 | `copies`, alone | 27,139 | 16 | **failed** `sufficient` |
+| 61a023f | `copies`, alone | 27,291 | 22 | **failed** `sufficient` |
+| 0773736 | `mixed`, seed 312357732, which had shown N10 | 16,818 + 19,452 | 205 | passed |
+
+Each recovered, and every other check held. Alone, the storm kept 3.5 of the four cores busy on either commit. Puts then took about 200 ms, and the median etcd transaction 1 to 2 s of the 2 s that it is given. A transfer needs two in a row.
+So the storm is short of processors, and was before these changes. It has not been seen to pass on them, which needs a run on more cores.
