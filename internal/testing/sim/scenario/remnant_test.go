@@ -117,13 +117,19 @@ func TestRestoredNewcomerDoesNotStandInForARemnant(t *testing.T) {
 	}
 }
 
-// A and B are in incarnations that C does not know, but one of them leads the right half.
+// C returns after splits and merges, and needs snapshots. A and B are in incarnations that it does not know, but they lead the ranges.
 func TestNoRemnantIsKeptOfARangeThatHasALeader(t *testing.T) {
 	t.Parallel()
-	s := startWithASpare(t)
-	missSplit(t, s)
-	do(t, s, "crash A,B power-loss", "start A,B", "stay B", "run 10s", "release away right", "run 20s")
-	if got := do(t, s, "status ^C", "kept C"); !strings.Contains(got, "C r3 [p,-) live") || !strings.Contains(got, "C keeps []") {
+	cfg := Config()
+	cfg.Settings.LogMaxEntries = 8
+	s := start(t, cfg)
+	do(t, s, "put x 10", "settle", "partition away C A,B")
+	for key := 'f'; key <= 'w'; key++ {
+		do(t, s, "split "+string(key))
+	}
+	do(t, s, "merge g", "merge m", "merge s", "fill a e 20", "run 60s")
+	do(t, s, "crash A,B power-loss", "start A,B", "run 5s", "release away", "run 30s")
+	if got := do(t, s, "status ^C", "kept C"); !strings.Contains(got, "[w,-) live") || !strings.Contains(got, "C keeps []") {
 		t.Errorf("C is left with:\n%s", got)
 	}
 }
