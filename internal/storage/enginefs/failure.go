@@ -1,6 +1,8 @@
 package enginefs
 
 import (
+	"runtime"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +15,8 @@ type Failure struct {
 	report func(error)
 	// damaged, if it is set, is told of bad tables in place of report.
 	damaged atomic.Pointer[func(error)]
+	// badCut is set once a read has failed while Pebble was cutting a table.
+	badCut atomic.Bool
 }
 
 // NewFailure calls report once, from whichever goroutine meets the error.
@@ -32,13 +36,41 @@ func (f *Failure) Set(err error) error {
 // Survive has the engine go on from now on when a table is found damaged, and tells report each time.
 func (f *Failure) Survive(report func(error)) { f.damaged.Store(&report) }
 
-// Met is Set for the error of reading a table. Such a read changes nothing, and its caller is told.
+// Met is Set for the error of reading a table. Such a read changes nothing, and its caller is told,
+// unless it is for a cut.
 func (f *Failure) Met(err error) error {
+	if err != nil && excising() {
+		defer f.badCut.Store(true)
+		return f.Set(err)
+	}
 	if report := f.damaged.Load(); report != nil && pebble.IsCorruptionError(err) {
 		(*report)(err)
 		return err
 	}
 	return f.Set(err)
+}
+
+// excising reports whether the caller is reading for Pebble to cut a table. That is the one read whose error Pebble
+// takes for the end of the data: it would drop the sound keys on that side of the cut, so the engine must fail before
+// its manifest says so. A cut may be put off until a flush or the next start, so only the stack can tell.
+func excising() bool {
+	var callers [128]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for {
+		frame, more := frames.Next()
+		if found := strings.HasSuffix(frame.Function, "(*DB).exciseTable"); found || !more {
+			return found
+		}
+	}
+}
+
+// Incomplete returns the failure if Pebble may have dropped sound keys, which it can do only in memory.
+// A reader must ask after it has taken its tables.
+func (f *Failure) Incomplete() error {
+	if f.badCut.Load() {
+		return f.Err()
+	}
+	return nil
 }
 
 // Err returns nil until the engine has failed.

@@ -184,3 +184,55 @@ func TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight(t *testing.T) {
 		t.Error("the engine never opened")
 	}
 }
+
+// An install cuts the tables that lie across the ends of its span, and reads them to find what is left on either side.
+func TestInstallBesideABadPageKeepsTheKeysAroundIt(t *testing.T) {
+	t.Parallel()
+	const from, to = layeredKeys / 3, 2 * layeredKeys / 3
+	middle, sound := span(string(numbered("k", from)), string(numbered("k", to))), layered(t, false)
+	options := Options{MemTableBytes: 64 << 10, Damaged: func(error) {}, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	source := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
+	defer source.Close()
+	all := must(source.Pin(everything, Tombstones{}))
+	defer all.Close()
+	whole := must(all.Digest(GCOptions{}))
+	compare := func(e *Engine, damage string) {
+		for i := range layeredKeys {
+			for at := int64(1); at <= layers; at++ {
+				want := must(source.Get(numbered("k", i), at, Tombstones{})).GetModified()
+				if got, err := e.Get(numbered("k", i), at, Tombstones{}); err == nil && got.GetModified() != want {
+					t.Errorf("with %s, key %d at %d is from %d, not %d", damage, i, at, got.GetModified(), want)
+					return
+				}
+			}
+		}
+		if v, err := e.Pin(everything, Tombstones{}); err == nil {
+			defer v.Close()
+			if got, err := v.Digest(GCOptions{}); err == nil && got != whole {
+				t.Errorf("with %s, a view differs", damage)
+			}
+		}
+	}
+	refused := 0
+	for _, name := range tables(sound) {
+		content := must(io.ReadAll(must(sound.Open("db/" + name))))
+		for at := 0; at < len(content)-3*4096; at += 4096 { // Pebble itself refuses to cut without the index, at the end
+			disk, damage := sound.CrashClone(vfs.CrashCloneCfg{}), fmt.Sprintf("byte %d of %s wrong", at, name)
+			e, v := must(Open(disk, "db", options)), must(source.Pin(middle, Tombstones{}))
+			overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
+			if e.Install(receive(t, e, v, middle, 1<<20), middle, nil) != nil || e.flush() != nil {
+				refused++
+			}
+			compare(e, damage)
+			v.Close()
+			_ = e.Close() // it may have failed
+			if e, err := Open(disk, "db", options); err == nil {
+				compare(e, damage+" and a restart")
+				_ = e.Close()
+			}
+		}
+	}
+	if refused == 0 {
+		t.Error("no install met a bad page")
+	}
+}

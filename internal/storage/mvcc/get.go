@@ -15,6 +15,9 @@ func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item,
 	f := finders.Get().(*finder)
 	defer finders.Put(f)
 	v, err := f.committed(e, pointread.Hash(key), key, at)
+	if incomplete := e.failure.Incomplete(); incomplete != nil {
+		return nil, incomplete
+	}
 	return tombstones.visible(key, v, at).Item(), err
 }
 

@@ -1,0 +1,28 @@
+# A snapshot installed beside a bad page dropped its neighbors' keys
+
+One replica lost data without any error, and could then give wrong answers until the next comparison of replicas.
+
+## How it showed
+
+Seed 6000700113 of the simulator, at 6a6ec5d: a store with a damaged table installed a snapshot, and its replica of the range next door then differed from the others. It lacked the versions that had been in that table,
+and reading it gave no error.
+
+## The cause
+
+An install has Pebble excise the snapshot's span, which cuts each table that lies across an end of it. Pebble seeks in the table to find what is left on either side, and does not ask the iterator for its error
+(`determineLeftTableBounds` and `determineRightTableBounds`, in version 2.1.7). A page that cannot be read thus passes for "nothing is left", and that whole side of the table is dropped, sound pages and all.
+Later reads miss keys, or find the older versions that those hid. Cutting a table to make room for a compaction is an excise too.
+
+Any other failed read stops the engine before its manifest is written. A bad page does not, since a damaged store goes on while its ranges need it.
+
+## The fix
+
+A bad page that is met while Pebble cuts a table now fails the engine, so the cut never reaches the manifest. Such an engine gives no more values or views either, since its tables in memory have been cut.
+Pebble may put a cut off until a flush or the next start, and tells nobody, so the error's path looks at the stack. If Pebble renames that function the test fails.
+
+`TestInstallBesideABadPageKeepsTheKeysAroundIt` damages one page after another, and compares every key before and after a restart.
+
+## What it cost, and what is left
+
+A damaged store that is sent such a snapshot stops and is set aside, even if a range needs its vote. That was already so if the bad page held the table's index.
+The better cure is for Pebble to return the error. This fix has had no second reader.
