@@ -36,7 +36,9 @@ Nothing that is stored or sent has changed. If the new voter needs a snapshot an
 The first fix let a paused replica campaign past changes of learners alone. That was safe: such a change leaves the voters as they are, and each entry still carries the news that the change before it is committed.
 The second reader replaced that exception with the fix above, which has had no second reader of its own.
 
-Storms seldom pause a replica while its voters change. So some were run with a temporary hook that paused half of a node's replicas every 3 s, while replicas kept moving, and a third of them with old and wiped disks too.
-All passed, and in about half of them a paused replica led by voters that it had not applied.
+Storms seldom pause a replica while its voters change. So 170 were run with a temporary hook that paused half of a node's replicas every 3 s, while replicas kept moving, and a third of them with old and wiped disks too.
+In 70 of them a paused replica led by voters that it had not applied. No answer was wrong, and no replicas differed.
+Two stopped early on the audit of what is said before it is durable. In both, a request for votes was waiting for the log when that term's winner replaced the candidate's last entries, so it left naming entries that were gone.
+The candidate had by then dropped its ballot, and cannot win that term. The audit does not allow for this, and was not changed.
 
 Considered and not taken: the paused replica could hand its last entries to a voter without leading. That is plainly safe only while the voter's log is a prefix of its own.
