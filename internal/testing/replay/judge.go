@@ -17,6 +17,8 @@ type model struct {
 	keys     []string // in order
 	versions map[string][]version
 	findings []checker.Finding
+	// firstWrong is the wrong answer that saw the earliest state.
+	firstWrong *op
 }
 
 type version struct {
@@ -27,7 +29,16 @@ type version struct {
 }
 
 // judge requires each answer to be what the model gives, and one order of them all that agrees with real time.
-func judge(ops []*op) []checker.Finding {
+// Each undecided write may have happened once after it was called, or not at all.
+func judge(ops []*op, undecided ...*op) []checker.Finding {
+	ops = explain(ops, undecided)
+	m := replay(ops)
+	m.checkOrder(ops)
+	return m.findings
+}
+
+// replay sorts the operations by their timestamps, and compares each answer with a model's.
+func replay(ops []*op) *model {
 	m := &model{versions: map[string][]version{}}
 	for _, o := range ops {
 		for _, s := range slices.Concat(o.txn.GetThen(), o.txn.GetOtherwise()) {
@@ -38,11 +49,11 @@ func judge(ops []*op) []checker.Finding {
 	m.keys = slices.Compact(m.keys)
 	slices.SortStableFunc(ops, func(a, b *op) int { return cmp.Compare(a.ts, b.ts) })
 	for _, o := range ops {
-		if o.kind == read {
+		if o.reads = nil; o.kind == read {
 			continue
 		}
 		if want := m.run(o); o.answered && o.got != want {
-			m.fail(checkWrite, "%v\n%s", o, difference(o.got, want))
+			m.failAnswer(checkWrite, o, want)
 		}
 	}
 	for _, o := range ops {
@@ -50,8 +61,14 @@ func judge(ops []*op) []checker.Finding {
 			m.checkRead(o)
 		}
 	}
-	m.checkOrder(ops)
-	return m.findings
+	return m
+}
+
+func (m *model) failAnswer(check checker.Check, o *op, want string) {
+	m.fail(check, "%v\n%s", o, difference(o.got, want))
+	if m.firstWrong == nil || o.sees() < m.firstWrong.sees() {
+		m.firstWrong = o
+	}
 }
 
 func (m *model) fail(check checker.Check, format string, args ...any) {
@@ -91,7 +108,7 @@ func (m *model) checkRead(o *op) {
 	}
 	o.reads = []span{seen}
 	if want := o.want(rows); o.got != want {
-		m.fail(checkRead, "%v\n%s", o, difference(o.got, want))
+		m.failAnswer(checkRead, o, want)
 	}
 }
 

@@ -96,3 +96,58 @@ func TestFlawedRecordsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestUndecidedWriteMayHaveHappenedOnceOrNotAtAll(t *testing.T) {
+	otherC := row{"c", "else", 50, 50, 1}
+	// forget takes writes out of the record, as if they had never been answered.
+	forget := func(s *story, lost ...*op) []checker.Finding {
+		for _, o := range lost {
+			o.ts, o.ret, o.got, o.answered = 0, 0, "", false
+		}
+		return judge(slices.DeleteFunc(s.ops(), func(o *op) bool { return slices.Contains(lost, o) }), lost...)
+	}
+	for _, c := range []struct {
+		name  string
+		sound bool
+		tell  func(*story) []checker.Finding
+	}{
+		{"a piece that happened", true, func(s *story) []checker.Finding { return forget(s, s.archive) }},
+		{"a piece that did not", true, func(s *story) []checker.Finding {
+			s.last.got = textOf([]row{paidA, paidB, otherC}, true)
+			return forget(s, s.archive)
+		}},
+		{"a piece that ended with its range", true, func(s *story) []checker.Finding {
+			s.last.got = textOf([]row{paidB, otherC}, true)
+			return forget(s, s.archive)
+		}},
+		{"several that happened", true, func(s *story) []checker.Finding { return forget(s, s.archive, s.transfer, s.overdraft) }},
+		{"a piece that skips a key", false, func(s *story) []checker.Finding {
+			s.last.got = textOf([]row{paidA, otherC}, true)
+			return forget(s, s.archive)
+		}},
+		{"a loss beyond the span", false, func(s *story) []checker.Finding {
+			s.last.got = ""
+			return forget(s, s.archive)
+		}},
+		{"a piece that is seen before it is called", false, func(s *story) []checker.Finding {
+			s.archive.call = s.last.ret + 1
+			return forget(s, s.archive)
+		}},
+		{"half a transfer", false, func(s *story) []checker.Finding {
+			s.scan.got = textOf([]row{paidA, firstB}, true)
+			return forget(s, s.transfer)
+		}},
+		{"a transfer that is undone", false, func(s *story) []checker.Finding {
+			s.snapshot.got = textOf([]row{firstA, firstB}, true)
+			return forget(s, s.transfer)
+		}},
+		{"a put that happens twice", false, func(s *story) []checker.Finding {
+			s.last.got = textOf([]row{{"b", "5", 65, 65, 1}, otherC}, true)
+			return forget(s, s.putB)
+		}},
+	} {
+		if found := c.tell(newStory()); c.sound != (len(found) == 0) {
+			t.Errorf("%s gives %v", c.name, found)
+		}
+	}
+}

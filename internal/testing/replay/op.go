@@ -59,6 +59,21 @@ func (o *op) String() string {
 	return fmt.Sprintf("#%d %s id=%q ts=%d called %.3fs answered %.3fs: %.700s", o.id, o.how, o.name, o.ts, o.call.Seconds(), o.ret.Seconds(), what)
 }
 
+// sees returns the timestamp of the state that its answer is about.
+func (o *op) sees() int64 {
+	if o.kind == read {
+		return o.ts
+	}
+	return o.ts - 1
+}
+
+// deleting returns a span delete's piece, with neither timestamp nor answer.
+func (o *op) deleting(start, end []byte) *op {
+	p := *o
+	p.txn = &seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: start, End: end}}}
+	return &p
+}
+
 // naming returns the option that gives a write its request ID, if it has one.
 func (o *op) naming() []client.WriteOption {
 	switch {

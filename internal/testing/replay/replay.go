@@ -105,9 +105,11 @@ type Recorder struct {
 	done     []*op
 	named    []*op // answered, and open to repeats
 	doubtful []*op // never answered: their receipts will tell
-	lastSeen map[string]row
-	counts   map[string]int
-	findings []checker.Finding
+	// undecided were never answered either, and have no receipts.
+	undecided []*op
+	lastSeen  map[string]row
+	counts    map[string]int
+	findings  []checker.Finding
 }
 
 // A caller sends one request after another.
@@ -175,7 +177,7 @@ func (r *Recorder) Judge() []checker.Finding {
 			r.fail(checkSufficient, "no %s succeeded", class)
 		}
 	}
-	return slices.Concat(r.findings, judge(r.done))
+	return slices.Concat(r.findings, judge(r.done, r.undecided...))
 }
 
 // Summary counts the operations of each class that were judged.
@@ -187,10 +189,10 @@ func (r *Recorder) Summary() string {
 	return fmt.Sprintf("%d operations were replayed: %s", len(r.done), strings.Join(classes, "; "))
 }
 
-// Write writes a line for each operation that was judged.
+// Write writes a line for each operation that was judged, and for each write whose fate is unknown.
 func (r *Recorder) Write(w io.Writer) error {
 	lines := bufio.NewWriter(w)
-	for _, o := range r.done {
+	for _, o := range slices.Concat(r.done, r.undecided) {
 		fmt.Fprintf(lines, "%v => %.700s\n", o, o.got)
 	}
 	return lines.Flush()
@@ -210,6 +212,14 @@ func (r *Recorder) fail(check checker.Check, format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.findings = append(r.findings, checker.Finding{Check: check, What: fmt.Sprintf(format, args...)})
+}
+
+// giveUp fails the run for a write whose fate is unknown, and leaves the judge to allow for it.
+func (r *Recorder) giveUp(o *op, err error) {
+	r.fail(checkUndecided, "no answer in time: %v\n%v", o, err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.undecided = append(r.undecided, o)
 }
 
 func (r *Recorder) tally(class string) {

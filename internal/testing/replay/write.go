@@ -32,7 +32,7 @@ func (c caller) writeOne() {
 	}
 	// With neither a name nor a receipt, the client's own retries must find its fate.
 	if a := c.send(c.client(), o, time.Minute); errors.Is(a.err, client.ErrUnknownOutcome) {
-		c.fail(checkUndecided, "%v\n%v", o, a.err)
+		c.giveUp(o, a.err)
 	} else {
 		c.checkError(o, a.err)
 		c.conclude(o, a, false)
@@ -111,7 +111,7 @@ func (c caller) insist(o *op) {
 			c.conclude(o, answer{}, true)
 			return
 		case c.now()-o.call > RequestKeep || c.ctx.Err() != nil:
-			c.fail(checkUndecided, "no answer within request.keep: %v\n%v", o, answers[0].err)
+			c.giveUp(o, answers[0].err)
 			return
 		}
 	}
@@ -192,7 +192,7 @@ func (c caller) archive() {
 	c.giveName(o)
 	pieces, err := c.deleteSpan(o, nil)
 	if err != nil {
-		c.fail(checkUndecided, "%v\n%v", o, err)
+		c.giveUp(o.after(pieces), err)
 		return
 	}
 	if len(pieces) < 2 || c.now()-o.call > RequestKeep/2 {
@@ -200,11 +200,20 @@ func (c caller) archive() {
 	}
 	rest := c.newOp(piece, "piece under a reused ID")
 	rest.name, rest.date, rest.span = o.name, o.date, span{string(pieces[o.span.start].End), o.span.end}
-	if _, err := c.deleteSpan(rest, pieces); errors.Is(err, client.ErrInvalid) {
+	if again, err := c.deleteSpan(rest, pieces); errors.Is(err, client.ErrInvalid) {
 		c.tally("reuse of a span's ID")
 	} else if err != nil {
-		c.fail(checkUndecided, "%v\n%v", rest, err)
+		c.giveUp(rest.after(again), err)
 	}
+}
+
+// after returns the rest of a span delete. Its pieces go one by one, so only the first of that can have happened.
+func (o *op) after(pieces map[string]client.Piece) *op {
+	start := o.span.start
+	for _, p := range pieces {
+		start = max(start, string(p.End))
+	}
+	return o.deleting([]byte(start), []byte(o.span.end))
 }
 
 // deleteSpan repeats a span delete until it has succeeded twice, and returns its pieces by their starts.
@@ -221,10 +230,9 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 		case others[string(p.Start)].Timestamp == p.Timestamp:
 			c.fail(checkOnce, "%v\nwas given the piece from %q at %d, which is another span's", o, p.Start, p.Timestamp)
 		default:
-			done := *o
-			done.txn = &seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: p.Start, End: p.End}}}
+			done := o.deleting(p.Start, p.End)
 			done.ts, done.ret = p.Timestamp, c.now()
-			c.keep(&done)
+			c.keep(done)
 		}
 		return nil
 	})
@@ -237,7 +245,7 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 			successes++
 			c.pause(300 * time.Millisecond)
 		} else if !mayHappen(err) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
-			return nil, err
+			return pieces, err
 		}
 	}
 	return pieces, nil
