@@ -75,9 +75,9 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	w, s := a.w, a.s
 	// A merge takes the later threshold, so even a slow clock must not make a record look old.
-	id, threshold, stamp := requestRecordID(w), s.RequestThreshold, max(s.Closed, proposed.Latest)
+	id, threshold, stamp := requestRecordID(w), s.recordThreshold(w.Dated), max(s.Closed, proposed.Latest)
 	if w.Dated {
-		threshold, stamp = s.DatedThreshold, s.Closed
+		stamp = s.Closed
 	}
 	fingerprint := fingerprintOf(w)
 	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
@@ -89,6 +89,29 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}
 	return a.evaluateAndRecord(id, stamp, fingerprint, out)
+}
+
+// NamesPiece reports whether a write is a span delete with a request ID. Each repeat of the whole
+// sends every piece again, one after another, so one that has a record must not wait for holds.
+func NamesPiece(w *seampb.Write) bool {
+	return len(w.RequestId) > 0 && w.Txn == nil && w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN
+}
+
+// repeatsPiece reports whether the write is such a piece, and byRequestID will answer it from a record.
+func (a *attempt) repeatsPiece() (bool, error) {
+	if !NamesPiece(a.w) {
+		return false, nil
+	}
+	_, found, err := a.b.Record(a.w.Key, requestRecordID(a.w), a.s.recordThreshold(a.w.Dated))
+	return found && err == nil, err
+}
+
+// recordThreshold returns the time before which the records of request IDs count as gone.
+func (s *State) recordThreshold(dated bool) int64 {
+	if dated {
+		return s.DatedThreshold
+	}
+	return s.RequestThreshold
 }
 
 // earliestCall returns the time from which a call that finds no record of its request ID is no repeat

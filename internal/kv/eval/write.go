@@ -37,7 +37,9 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 		return a.transact(out)
 	}
 	if set := s.Holds.Holds(); set != nil && Blocked(set, w, false) {
-		return true, nil
+		if repeat, err := a.repeatsPiece(); !repeat {
+			return err == nil, err
+		}
 	}
 	s.Closed = max(proposed.At, s.Closed+1)
 	s.Closed = seampb.CommitFrom(max(s.Closed, w.Born+1))

@@ -21,6 +21,7 @@ func (q *requests) handleCurrentRead(c Call) {
 		return
 	}
 	if oldest := r.earliestFor(c.Request.Read, now); r.data.Closed < oldest {
+		c.blameless = c.blameless || oldest > r.env.Peers.Limit()
 		q.advanceTo(oldest)
 	}
 	q.park(c, "the leader is behind in applying its log")

@@ -31,6 +31,8 @@ type Call struct {
 	sealDue bool
 	// rationed is set once a step has been taken from its caller's ration of holds.
 	rationed bool
+	// blameless is set once it has had a wait that callers can bring about in a sound range.
+	blameless bool
 	// waiting is set once it has had to wait for a transaction.
 	waiting *waiting
 }
@@ -42,13 +44,6 @@ func (c *Call) arrival(now int64) int64 {
 		c.arrived = now
 	}
 	return c.arrived
-}
-
-// waitsForRange reports whether a sound range would soon serve the call. That is not so of an
-// operation on the range, a wide scan's step, which gives way to writers, or a read that may be of the future.
-func (c *Call) waitsForRange() bool {
-	read := c.Request.Read
-	return c.Request.Write != nil || c.waiting != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
 }
 
 // Certificate returns whose share the call counts against, or nil if its responder does not say.

@@ -58,6 +58,8 @@ type contention struct {
 	asked map[holds.ID]time.Duration
 	// overdue counts, for each home range, the holds whose recovery has long gone unanswered.
 	overdue map[uint64]int
+	// recoveryIsLate is set while some hold is still there though its recovery has had its time.
+	recoveryIsLate bool
 	// decisionsAt is when the decisions are next looked over.
 	decisionsAt time.Duration
 	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old hold.
@@ -92,7 +94,7 @@ func (q *requests) admitStep(c Call) bool {
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BAD_BIRTH}})
 	case latest > limit:
 		r.clock.WakeIn(followerTimeout)
-		q.park(c, "a timestamp or a date of the transaction is ahead of the clock")
+		q.parkBlameless(c, "a timestamp or a date of the transaction is ahead of the clock")
 	case step.Finishes() && r.leading.Transferring():
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
@@ -217,9 +219,10 @@ func (q *requests) blocked(c Call) {
 }
 
 // awaitHolds parks a write that would be blocked, and reports whether it did.
+// A named piece of a span delete first goes to the log once, where it may be found to be a repeat.
 func (q *requests) awaitHolds(c Call) bool {
 	set, w, alone := q.replica.data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
-	if !eval.Blocked(set, w, alone) {
+	if c.waiting == nil && eval.NamesPiece(w) || !eval.Blocked(set, w, alone) {
 		return false
 	}
 	q.noteConflict(&c)
@@ -329,7 +332,7 @@ func (q *requests) sweepHolds() {
 		return
 	}
 	n, now := &r.leading.contention, r.host.Now()
-	if n.overdue = nil; table == nil {
+	if n.overdue, n.recoveryIsLate = nil, false; table == nil {
 		return
 	}
 	maps.DeleteFunc(n.asked, func(_ holds.ID, at time.Duration) bool { return now >= at+askAgain })
@@ -340,6 +343,7 @@ func (q *requests) sweepHolds() {
 		}
 		if h.Undecided() && r.clock.Due(h.At+q.patienceOf(h)) {
 			q.recoverHold(h)
+			n.recoveryIsLate = n.recoveryIsLate || r.clock.Due(h.At+q.patienceOf(h)+askAgain)
 		}
 		if q.isOverdue(h) {
 			if n.overdue == nil {

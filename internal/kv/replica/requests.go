@@ -133,7 +133,7 @@ func (q *requests) park(c Call, why string) {
 	}
 	switch {
 	case r.clock.Due(c.since + limit):
-		if limit >= parkTimeout && r.raft.Leads() && c.waitsForRange() {
+		if limit >= parkTimeout && r.raft.Leads() && q.fails(c) {
 			r.NoteTimeout()
 		}
 		q.refuse(c, seampb.Error_UNAVAILABLE, why)
@@ -142,6 +142,23 @@ func (q *requests) park(c Call, why string) {
 	default:
 		q.parked = append(q.parked, c)
 	}
+}
+
+// parkBlameless is park for a wait that says nothing of the range's health.
+func (q *requests) parkBlameless(c Call, why string) {
+	c.blameless = true
+	q.park(c, why)
+}
+
+// fails reports whether a sound range would have served a call by now, whatever its callers did. A caller may
+// hold keys for as long as it likes, so a wait for those counts only while a recovery goes unanswered. Nor need a range
+// soon serve an operation on itself, a wide scan's step, which gives way to writers, or a read that may be of the future.
+func (q *requests) fails(c Call) bool {
+	if r := q.replica; c.waiting != nil && r.raft.Serving() {
+		return r.leading.contention.recoveryIsLate
+	}
+	read := c.Request.Read
+	return !c.blameless && (c.Request.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil)
 }
 
 // unpark gives every waiting call another try.

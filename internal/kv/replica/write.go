@@ -46,6 +46,7 @@ func (q *requests) handleWrite(c Call) {
 	case !sure && !r.env.Peers.Vote():
 		q.awaitTime(c)
 	case w.Replay && w.Born > max(now+peers.Margin, r.data.Closed) && !r.env.Peers.Future(w.Born):
+		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
 	case w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
@@ -128,7 +129,7 @@ func (q *requests) rationScans(calls []Call) []Call {
 			return false
 		}
 		if room--; room < 0 {
-			q.park(c, "too many transactions read spans")
+			q.parkBlameless(c, "too many transactions read spans")
 		}
 		return room < 0
 	})

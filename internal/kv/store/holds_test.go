@@ -138,3 +138,27 @@ func TestHoldsAreBoundedInAllRangesTogetherAndRationedBeyond(t *testing.T) {
 		t.Error("another caller was refused")
 	}
 }
+
+// A repeat goes through every piece again. If each waited for its keys, one on busy keys might never reach the last.
+func TestRepeatOfASpanDeleteDoesNotWaitForHeldKeys(t *testing.T) {
+	c, s := leaderWithKey(t)
+	s.env.Recoverer = noRecovery{}
+	deleteSpan := func(id string) *seampb.Request {
+		span := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("z")}
+		return &seampb.Request{Write: &seampb.Write{Key: []byte("a"), RequestId: []byte(id), Born: s.Now(), Mutation: span}}
+	}
+	if !c.ask(deleteSpan("first")) || !c.ask(put("later", "id")) || !c.ask(prepareAdd(s, 1, "key", "lost")) {
+		t.Fatal("a write failed")
+	}
+	if !c.ask(deleteSpan("first")) {
+		t.Error("the repeat was not answered")
+	}
+	if c.ask(deleteSpan("second")) {
+		t.Error("a new delete passed the hold")
+	}
+	var got *seampb.Response
+	s.Submit([]*seampb.Request{{Read: &seampb.Read{Key: []byte("later")}}}, responder(func(r *seampb.Response) { got = r }))
+	if c.run(time.Second); got.GetItem() == nil {
+		t.Errorf("a key that was put after the delete is read as %v", got)
+	}
+}

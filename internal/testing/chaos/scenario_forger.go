@@ -40,7 +40,7 @@ func forgerScript() Script {
 		stop := f.repeatedly(2*len(f.conns), func(ctx context.Context, caller int) {
 			f.converse(ctx, seampb.NewKVClient(f.conns[caller%len(f.conns)]), r.random(uint64(r.serial.Add(1))))
 		})
-		err = r.dealNamed([]string{"kill", "kill-all", "pause", "partition", "flap", "reboot-all"}, duration)
+		err = r.dealNamed([]string{"kill", "kill-all", "pause", "partition", "flap", "reboot-all", "wipe", "lasting-cut"}, duration)
 		stop()
 		return errors.Join(err, f.verdict())
 	}}
@@ -80,6 +80,12 @@ func (f *forger) converse(ctx context.Context, kv seampb.KVClient, rng *rand.Ran
 func (f *forger) examine(resp *seampb.Response) {
 	if resp.Error == nil {
 		f.accepted.Add(1)
+	}
+	// Any client learns the keys at which ranges begin, and some keys end in a label.
+	for _, route := range []*seampb.Route{resp.Error.GetRoute(), resp.Replica.GetRoute()} {
+		if d := route.GetRange(); d != nil {
+			d.Start, d.End = nil, nil
+		}
 	}
 	if raw, _ := resp.MarshalVT(); othersValue.Match(raw) {
 		f.leak.CompareAndSwap(nil, new(fmt.Errorf("a limited client was told another's value: %.500v", resp)))

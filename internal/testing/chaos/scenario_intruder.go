@@ -63,7 +63,7 @@ func intruderScript() Script {
 	settings := override(StormSettings, []string{fmt.Sprintf("node.memory=%dMiB", overloadMemory>>20)})
 	return Script{nodes: 3, secure: true, settings: settings, demands: stormDemands(time.Minute), play: func(r *run) (failed error) {
 		in, errIntruder := r.newIntruder()
-		deck, err := deckOf("kill", "pause", "partition", "kill-all")
+		deck, err := deckOf("kill", "pause", "partition", "kill-all", "wipe")
 		if err := errors.Join(errIntruder, err); err != nil {
 			return err
 		}
