@@ -169,6 +169,11 @@ func TestSplitKey(t *testing.T) {
 		check(t, err)
 		equal(t, fmt.Sprintf("%s %d", key, actual), want)
 	}
+	alone := must(e.Pin(span("k000009", ""), Tombstones{}))
+	defer alone.Close()
+	if key, _, err := alone.SplitKey(2, 1); key != nil || err != nil {
+		t.Errorf("a single key is split at %q: %v", key, err)
+	}
 }
 
 func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
