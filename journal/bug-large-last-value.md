@@ -17,3 +17,8 @@ The search then takes the last key, as the search by stored bytes already did. O
 ## Changed tests
 
 `TestSplitKey` expected no key when it asked for more bytes than any key has before it. It now expects the last, and fails without the fix.
+
+## A second reader
+
+The new expectation is exact, and as strict as the old. But it replaced the only case in which no key is found, so `TestSplitKey` now also asks that of a single key.
+By reading, a large value that is first is set apart by one split, and one in the middle by two. No fault was found.

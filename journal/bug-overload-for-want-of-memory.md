@@ -16,3 +16,8 @@ With it, the same seed had seven probes refused, and status said so after each. 
 ## What is left
 
 A connection that has too many unfinished calls is refused another, and one that holds too much is dropped. Status tells of neither.
+
+## A second reader
+
+By reading, both callers of the pool's refusals are covered, and work that can be done without is rightly not counted. One client that is over its own share has the node named,
+which is true, since that client is refused as overload. It does not count as an unavailable range. No fault was found, and it changed no test.

@@ -12,3 +12,8 @@ The store went on to confirm it as it does every current read, by that view. No 
 ## The fix
 
 A refusal is answered at once. It tells nothing of the data, so it needs no confirmation. `TestCurrentReadOfATimeThatIsNotKeptIsRefused` panics without the fix. It costs nothing.
+
+## A second reader
+
+The gate makes a reading without a view in one place only, and every use of the view comes after the new test. A deposed leader may refuse unconfirmed, but by the same rule as a follower does a read at that timestamp.
+No fault was found in the fix. A current read that may wait for the future could [falsify status](bug-callers-falsify-status.md), which is fixed. It changed no test.

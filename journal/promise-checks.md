@@ -188,15 +188,17 @@ so many runs did a third of the usual operations or fewer. A commit with + also 
 The two comparisons with 61a023f were to learn whether the latest changes had slowed transactions, and they had not. Crowding is the likely cause of the failures of `sufficient`, but only `tangle` and `bank` passed with the same seed and more room.
 The scenarios `alone`, `dated-ids`, `deposed`, `elastic`, `fold-one-down`, `forgetful-reboot`, `kept`, `reboot-in-turn`, `space` and `wide` were not finished or not played, so P38, P52 and P54 were not checked again.
 
-The first run of `intruder` ended with status calling 176 ranges under-replicated. Status's reasons were not recorded, as they now are, and no later run showed it. It is not explained.
+The first run of `intruder` ended with status calling 176 ranges under-replicated. Status's reasons were not recorded, as they now are. The logs of all three nodes, which otherwise have dozens of lines a second, stop
+at 11:06:49.3 and go on at 11:06:59.4, two seconds before the wait ran out. None tells of a silent peer or a stalled disk, so the machine probably stood still. N14 had made over 200 ranges in the two seconds before.
+A new range's followers are behind for a moment, and status reports one that is so at two looks 2 s apart. That fits the count, but it was not reproduced. Without such a gap, N14 kept another run from being whole.
 
 | | bug | cause |
 | --- | --- | --- |
-| N13 | **Open.** A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so can raise that alert. No answer was wrong. | Status goes by [the callers that a leader sends away](f52-links-that-fail-in-turn.md), whoever they are. `forger` and `intruder` therefore deal no fault that first waits for a whole cluster, such as `wipe`. |
+| N13 | A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so could raise that alert. No answer was wrong. | [Every long wait counted, whoever had caused it.](bug-callers-falsify-status.md) |
 | N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bug-large-last-value.md) |
 | N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
 | N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
-| N17 | **Open.** As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | Not found. The three that are printed are transactions on the busiest keys. The six wrong answers that are printed fit the loss of `a/13` to `a/15` at one moment. A span delete that was being repeated had been answered up to `a/13`, and no further, so it is probably the fourth, and missing from the model. That is not proved, and the other cases were not traced. This run and that of `slow-syncs` came before 43c5886. The seed passed once after it, but with more room too, so that shows no fix. |
+| N17 | As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | [A span delete's repeats waited for held keys, and its last piece was missing from the judge's model.](bug-span-delete-repeats-waited.md) A part is open. |
 
 ## Why `copies` does too little on four cores
 
@@ -210,4 +212,4 @@ The first run of `intruder` ended with status calling 176 ranges under-replicate
 | 0773736 | `mixed`, seed 312357732, which had shown N10 | 16,818 + 19,452 | 205 | passed |
 
 Each recovered, and every other check held. Alone, the storm kept 3.5 of the four cores busy on either commit. Puts then took about 200 ms, and the median etcd transaction 1 to 2 s of the 2 s that it is given. A transfer needs two in a row.
-So the storm is short of processors, and was before these changes. It has not been seen to pass on them, which needs a run on more cores.
+So the storm is short of processors, and was before these changes. [Most of that went to the collector of garbage](bug-heap-limit-of-a-small-node.md).
