@@ -108,3 +108,12 @@ func TestMoreMachinesBuyACertificateNoMore(t *testing.T) {
 		t.Error("the other certificate suffers")
 	}
 }
+
+// A node with almost no data takes nearly 20 MiB. Under a limit so low the collector never rests.
+func TestHeapLimitOfASmallNodeLeavesRoomForGarbage(t *testing.T) {
+	for _, cgo := range []bool{false, true} {
+		if limit := HeapLimit(64<<20, cgo); limit < 40<<20 {
+			t.Errorf("with cgo %v it is %d MiB", cgo, limit>>20)
+		}
+	}
+}

@@ -7,6 +7,8 @@ const (
 	program = 64 << 20
 	// engineWork is what the engine takes beside its caches, to compact and to read large values.
 	engineWork = 80 << 20
+	// leastHeap is the lowest limit under which Go's collector can keep up with a busy node.
+	leastHeap = 48 << 20
 
 	// MemTables is how many the engine may hold before writes wait.
 	MemTables = 4
@@ -68,9 +70,9 @@ func (p Plan) heap() int64 {
 // outside it. With cgo so are Pebble's cache and memtables, which makes nearly half, and what malloc keeps.
 func HeapLimit(total int64, cgo bool) int64 {
 	if cgo {
-		return max(total/2-program, total/4)
+		return max(total/2-program, total/4, leastHeap)
 	}
-	return total * 2 / 3
+	return max(total*2/3, leastHeap)
 }
 
 // These bound what one range can be made to hold. They are no shares that are set aside.
