@@ -12,15 +12,19 @@ build:
 demo: build
 	@bin/seam demo $(if $(KEEP),--keep-running)
 
+# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
+define test_everything
+$(GOTEST) $(1) $$(go list ./... | grep -v '/testing/chaos$$')
+SEAM_ROOM_FOR_STORMS=1 $(GOTEST) $(1) ./internal/testing/chaos
+endef
+
 # Needs only Go.
 test:
-	$(GOTEST) ./...
+	$(call test_everything)
 
 # Also needs a C compiler. It leaves the longest runs of models to "make test".
-# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
 test-race:
-	$(GOTEST) -race -short $$(go list ./... | grep -v '/testing/chaos$$')
-	SEAM_ROOM_FOR_STORMS=1 $(GOTEST) -race -short ./internal/testing/chaos
+	$(call test_everything,-race -short)
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.

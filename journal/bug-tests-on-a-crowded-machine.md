@@ -28,13 +28,36 @@ A trace has since shown [two causes](bug-wide-scans-after-a-stall.md), and both 
 ## `TestClusterGetsOverTheBacklogOfAnOutage`
 
 It measures what the cluster can carry, and then offers half of that for over a minute. On two cores of a crowded machine it got over the outage in 15 s, and from 30 s on carried ever less.
-A run four minutes later measured a seventh of the first one's capacity, and passed. So the machine's speed changes by far more than the test allows for, though that was not measured during the failure.
+The machine's speed was not measured then. It was in two later runs on two cores, which both passed:
+
+| while the capacity was measured | capacity | the last failure came |
+| --- | --- | --- |
+| the host took 8% of the cores' time, and a fixed loop took 4.4 ms | 1,120 a second | never |
+| the host took none, and the loop took 2.7 ms | 8,220 a second | within 20 s of the 55 allowed |
+
+In the second, the backlog drained at no more than 5,400 a second, against 4,110 offered. So the margin may be nearer a third than double, and **the test can fail if the machine slows after it has measured**.
 The test is unchanged. The client's system tests now run before those that flood a node, and beside only the storms.
+
+## `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn`
+
+Its 9,000 callers and its three nodes are one process. It passed twice on two cores of its own. At the lowest priority beside a storm on the same two, it passed nine times and failed once, when a read ran out of its 5 s.
+In that run a TLS handshake alone took 6.6 s, so the process was starved. No read was refused as overload, which is how [the bug](bug-shared-window.md) showed. The test is unchanged.
 
 ## The storms on two cores
 
 `TestStormOfSlowNodes` lasts nine seconds, and must see 20 of most operations succeed. On two cores of a busy machine it fell short twice: once beside a compiler, and once beside `TestProgressWhileFaultsLast`,
-with 19 swaps among 1,430 operations. Beside a lighter storm it made 36 to 53, among over 2,000. It is unchanged, and **can still fail there**.
+with 19 swaps among 1,430 operations. Beside that compiler, `TestStormOfFiveNodes` failed the check that status tells the truth. For those 8 s the cluster split, merged and moved ranges as usual, but the run made
+only 4,586 operations in 50 s, and the probe's count got no answer within its 2 s.
 
-Beside that compiler, `TestStormOfFiveNodes` failed the check that status tells the truth. For those 8 s the cluster split, merged and moved ranges as usual, but the run made only 4,586 operations in 50 s, and
-the probe's count got no answer within its 2 s. Status does not report ranges that are merely slow, so **a starved cluster can still fail that check**.
+Neither failure came again, in a whole `make test` on two cores or by itself. The cluster serves as much as it did before the fixes. These are `TestStormOfSlowNodes`, run in turn on the same two cores:
+
+| | operations at `59bf68e` | at `901ca3c` | swaps of the Go client at `59bf68e` | at `901ca3c` |
+| --- | --- | --- | --- | --- |
+| alone | 5,364 to 5,442 | 5,312 to 5,397 | 131 to 140 | 125 to 133 |
+| beside `TestProgressWhileFaultsLast` | 5,134 | 5,009 | 126 | 115 |
+
+But one storm keeps more than a core busy, and the host was not always as quick. The same fixed loop took from 2.0 to 4.4 ms of processor time within a minute, and the host took up to 16% of the time besides.
+In other minutes the same storm, alone, made 3,093 to 4,316 operations, and as few as 45 swaps. `make test` ran two storms at once, beside another package or the compiler, which on a slow host leaves no margin.
+
+It now plays the storms after the other packages, and one at a time on fewer than four cores. No limit, timing, workload or seed changed. On two cores the storms' package takes under 8 minutes, where it took 4.5 beside others.
+Status does not report ranges that are merely slow, so **a cluster that something else starves can still fail that check**.

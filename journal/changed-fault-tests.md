@@ -844,3 +844,14 @@ A third reader checked those two against `59bf68e`, and the model's test again.
 - `TestWipedNodeAndItsOldDisk` is **as strict** about the outcome. It no longer shows that the peers call within the second, which was a speed too. With no seeds, nothing else reads the time that it changes.
 - `etcdapi/model_test.go` cannot be as it was. A follower that lags by 30 ms refuses by design, and P38 keeps the node from asking another, so the old test failed whenever a thread was held up for that long.
   That a follower asks for the timestamp and gets it without a retry is held by the simulator's scripts, whose clock is exact.
+
+## Changes to how CI runs
+
+A second reader who had written none of these read each.
+
+| change | verdict |
+| --- | --- |
+| More storms at once where they have the machine (`b811695`) | **As strict.** No limit, workload or seed changed. On 32 cores it is six for three, so each has less room, and the linters now run beside only tests that cannot fail. |
+| Fewer tries under `-short`, and more tests side by side, in `mvcc` (`3fbddd0`) | **As strict** in `make test`, which still makes 500 tries. It is **weaker** under the race detector, which sees 50, in a test whose subject is a race between goroutines. That was done for time, not after a failure. The tests that now run side by side have their own engines and disks, and count blocks, not time. |
+| Two skips removed, and a probe before the tests on loop devices (`2e0cf4e`) | **Stricter** for the client's two tests. `TestNearlyEmptyAccountsGetOverOneBurst` now fails on a machine that cannot carry 1,000 transfers a second. The probe skips where the set-up used to fail, but it runs none of Seam's code, so it can hide no bug. |
+| `901ca3c` | It changed only the journal. |

@@ -16,13 +16,16 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 // clusters bounds how many run at once. They are few, as other packages' tests run too,
-// unless the Makefile says that they have most of the machine.
+// unless the Makefile says that they have most of the machine. One storm keeps more than
+// a core busy, and must serve enough to be judged, so two cores play one at a time.
 var clusters = func() chan struct{} {
-	const few, coresEach = 3, 5
-	if os.Getenv("SEAM_ROOM_FOR_STORMS") == "" {
-		return make(chan struct{}, few)
+	const few, leastCores, ampleCores = 3, 2, 5
+	cores := runtime.GOMAXPROCS(0)
+	n := min(few, max(1, cores/leastCores))
+	if os.Getenv("SEAM_ROOM_FOR_STORMS") != "" {
+		n = max(n, cores/ampleCores)
 	}
-	return make(chan struct{}, max(few, runtime.GOMAXPROCS(0)/coresEach))
+	return make(chan struct{}, n)
 }()
 
 func takeTurn(t *testing.T) {
