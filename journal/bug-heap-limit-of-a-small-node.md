@@ -15,6 +15,7 @@ So the collector never rested. One node had collected 2,495 times in about a min
 ## The fix
 
 The limit is now 48 MiB at least. `TestHeapLimitOfASmallNodeLeavesRoomForGarbage` fails without that.
+On the same four cores the same seed was then whole 2 s after that reboot, did 152,435 operations where it had done 19,334, and passed.
 
 ## What it cost
 

@@ -96,7 +96,7 @@ which the missing receipt would have explained. A run now reads back even if a r
 | N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
 | N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
 | N8 | **Open.** In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). |
-| N9 | **Open.** The same check failed in `copies`, at a different moment in each run. No answer was wrong. | Probably starvation. Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
+| N9 | The same check failed in `copies`, at a different moment in each run. No answer was wrong. | [The collector of garbage never rested.](bug-heap-limit-of-a-small-node.md) Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
 
 ## The check after the last fixes
 
