@@ -33,16 +33,16 @@ tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1
 tagged_packages = $(sort $(dir $(call tagged_files,$(1))))
 only_tagged = -run '^($(call tagged_tests,$(1)))$$'
 SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only_tagged,system)
+# The client's tests measure what the machine can carry, and then count on it, so they have it to themselves.
 test-system:
 	.ci/install-system-packages
+	$(SYSTEMTEST) ./client/
 	$(MAKE) -k -j2 system-storms system-others
 
 system-storms:
 	SEAM_ROOM_FOR_STORMS=1 $(SYSTEMTEST) ./internal/testing/chaos/
 
-# The client's tests measure what the machine can carry, and then count on it. The floods of the others come afterwards.
 system-others:
-	$(SYSTEMTEST) ./client/
 	$(SYSTEMTEST) $(filter-out ./client/ ./internal/testing/chaos/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
