@@ -34,3 +34,7 @@ A disputed range takes no put until the second check, which needs all three repl
 `Digest`, `Change` and `RangeState` each have one more field.
 
 A wrong leader still acts on its own word until a check finds it.
+
+## A second reader
+
+Replicas with the same holds could still apply different writes, if an entry ended early on some of them. [That is fixed](bug-disputed-entry-ended-early.md). Reading the two checks, and the writes that can lie between them, found nothing else. No test was changed.

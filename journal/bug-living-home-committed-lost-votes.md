@@ -51,3 +51,10 @@ The mutant `gap-has-no-end` is now caught in `eval`. The dates of the random tes
 
 The two system tests of recovery run the command again if it fails, and kept only its last output. A second run shows only what is left to rebuild, so they would have called a loss unshown that the first had shown.
 They now keep every run's output, as the runbook tells an operator to. No such failure has been seen.
+
+## A second reader
+
+This was by reading. Only a leader logs the number of recoveries, and a coordinator learns a generation only from a range, so one that a caller makes up affects just its own attempt. A refusal names the generation that will do.
+A cluster can be recovered 256 times, so generations stay below 2⁵³, and are exact in JSON. Nothing packs one, or the replica ID that is made from one, into fewer than 64 bits.
+
+The changed tests ask what they did, and the old script now has a stricter answer.

@@ -13,3 +13,8 @@ A store's high-water mark allows for the skip.
 The mutants are `provisional-skipped` and `mark-skips`.
 
 **The cost.** The rule by which every replica gives a write its timestamp has changed, by at most three nanoseconds. A revision that a program makes up by itself, say from its clock, can still have the bits.
+
+## A second reader
+
+This was by reading. The skip depends only on the entry and the range's state. Writes, votes and decisions all skip, and a Resolve writes at its decision's timestamp, so a read that is given the timestamp after a
+provisional one misses nothing. An entry's last write is at most three later for the skip, which the mark allows for. No existing test was changed.

@@ -89,8 +89,10 @@ func (q *requests) proposeWaitingWrites() {
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
 			w := calls[len(writes.Writes)].Request.Write
 			writes.Writes = append(writes.Writes, w)
-			if size += w.SizeVT(); eval.Scans(w) {
-				size = entryBytes // other ranges get their turn between entries, and not within one
+			// Other ranges get their turn between entries, and not within one. And replicas whose
+			// values differ may reach maxHandled at different writes, though never before the first.
+			if size += w.SizeVT(); eval.Scans(w) || r.rangeState.GetDisputed() {
+				size = entryBytes
 			}
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,36 @@ func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
 			if item, err := s.env.Engine.Get([]byte("gold"), math.MaxInt64, mvcc.Tombstones{}); err != nil || (item != nil) != acknowledged {
 				t.Fatalf("acknowledged: %v. Store %d has %v, %v", acknowledged, i, item, err)
 			}
+		}
+	}
+}
+
+// An entry ends early once it has examined too much, and a put that is sent again examines the value that it replaced.
+func TestDisputedRangeAcknowledgesNoPutThatAReplicaHasNoTimeFor(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.disputeOver(c.plainPut("held", strings.Repeat("v", 512<<10)), "held", "gold")
+	c.run(5 * time.Second)
+	overwrite := c.plainPut("gold", "1")
+	c.served(overwrite)
+	overwrite.Write.Replay = true
+	var together []*seampb.Request
+	for range 10 {
+		together = append(together, overwrite.CloneVT())
+	}
+	together = append(together, c.plainPut("last", "1"))
+	acknowledged := 0
+	c.stores[0].Submit(together, responder(func(r *seampb.Response) {
+		if r.Error == nil {
+			acknowledged++
+		}
+	}))
+	if c.run(time.Second); acknowledged != len(together) {
+		t.Fatalf("%d of %d puts are acknowledged", acknowledged, len(together))
+	}
+	for i, s := range c.stores {
+		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
+			t.Errorf("store %d lacks the last put: %v", i, err)
 		}
 	}
 }
