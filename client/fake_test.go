@@ -60,8 +60,10 @@ type fakeNode struct {
 	// frozen is held to make the node silent, with its connections open.
 	frozen   sync.RWMutex
 	draining atomic.Bool
-	batches  atomic.Int64
-	streams  atomic.Int64
+	// copied makes it a process that the others have not admitted.
+	copied  atomic.Bool
+	batches atomic.Int64
+	streams atomic.Int64
 	// questions counts those that it was asked. amend, if set, changes each word, under the fake's mu.
 	questions atomic.Int64
 	amend     func(*seampb.Word)
@@ -351,6 +353,9 @@ func (n *fakeNode) answerBatch(data []byte) frame.Message {
 		panic(err)
 	}
 	out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
+	if n.copied.Load() {
+		out.Process = &seampb.Process{Store: n.store, Incarnation: 1} // an original's is 0
+	}
 	var answered []*seampb.Request
 	n.f.locked(func() {
 		for _, req := range batch.Requests {
@@ -384,6 +389,9 @@ func (n *fakeNode) routes(data []byte) *seampb.RoutesResponse {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	resp := &seampb.RoutesResponse{Now: f.clock, Cluster: f.id}
+	if req.Vouch != nil {
+		resp.Admitted = new(req.Vouch.Incarnation == 0)
+	}
 	if req.HighWater != nil && n.highWater != nil {
 		resp.HighWater = n.highWater()
 	}

@@ -2,7 +2,10 @@ package client
 
 import (
 	"errors"
+	"strings"
 	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 // withStranger returns a cluster, and another that has taken the address of its first node.
@@ -37,5 +40,36 @@ func TestNewClientDoesNotChooseBetweenTwoEndpointsThatDisagree(t *testing.T) {
 	other.nodes[0].stop()
 	if _, err := c.Put(testContext(t), key, value); err != nil {
 		t.Errorf("with one endpoint left: %v", err)
+	}
+}
+
+// A copy has its original's cluster, lineage and address, so only another node can tell them apart.
+func TestProcessThatTheClusterHasNotAdmittedIsNotUsed(t *testing.T) {
+	for name, connected := range map[string]bool{"connected": true, "idle": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFake(t, 2)
+			original, copied := f.nodes[0], f.nodes[1]
+			copied.copied.Store(true)
+			for {
+				c := f.client(Config{})
+				c.nodes.learn(original.routes(nil).Addresses)
+				ask := func(n *fakeNode) error {
+					_, err := c.nodes.at(n.addr).routes(testContext(t), &seampb.RoutesRequest{})
+					return err
+				}
+				if connected {
+					if err := ask(original); err != nil {
+						t.Fatal(err)
+					}
+				}
+				began := c.mono()
+				if err := ask(copied); c.mono()-began < vouchWithin { // or the voucher may have been too late to count
+					if err == nil || !strings.Contains(err.Error(), errNotAdmitted.Error()) {
+						t.Errorf("got %v", err)
+					}
+					return
+				}
+			}
+		})
 	}
 }

@@ -37,7 +37,7 @@ survived tests that still passed. A second run, a few commits later, had one mor
 
 The old scripts were left as they were. None of the survivors was a bug in Seam, and `make test` showed none of them: run all the mutants after any large change.
 
-**Replacing the Raft library blinded four more.** None was a sign of a bug. Not all the mutants have been run again since.
+**Replacing the Raft library blinded four more.** None was a sign of a bug.
 
 | mutant | why it survived | what sees it now |
 |---|---|---|
@@ -45,5 +45,26 @@ The old scripts were left as they were. None of the survivors was a bug in Seam,
 | `members take-over` | A leader repeats its request with each acknowledgement. The mutant dropped 6 requests in that test, and no transfer timed out. | A unit test. The guard still keeps a replica with a backlog from taking over. |
 | `R18 align` | The crashes still leave a log behind its state, but Raft no longer needs the two to agree in order to start, and the run ends well. | A unit test, and a script that rebuilds a range. |
 | `R19 withheld` | It had become too mild: it passed off a word as the last recorded incarnation's, which stops counting once another is logged. | It counts a plain majority, as it used to. |
+
+**The whole table, at b8933a8.** Of 662 mutants, 643 were caught and 4 were spares. Two no longer compiled, `R2 expired` and `door admin-calls`, and
+were written again. Thirteen survived. None was a sign of a bug, and most had come to stand behind a newer guard, so that only a test of the guard itself can see them.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `R16 sync-first` | Each ingest now deletes a slip that is in the memtable, so Pebble itself puts it behind the earlier writes. | Nothing: it is a spare. `R16 ingest-follows` takes out the sync and the slip, and is caught. Taking out the slip alone is not. |
+| `R16 no-remnant-beside-a-leader` | The first script never came to need the guard. | A script that needs snapshots (771f652). |
+| `R19 vote-named` | An answer now goes only to the process that asked, so the late vote never arrives. The script fails with both guards out. | A unit test. |
+| `R19 stand-down` | The script held acknowledgements of index 13, and they had come to be of 14. It held nothing, so all knew of the record. | The script, mended, and a unit test. |
+| `R21 kept-past-recovery` | A store is now deleted only if it has been released, and those of the test are not. It fails with both guards out. | Unit tests, with a released store and with a replica's copy. |
+| `R3 applied-is-no-failure` | Its test runs the `seam` program, which is built without the mutant. | A unit test. |
+| `frame checksum` | A frame's body now begins with its kind. The test's had none that is known, and were refused for that. | The same test, with frames of data. |
+| `operator commands-hear-one-cluster` | A removal now names the cluster whose word it rests on, and the node refuses another's. | A test with one address that answers for two clusters in turn. |
+| `door prefix-holds` | A listed nonce is now a hash, which no caller can use. The guard still hides the keys of homes. | The unit test of grants. |
+| `identity newcomers-are-vetted` | The test's copy has been through a recovery, and is now kept out by its lineage. | A newcomer of the same lineage, which brings the endings of three copies. |
+| `identity client-asks-for-a-voucher`, and `idle-client-asks-for-a-voucher` | The same. | A fake node that differs from its original only in its incarnation. |
+| `identity removals-keep-the-lineage` | The mutant now makes every removal fail, and the test only wants one of two to. | A test in which one removal must succeed. |
+
+Two tests were changed, and both are stricter. The script for `R19 stand-down` in `unrecorded_words` holds index 14, and now waits until it has held
+something, so it cannot miss in silence again. Its expected output is the same. `TestAnyFlippedBitEndsTheConnection` flips the same bits in frames of the same sizes, which would otherwise be accepted.
 
 Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and three full runs helped to fill a disk. So `make mutants` has a cache of its own, which it deletes.

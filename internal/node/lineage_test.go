@@ -187,8 +187,8 @@ func TestRecoveryDoesNotJoinAStrayCopyToRealSurvivors(t *testing.T) {
 	}
 }
 
-func TestRemovalsSeeEachOtherAfterARecovery(t *testing.T) {
-	t.Parallel()
+// fourAfterARecovery returns four nodes whose lineage has one recovery.
+func fourAfterARecovery(t *testing.T) *testcluster.Cluster {
 	c := testcluster.Start(t, testcluster.Config{Nodes: 4})
 	for _, step := range []seampb.RecoverRequest_Step{seampb.RecoverRequest_INVITE, seampb.RecoverRequest_FOLLOW} {
 		for i := range 4 {
@@ -200,6 +200,21 @@ func TestRemovalsSeeEachOtherAfterARecovery(t *testing.T) {
 		}
 	}
 	c.WaitHealthy()
+	return c
+}
+
+func TestNodeMayLeaveAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := fourAfterARecovery(t)
+	operator := admin.New(c.Endpoints(), nil)
+	defer operator.Close()
+	leaving := &seampb.NodeStatus{Store: c.Node(3).StoreID(), Addr: c.Node(3).Addr()}
+	eventually(t, "the node to be let go", func() bool { return operator.Leave(t.Context(), leaving) == nil })
+}
+
+func TestRemovalsSeeEachOtherAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := fourAfterARecovery(t)
 	outcomes := make(chan error)
 	for i := range 2 {
 		operator := admin.New(c.Endpoints(), nil)

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"math"
 	"testing"
 
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -28,4 +29,20 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	expect("with the record overwritten", true, false)
 	g.SetState(g.state.Apply(&wire.Change{Record: record}, g.applied))
 	expect("with the record applied", false, true)
+}
+
+// A vote is for the log that the candidate had when it asked, which a restored disk may lack (R19).
+func TestVoteCountsOnlyForTheIncarnationThatAsked(t *testing.T) {
+	g, host := ofThree(t)
+	g.seekVotes()
+	host.sync(math.MaxInt)
+	voteFor := func(incarnation uint64) {
+		g.Step(Sender{Store: 2, Incarnation: 1}, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6, ToIncarnation: incarnation})
+	}
+	if voteFor(g.env.Incarnation + 1); g.Leads() {
+		t.Fatal("a vote for another incarnation has elected it")
+	}
+	if voteFor(g.env.Incarnation); !g.Leads() {
+		t.Fatal("a vote for its own has not")
+	}
 }

@@ -128,3 +128,22 @@ func TestLeapOfTheClockDoesNotEndASoleVotersWait(t *testing.T) {
 		}
 	}
 }
+
+// A leader learns what is committed only by counting, so it cannot be told of the record that would give it a quorum (R19).
+func TestStuckLeaderWithNoQuorumStandsDown(t *testing.T) {
+	for _, quorum := range []bool{false, true} {
+		g, host := ofThree(t)
+		g.env.Directory = directory.New()
+		g.seekVotes()
+		host.sync(math.MaxInt)
+		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
+		g.leader.quorum = quorum
+		if g.StepDownIfStuck(); !g.Leads() {
+			t.Fatal("it stood down before a commit was overdue")
+		}
+		host.leapt += commitOverdue
+		if g.StepDownIfStuck(); g.Leads() != quorum {
+			t.Errorf("it has a quorum: %v, and leads: %v", quorum, g.Leads())
+		}
+	}
+}

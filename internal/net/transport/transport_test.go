@@ -352,7 +352,7 @@ func TestAnyFlippedBitEndsTheConnection(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			sent := frame.Append(nil, make(frame.Bytes, size), size)
+			sent := dataFrame.Append(nil, make(frame.Bytes, size-1)) // which only a checksum can tell from a good one
 			sent[at] ^= 1 << (at % 8)
 			conn.SetDeadline(time.Now().Add(waitTimeout))
 			conn.Write(sent)

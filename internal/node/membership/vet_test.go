@@ -120,6 +120,33 @@ func TestBlankProcessTakesASideBeforeAnyVetting(t *testing.T) {
 	}
 }
 
+// The newcomer has joined stores that have each restarted, either where they were last heard to be or before that.
+func TestNewcomerIsJudgedByTheEndingsThatItBrings(t *testing.T) {
+	t.Parallel()
+	for syncs, want := range map[uint64]error{100: nil, 99: ErrFork} {
+		member, newcomer := form(newHosts(t, 1))[0], newHosts(t, 1)[0]
+		newcomer.start()
+		if _, err := newcomer.adopt(member.identity.Load(), member.store); err != nil { // with no address to get news from
+			t.Fatal(err)
+		}
+		for store := uint64(1); store <= forkCopies; store++ {
+			member.hear([]*Record{{
+				Store: store, Tenure: &Tenure{Epoch: 1, Boot: store, Incarnation: store},
+				Facts: &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}},
+			}})
+			newcomer.hear([]*Record{{
+				Store: store, Tenure: &Tenure{Epoch: 9, Boot: 1000 + store, Incarnation: 1000 + store, Ended: []*Ended{{Incarnation: store, Syncs: syncs}}},
+			}})
+		}
+		newcomer.mu.Lock()
+		peer := newcomer.protocol.Peer()
+		newcomer.mu.Unlock()
+		if err := member.vet(peer); !errors.Is(err, want) {
+			t.Errorf("its stores went on from %d of 100 syncs: got %v, want %v", syncs, err, want)
+		}
+	}
+}
+
 func TestGoneStoreHasNoSay(t *testing.T) {
 	s := started(1, 1)
 	s.Hear(&Record{Store: 2, Mark: &Mark{Kind: Mark_GONE}})
