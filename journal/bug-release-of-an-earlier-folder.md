@@ -12,3 +12,8 @@ replaced. The release went to the first folder, whose place the backup had taken
 **Which test shows it.** `TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased` fails without the fix.
 
 **What it cost.** Nothing but a second word in the file `STORE`.
+
+## A second reader
+
+**It holds**, by reading; no new test was run. Two folders can still share a label, if a backup was made during the store's last start and never ran. But then the backup took nobody's place, and has no write that the other lacks.
+A backup that did run has a later start, even if it could not save `PEERS`. The peers then know that one to supersede the label's, and nothing is released.

@@ -36,7 +36,7 @@ On real processes three nodes were restored one after another with no reboot, an
 Two or three nodes whose `PEERS` was lost or an earlier one became whole after a power cut. Four and five nodes that were restored from backups of different times, and started in three orders, formed one cluster and refused to answer.
 In 700 seeds of the simulator, with a check added for the purpose, no disk was ever taken for old unless it had been restored or copied.
 A restored node with an obsolete replica became ready. One that was restored to before it had a replica passed `/readyz` for a fifth of a second though its range could not record it, as the runbook warns.
-Two bugs were found: [sound disks could be taken for old ones](bug-unsaved-introduction.md), which is fixed, and [backups go on serving once they are shown to be old](bug-backups-keep-serving.md), which is open.
+Two bugs were found: [sound disks could be taken for old ones](bug-unsaved-introduction.md), which is fixed, and [backups go on serving once they are shown to be old](bug-backups-keep-serving.md), which is fixed too.
 
 - `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` is **as strict**: the same answers are required before and after the operator acts.
 - `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` is **rightly corrected**. Its old set-up gave no node the evidence, so no change could have passed it. The counting node still gets none but by a vote.

@@ -116,20 +116,40 @@ func TestCopyThatFindsItsOriginalLateGivesUp(t *testing.T) {
 func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
 	t.Parallel()
 	b := startBackedUp(t)
+	for i := range 3 {
+		for j := range 3 {
+			eventually(t, "a count of syncs to be heard", func() bool { return b.Node(i).HasHeardGoOn(b.Node(j)) })
+		}
+	}
+	var copies []*node.Node
 	for i, addr := range b.oldAddrs {
-		b.startCopy(i, addr)
+		copies = append(copies, b.startCopy(i, addr))
 	}
 	_, err := connect(t, b.oldAddrs, nil).Put(t.Context(), []byte("k"), []byte("copy"))
 	must(t, err)
-	b.openDoors()
-	b.expectOriginals()
+	meet := func() {
+		b.openDoors()
+		b.expectOriginals()
+		for i, copied := range copies {
+			awaitOutdated(t, copied)
+			copied.Close()
+			must(t, os.Remove(filepath.Join(b.backups[i], "FENCED")))
+		}
+		for _, door := range b.doors {
+			door.Cut()
+		}
+		for i, addr := range b.oldAddrs { // they have lost nothing, and serve while they are kept apart
+			copies[i] = b.startCopy(i, addr)
+		}
+		if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
+			t.Fatalf("the copies: got %q, %v", got.Value, err)
+		}
+	}
+	meet()
 
 	// Nor does a node that has rebooted, and so is new to both, bring them together.
 	reboot(t, b.Cluster, 0)
-	b.expectOriginals()
-	if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
-		t.Errorf("the copies: got %q, %v", got.Value, err)
-	}
+	meet()
 }
 
 func TestDamagedCopyThatNobodyAnswersSparesTheOriginal(t *testing.T) {

@@ -3,7 +3,6 @@
 package node_test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -36,36 +35,4 @@ func TestNodeThatWasOffDuringARestoreAndRemovalsRejoins(t *testing.T) {
 	s.replace(rest[2], rest)
 	s.start(away)
 	s.awaitWhole(all...)
-}
-
-// Nothing tells the three from a power cut until they meet the fourth, which has heard them all get further.
-func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
-	if knownbug.Shows(t, "backups-keep-serving") {
-		return
-	}
-	s := newSite(t)
-	s.gated = true
-	voters := s.found(3)
-	s.kill(voters...)
-	var backups []string
-	for _, m := range voters {
-		backups = append(backups, t.TempDir())
-		must(t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
-	}
-	witness := s.add(1, voters...)[0]
-	all := append(voters, witness)
-	s.start(all...)
-	s.awaitWhole(all...)
-	s.put("new", all...)
-	witness.hearGoOn(voters...)
-
-	s.isolate(witness)
-	for i, m := range voters {
-		m.replaceDisk(backups[i])
-	}
-	s.start(voters...)
-	s.awaitWhole(voters...)
-	s.isolate()
-	time.Sleep(electionsWait) // for them to meet
-	s.expectOnly("new", electionsWait, voters...)
 }

@@ -45,7 +45,7 @@ type Saved struct {
 }
 
 // Load reads a data folder. A file that is damaged or cannot be read back counts as
-// missing: both can be heard again from peers. It refuses a folder that a recovery has left behind.
+// missing: both can be heard again from peers. It refuses a folder that is fenced.
 func Load(disk vfs.FS, dir string) (*Saved, error) {
 	if err := checkFence(disk, dir); err != nil {
 		return nil, err
