@@ -11,3 +11,10 @@ answered even if the save failed. Its successor then denied an incarnation that 
 **The test** is `TestDisksThatCouldNotSaveTheirPeersAreNotTakenForOld`, and the mutant is `heard-only-once-saved`.
 
 **What it cost.** A node whose disk begins to refuse between its reboot and its first meeting with a peer stays out until it can save that one small file. It tries at every meeting.
+
+## A second reader
+
+**It had a gap, which is fixed.** A save can fail after its rename, as the folder is synced. The folder then held the mark while the process believed that it did not, and the cluster split just as before.
+Such a save now counts as one that left the mark. `TestDisksThatCouldNotSyncTheirPeersAreNotTakenForOld` fails without that.
+
+No other way was found, by reading, for a peer to learn of an incarnation unvetted. A vetting that overlaps the first save waits for it.

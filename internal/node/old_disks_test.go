@@ -215,6 +215,16 @@ func TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer(t *testing.T) {
 // Two rebooted nodes save their lists of peers once, can then save them no more, and lose power again.
 func TestDisksThatCouldNotSaveTheirPeersAreNotTakenForOld(t *testing.T) {
 	t.Parallel()
+	savePeersOnlyOnce(t, false)
+}
+
+// Their one save fails too, but only after the file is in place.
+func TestDisksThatCouldNotSyncTheirPeersAreNotTakenForOld(t *testing.T) {
+	t.Parallel()
+	savePeersOnlyOnce(t, true)
+}
+
+func savePeersOnlyOnce(t *testing.T, unsynced bool) {
 	s := newSite(t)
 	s.gated = true
 	all := s.found(3)
@@ -222,9 +232,15 @@ func TestDisksThatCouldNotSaveTheirPeersAreNotTakenForOld(t *testing.T) {
 	s.setCuts(func(_, _ *machine, _ transport.Lane) bool { return true })
 	for _, m := range all[:2] {
 		var saves atomic.Int32
+		var renamed atomic.Bool
 		m.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, "PEERS.new") && saves.Add(1) > 1 {
 				return syscall.ENOSPC
+			}
+			if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "PEERS.new") {
+				renamed.Store(true)
+			} else if unsynced && op.Kind == errorfs.OpOpenDir && op.Path == m.dir && renamed.Swap(false) {
+				return syscall.EIO
 			}
 			return nil
 		}))

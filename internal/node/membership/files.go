@@ -28,6 +28,8 @@ const (
 
 var (
 	errDamaged = errors.New("damaged file")
+	// errUnsynced means that a power cut may leave either version of a file.
+	errUnsynced = errors.New("the file was replaced, but its folder was not synced")
 	// ErrNewerFormat means that a file was written by a later version.
 	ErrNewerFormat = errors.New("written in a newer format than this version of Seam can read")
 )
@@ -228,8 +230,11 @@ func writeFile(disk vfs.FS, dir, name string, m message) error {
 		return err
 	}
 	folder, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(folder.Sync(), folder.Close())
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnsynced, err)
+	}
+	return nil
 }

@@ -321,11 +321,15 @@ func (m *Membership) saveIf(needed func() bool) error {
 	if !wanted {
 		return nil
 	}
-	if err := m.folder().Save(records); err != nil {
-		return err
-	}
+	err := m.folder().Save(records)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if errors.Is(err, errUnsynced) && records.Unheard {
+		m.protocol.savedUnheard = true
+	}
+	if err != nil {
+		return err
+	}
 	if saved(); vital {
 		m.changed(urgent)
 	}

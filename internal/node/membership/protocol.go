@@ -72,7 +72,7 @@ type Protocol struct {
 	// unheard and connected are those of Records.
 	unheard   bool
 	connected uint64
-	// savedUnheard is set while the folder says that nobody has heard of this incarnation.
+	// savedUnheard is set while the folder may say that nobody has heard of this incarnation.
 	savedUnheard bool
 	// agreed is the cluster's version. The roster has it once it is on disk.
 	agreed version.Version
