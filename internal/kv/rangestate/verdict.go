@@ -112,6 +112,11 @@ func (s State) MayReplace(source, target uint64) bool {
 	return s.Diverged != source && (p == nil || p.Opinion == s.Party(source).GetOpinion())
 }
 
+// ForbidsReplacing reports whether a change is a verdict after which MayReplace would refuse.
+func ForbidsReplacing(c *wire.Change, source, target uint64) bool {
+	return !State{&wire.RangeState{Diverged: c.Diverged, Parties: c.Parties}}.MayReplace(source, target)
+}
+
 // Restates reports whether a verdict would leave the state as it is.
 func (s State) Restates(c *wire.Change) bool { return s.judge(c).EqualVT(s.RangeState) }
 

@@ -68,7 +68,14 @@ func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 	}
 }
 
+// MaySendSnapshot heeds a verdict as soon as it is logged. The digests have shown it by then, and it
+// may be long before this replica can commit or apply it.
 func (o forRaft) MaySendSnapshot(replica uint64) bool {
+	for c := range o.r.raft.LoggedChanges() {
+		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) {
+			return false
+		}
+	}
 	return o.r.splitSettled() && o.r.leading.MayOverwrite(replica)
 }
 

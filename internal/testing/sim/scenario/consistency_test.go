@@ -105,3 +105,22 @@ func TestDisputeEndsOnceTheWrongValueIsOverwrittenAndForgotten(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// A has found its own data wrong and logged that, but hears no acknowledgement. Meanwhile C comes back needing a snapshot.
+func TestLeaderPassesNothingOnOnceItsLogNamesItAsDiverged(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 1s", "backup C", "fill b e 10", "run 5s", "corrupt A a")
+	if !s.RunUntil(time.Minute, func() bool { return s.Nodes[0].Store().Stats().Disagreements > 0 }) {
+		t.Fatal("A was not found out")
+	}
+	do(t, s, "hold acks ^B>A r1 MsgAppResp", "crash C kill", "restore C", "start C", "run 2s", "release acks", "run 1s")
+	if got := do(t, s, "stored C a"); got != "C stores a=1\n" {
+		t.Errorf("A knew that its data was wrong, and now %s%s", got, s.Status())
+	}
+	if got := do(t, s, "settle", "get a", "stored A a"); got != "a=1\nA stores a=1\n" {
+		t.Errorf("the range was not repaired: %s%s", got, s.Status())
+	}
+}
