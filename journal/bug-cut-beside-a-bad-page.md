@@ -25,4 +25,13 @@ Pebble may put a cut off until a flush or the next start, and tells nobody, so t
 ## What it cost, and what is left
 
 A damaged store that is sent such a snapshot stops and is set aside, even if a range needs its vote. That was already so if the bad page held the table's index.
-The better cure is for Pebble to return the error. This fix has had no second reader.
+The better cure is for Pebble to return the error.
+
+## A second reader
+
+The first fix guarded `Get` and views, but not `TryGet`, by which a request reads a key, nor the reads of a batch. Between the bad cut and the store's stop, a read could still miss a key or find
+an older version. The guard is now where every lookup and every iterator passes. The test asks `TryGet` too, and fails on the first fix.
+
+The test also passes when built with the release's profile and `-trimpath`, and with `-race`. Inlining does not hide a frame from `CallersFrames`. A reader that shares another's failed read is told on its own stack.
+By reading, Pebble's checks for overlap and its loading of an ingested table ask for the iterator's error. A compaction does not after its first seek, but gets it on closing, which
+`TestBadPageFailsAReadOrLeavesItRight` covers. That was no full audit of Pebble.

@@ -34,7 +34,7 @@ Nothing that is stored or sent has changed. If the new voter needs a snapshot an
 ## A second reader
 
 The first fix let a paused replica campaign past changes of learners alone. That was safe: such a change leaves the voters as they are, and each entry still carries the news that the change before it is committed.
-The second reader replaced that exception with the fix above, which has had no second reader of its own.
+The second reader replaced that exception with the fix above.
 
 Storms seldom pause a replica while its voters change. So 170 were run with a temporary hook that paused half of a node's replicas every 3 s, while replicas kept moving, and a third of them with old and wiped disks too.
 In 70 of them a paused replica led by voters that it had not applied. No answer was wrong, and no replicas differed.
@@ -42,3 +42,10 @@ Two stopped early on the audit of what is said before it is durable. In both, a 
 The candidate had by then dropped its ballot, and cannot win that term. The audit does not allow for this, and was not changed.
 
 Considered and not taken: the paused replica could hand its last entries to a voter without leading. That is plainly safe only while the voter's log is a prefix of its own.
+
+## A third reader
+
+By reading, no second leader and no lost entry follows. What a change does to the state depends on no data, so a paused replica works out the same members as the others. It passes over only what is committed and durable,
+and a snapshot that it installs lies beyond that. The test that was an expected failure has the same steps and demands.
+
+A paused leader did miss a verdict that it had passed over, and [so did any leader that had not applied one](bug-snapshot-past-a-logged-verdict.md).

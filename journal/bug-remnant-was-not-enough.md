@@ -50,3 +50,8 @@ which shows that it has the range. So a remnant is saved in one more case: if no
 Scripts also tried to clear the last copy with only one disk lost, by having the answering voter miss the split too. That cannot be: a majority holds the split, and no store that holds it skips it (R12).
 
 `TestDamagedRemnantIsRefused` is stricter than it was. It keeps its four kinds of damage, and the state that has replaced the time is compared in full.
+
+## A fourth reader
+
+Scripts let C hear from the right half's leader, killed both other voters, and restored one of them. If the left half's snapshot came within about half a second of the kill, C sometimes saved no remnant, and the span started empty.
+After a second it always saved one. What C knows of its peers is always that old, so this is no worse than losing both disks just after the keys are cleared, and it was left. A damaged voter was not tried.

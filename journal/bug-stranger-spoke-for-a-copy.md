@@ -23,3 +23,7 @@ If all the nodes that a client knew reboot at once, it works on, but knows none 
 
 Backups of two nodes of three are a majority. If an operator names the third as lost, nothing is rebuilt and no lineage begins, and a running client that reaches them reads their old data.
 To the client they are the real two after a reboot, which must serve. Only the operator knows better, so a drill must not use the cluster's addresses.
+
+## A second reader
+
+Reading found no way for a process to become known but by the first answer, a known process or the client's own node. `TestClientFollowsNoRecoveryUntold` has the same steps and demands as before.

@@ -200,9 +200,11 @@ func TestInstallBesideABadPageKeepsTheKeysAroundIt(t *testing.T) {
 		for i := range layeredKeys {
 			for at := int64(1); at <= layers; at++ {
 				want := must(source.Get(numbered("k", i), at, Tombstones{})).GetModified()
-				if got, err := e.Get(numbered("k", i), at, Tombstones{}); err == nil && got.GetModified() != want {
-					t.Errorf("with %s, key %d at %d is from %d, not %d", damage, i, at, got.GetModified(), want)
-					return
+				for name, get := range map[string]func([]byte, int64, Tombstones) (*seampb.Item, error){"Get": e.Get, "TryGet": e.TryGet} {
+					if got, err := get(numbered("k", i), at, Tombstones{}); err == nil && got.GetModified() != want {
+						t.Errorf("with %s, %s has key %d at %d from %d, not %d", damage, name, i, at, got.GetModified(), want)
+						return
+					}
 				}
 			}
 		}

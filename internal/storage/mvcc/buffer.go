@@ -198,6 +198,11 @@ func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebbl
 		r = it.overlay
 	}
 	it.Iterator, err = r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: filters})
+	if err == nil {
+		if err = e.failure.Incomplete(); err != nil {
+			_ = it.Close()
+		}
+	}
 	return it, err
 }
 

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,9 +16,6 @@ func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item,
 	f := finders.Get().(*finder)
 	defer finders.Put(f)
 	v, err := f.committed(e, pointread.Hash(key), key, at)
-	if incomplete := e.failure.Incomplete(); incomplete != nil {
-		return nil, incomplete
-	}
 	return tombstones.visible(key, v, at).Item(), err
 }
 
@@ -69,7 +67,7 @@ func (f *finder) lookUp(e *Engine, hash uint64, key []byte) (int64, error) {
 	}
 	if ok {
 		e.directReads.Add(1)
-		return ts, nil
+		return ts, e.failure.Incomplete()
 	}
 	return f.seek(e)
 }
@@ -97,7 +95,7 @@ func (f *finder) seek(e *Engine) (ts int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return f.take(it, it.First()), it.Close()
+	return f.take(it, it.First()), cmp.Or(it.Close(), e.failure.Incomplete())
 }
 
 // take keeps the entry that an iterator has found, if any, and returns its timestamp.

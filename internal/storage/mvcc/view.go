@@ -56,10 +56,6 @@ func (e *Engine) pin(span keys.Span, tombstones Tombstones, filters ...pebble.Bl
 	if err != nil {
 		return nil, err
 	}
-	if err := e.failure.Incomplete(); err != nil {
-		_ = it.Close()
-		return nil, err
-	}
 	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap}, nil
 }
 
