@@ -12,7 +12,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F1 | [A vote for a log that was not yet durable](f01-votes-for-an-unsynced-log.md) | |
 | F2 | [One client's steps made the replicas differ](f02-steps-out-of-turn.md) | |
 | F3 | [A write that failed cost the store](f03-failed-write-cost-the-store.md) | |
-| F4 | [Etcd's STM and make-mirror missed acknowledged writes](f04-revisions-for-other-keys.md) | `F4` |
+| F4 | [Etcd's STM and make-mirror missed acknowledged writes](f04-revisions-for-other-keys.md) | |
 | F5 | [The documented retry paid twice](f05-repeat-that-read.md) | |
 | F6 | [A span delete was taken for a piece of another](f06-span-delete-pieces.md) | |
 | F7 | [Stale sectors of a table gave wrong values](f07-stale-sectors.md) | |
@@ -26,19 +26,19 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F15 | [A deleted span was said to have been empty](f15-span-with-previous.md) | |
 | F16 | [A padded counter had a wrong total](f16-padded-counter.md) | |
 | F17 | [A command failed after its write had applied](f17-exit-codes-after-a-write.md) | |
-| F18 | [An old disk that was its range's only voter](f18-sole-voters-old-disk.md) | `F18` |
-| F19 | [A recovery lost writes that it did not show](f19-recovery-and-transactions.md) | `dated-after-recovery`, `repeat-at-the-gap` |
-| F20 | [`seam init` on a wiped node](f20-init-on-a-wiped-node.md) | `F20` |
-| F21 | [A damaged store was gone without its successors](f21-damaged-store-without-its-successors.md) | `replaced-but-not-gone` |
-| F22 | [An ousted original in a wide quorum](f22-ousted-original-in-a-wide-quorum.md) | `F22` |
+| F18 | [An old disk that was its range's only voter](f18-sole-voters-old-disk.md) | |
+| F19 | [A recovery lost writes that it did not show](f19-recovery-and-transactions.md) | |
+| F20 | [`seam init` on a wiped node](f20-init-on-a-wiped-node.md) | |
+| F21 | [A damaged store was gone without its successors](f21-damaged-store-without-its-successors.md) | |
+| F22 | [An ousted original in a wide quorum](f22-ousted-original-in-a-wide-quorum.md) | |
 | F23 | [A snapshot of a left half cleared the last copy of the right](f23-last-copy-of-a-right-half.md) | |
 | F24 | [A recovery rebuilt what it had not shown, and reused timestamps](f24-recovery-as-shown.md) | |
-| F25 | [Two doubtful disks were each excused](f25-two-doubtful-disks.md) | `F25` |
+| F25 | [Two doubtful disks were each excused](f25-two-doubtful-disks.md) | |
 | F26 | [Clients followed the wrong side of a recovery](f26-clients-and-the-two-sides.md) | |
 | F27 | [A known node brought word from copies](f27-known-node-brings-word-from-copies.md) | |
 | F27 | [A new store followed a recovery that had not invited it](f27-new-store-followed-a-stray-recovery.md) | |
 | F28 | [Operators' commands mixed the answers of two lineages](f28-commands-mixed-two-lineages.md) | |
-| F29 | [Restarts with no network split the cluster](f29-restarts-without-a-network.md) | `F29` |
+| F29 | [Restarts with no network split the cluster](f29-restarts-without-a-network.md) | |
 | F30 | [One stranger's word stopped a whole cluster](f30-stranger-fences-a-cluster.md) | |
 | F31 | [A restored disk that never rejoined](f31-restored-disk-never-rejoins.md) | `F31` |
 | F32 | [Two forced removals waited for each other](f32-forced-removals-wait-for-each-other.md) | |
@@ -46,7 +46,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F34 | [A slow follower took snapshots for ever](f34-slow-follower.md) | |
 | F35 | [Transfers never got over an outage](f35-backlog-of-an-outage.md) | |
 | F36 | [One burst on nearly empty accounts was a livelock](f36-nearly-empty-accounts.md) | |
-| F37 | [With slow disks, nobody was elected and no write was acknowledged](f37-slow-disks.md) | `slowest-disks`, `equally-slow-disks` |
+| F37 | [With slow disks, nobody was elected and no write was acknowledged](f37-slow-disks.md) | |
 | F38 | [A leader whose disk hung was never replaced](f38-hung-leader.md) | |
 | F39 | [Two flipped bits took the majority from every range](f39-two-flipped-bits.md) | `two-stores-cannot-open` |
 | F40 | [A disputed range was never repaired, and stopped for good after two restarts](f40-disputed-range-is-not-repaired.md) | |
@@ -56,7 +56,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F44 | [A lost range shut a healthy one](f44-lost-home.md) | |
 | F45 | [The oldest request did not get through](f45-oldest-gets-through.md) | |
 | F46 | [A wide scan never ended while ranges split](f46-split-overtook-a-seal.md) | |
-| F47 | [A node was ready too soon](f47-ready-too-soon.md) | `never-ready` |
+| F47 | [A node was ready too soon](f47-ready-too-soon.md) | |
 | F48 | [Staged files kept a store from opening](f48-staged-files-kept-a-store-shut.md) | |
 | F49 | [The logs outgrew their setting, and deleted space did not return after a restart](f49-logs-and-deleted-space.md) | |
 | F50 | [One bad node cut off etcd's clients, and failed their STM](f50-etcd-clients-and-one-bad-node.md) | |
@@ -68,7 +68,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F56 | [A limited client could halve another's transfers](f56-forged-steps.md) | |
 | F57 | [A reader took every file descriptor at the HTTP port](f57-descriptors-at-the-http-port.md) | |
 | F58 | [Five ways for one client to fill a node's memory](f58-memory-charged-to-nobody.md) | |
-| F59 | [Four ways for a limited reader to shut the others out](f59-shares-by-certificate.md) | `shared-window` |
+| F59 | [Four ways for a limited reader to shut the others out](f59-shares-by-certificate.md) | |
 | F60 | [An Inquire left data that nothing removed](f60-inquiries-from-the-future.md) | |
 | F61 | [A client stayed with a revoked node, and refused attempts hid real actions](f61-revoked-node-and-refused-attempts.md) | |
 
@@ -79,35 +79,69 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | | left |
 | --- | --- |
 | [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
+| [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | `backups-keep-serving` |
+| [A slow scan could fail on every attempt](bug-brief-fences-in-turn.md) | |
+| [One caller could have status call a sound range unavailable](bug-callers-falsify-status.md) | |
+| [A large store checked its ranges less often than promised](bug-checks-of-a-large-store.md) | |
 | [The simulator judged a claim that no witness had borne out](bug-claim-judged-without-its-witness.md) | |
+| [A limited client's waiting transactions held up those on other keys](bug-claims-on-others-keys.md) | |
 | [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
 | [A stranger closed a port with 200 hellos a second](bug-costly-curve.md) | |
+| [A snapshot installed beside a bad page dropped its neighbors' keys](bug-cut-beside-a-bad-page.md) | |
 | [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
 | [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
 | [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
-| [With three equally slow disks, leadership keeps moving](bug-equally-slow-disks.md) | `equally-slow-disks` |
+| [A disputed leader took its own word for holds and decisions](bug-disputed-leader-took-its-own-word.md) | |
+| [With three equally slow disks, leadership kept moving](bug-equally-slow-disks.md) | |
+| [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bug-fetches-on-a-slow-disk.md) | |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
-| [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | `forged-resolve` |
+| [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
+| [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
 | [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
+| [A node with little memory spent most of its processor on garbage](bug-heap-limit-of-a-small-node.md) | |
+| [A hold was spared for disks that had long been quick again](bug-holds-spared-too-long.md) | |
+| [A large value at a range's end had it split one key at a time](bug-large-last-value.md) | |
+| [A range that lost nothing committed on votes that a recovery had lost](bug-living-home-committed-lost-votes.md) | |
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
+| [Mending wrote zeros over an acknowledged write](bug-mending-ignored-the-sync-counter.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
+| [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
+| [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
-| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | `proof-is-shared`, `proof-is-split-off` |
+| [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
+| [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
+| [An STM on healthy ranges hung while the first range was lost](bug-past-reads-needed-the-first-range.md) | |
+| [A paused replica could not campaign after a change of members](bug-paused-behind-its-voters.md) | |
+| [Reads were refused for good at revisions that only looked provisional](bug-provisional-without-cause.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
 | [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
+| [One read ended every node that it was sent to](bug-refused-current-read.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
+| [A release went to an earlier folder of the same store](bug-release-of-an-earlier-folder.md) | |
+| [A remnant lacked records and holds, and was skipped on too little evidence](bug-remnant-was-not-enough.md) | |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
-| [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | `dated-after-recovery`, `repeat-at-the-gap` |
+| [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
-| [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | `replaced-but-not-gone` |
+| [With slow syncs, a transaction's repeats each began anew](bug-repeats-began-anew.md) | |
+| [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | |
+| [A revision could miss the writes of a range that had just moved](bug-revision-behind-a-move.md) | |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
 | [A disk that was restored after another was shut out](bug-second-restore-shut-out.md) | |
 | [A store that was set aside ended a dispute, in favor of the wrong value](bug-set-aside-ends-a-dispute.md) | |
-| [A limited client can shut out etcd calls that a node passes on](bug-shared-window.md) | `shared-window` |
+| [A limited client could shut out etcd calls that a node passes on](bug-shared-window.md) | |
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
+| [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | `repeat-begins-anew` |
+| [A hung disk seemed mended whenever the processor was busy](bug-stalled-disk-seemed-mended.md) | |
+| [A peer that was slow to answer was dialed twenty times over](bug-storm-of-hellos.md) | |
+| [A stranger spoke for a copy, and a client followed its recovery](bug-stranger-spoke-for-a-copy.md) | |
+| [A suspended forced removal missed another](bug-suspended-forced-removal.md) | `removals-miss-each-other` |
 | [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
+| [Two stores that cannot open take the majority from their ranges](bug-two-stores-cannot-open.md) | `two-stores-cannot-open` |
+| [Sound disks that could not save their peers were taken for copies](bug-unsaved-introduction.md) | |
+| [A transaction committed on a vote that a recovery had lost](bug-vote-that-a-recovery-lost.md) | |
+| [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
