@@ -12,13 +12,17 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/ledger/oracle"
@@ -201,11 +205,11 @@ func (r *run) judge(key []byte, wrong error) {
 	}
 }
 
-// complaints counts errors, and keeps the first few that differ.
+// complaints counts errors, and keeps the first of each of a few kinds, so that a common one hides no rare one.
 type complaints struct {
-	mu    sync.Mutex
-	count int64
-	first []string
+	mu           sync.Mutex
+	count        int64
+	first, kinds []string
 }
 
 const keptComplaints = 10
@@ -214,9 +218,17 @@ func (c *complaints) add(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.count++
-	if n := len(c.first); n < keptComplaints && (n == 0 || c.first[n-1] != err.Error()) {
-		c.first = append(c.first, err.Error())
+	if len(c.first) == keptComplaints {
+		return
 	}
+	if kind := kindOf(err); !slices.Contains(c.kinds, kind) {
+		c.first, c.kinds = append(c.first, err.Error()), append(c.kinds, kind)
+	}
+}
+
+// kindOf returns what an error says, without the key that it was wrapped in and without its numbers.
+func kindOf(err error) string {
+	return strings.Join(strings.FieldsFunc(cmp.Or(errors.Unwrap(err), err).Error(), unicode.IsDigit), "")
 }
 
 func (c *complaints) list() (int64, []string) {

@@ -3,8 +3,11 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -331,4 +334,15 @@ func TestMinutesArePooledFromTheStart(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCommonComplaintHidesNoRareOne(t *testing.T) {
+	var c complaints
+	for i := range 100 {
+		c.add(fmt.Errorf("key/%d: %w", i, fmt.Errorf("value %d is missing", i)))
+	}
+	c.add(errors.New("a rare one"))
+	if count, kept := c.list(); count != 101 || !slices.Contains(kept, "a rare one") {
+		t.Errorf("of %d, these are kept: %q", count, kept)
+	}
 }
