@@ -9,7 +9,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 9
+const format = 10
 
 var identityKey = []byte("identity")
 
