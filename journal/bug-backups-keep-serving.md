@@ -32,3 +32,14 @@ The node has no status then: its log, and its refusal to start, say what to do. 
 It first waits until the originals have heard each other go on. What it requires of the originals is the same.
 
 The expected failure is now an ordinary test. It waits for each backup to exit where it slept, and has a second case, in which the backups know the fourth node.
+
+## A second reader
+
+**Wrong answers remain.** Both cases of the last item under "What is left" were reproduced, and are expected failures under the old name: `TestBackupsStopServingThoughAPeerThatHeardOnlyTwoCameFirst` and
+`TestBackupsStopServingThoughTheProofComesAsGossip`. No fix was tried. Once the news has been heard, nothing records whether it came before or after the ranges went on, and that is what would tell them from restores that were made in turn.
+
+**The fix can stop the only cluster that serves.** That is [a new known issue](bug-restored-cluster-exits.md). Kills, power cuts and reboots alone cannot, by reading: they leave no disk below a count that was heard.
+A cluster that was put back without a reboot is spared by its sync counters. A stray copy at a new address refuses to start while its original answers.
+
+**The changed test** is as strict about the originals, and stricter about the copies, whose old expectation was the bug. It no longer has the originals face copies that stay up after they have met.
+Its new wait gives the originals the proof, so it also leaves out copies that nobody has heard to be old. No mutant rested on it.

@@ -11,3 +11,8 @@ that do the same whatever their key holds, but a put that is sent again examines
 **The test** is `TestDisputedRangeAcknowledgesNoPutThatAReplicaHasNoTimeFor`, and the mutant is `disputed-writes-go-alone`.
 
 **The cost.** A disputed range logs more entries. Nothing stored or sent has changed its form.
+
+## A second reader
+
+By reading, it holds: an entry's allowance is counted from its own start, and a round that ends early only puts entries off. The mutant is caught. No test was changed.
+Writes that were proposed together before the verdict, and are applied after it, still share an entry. They can be cut short unevenly, as any could before the check found the difference. That was not reproduced.

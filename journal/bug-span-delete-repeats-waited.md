@@ -46,3 +46,8 @@ With both fixes the seed passed on shared cores, with 735 transactions of the Go
 
 A repeat through a new client still begins as the youngest, since no range keeps an age for a request ID. `TestRepeatThroughAnotherClientKeepsItsAge` is the expected failure. No fix was tried.
 A piece that has not been applied yet waits as any write does, and each call's wait begins anew.
+
+## A second reader
+
+This was by reading. The look that lets a piece past a hold and the look that answers it use the same key, ID and threshold, so such a piece never deletes anything. It does raise the range's closed timestamp, as any write to a free key does.
+A new piece that is blocked in the log is marked as waiting, so it does not go there again while its keys are held. A disputed range takes no named write. [The judge is as strict](changed-fault-tests.md#the-last-changes).

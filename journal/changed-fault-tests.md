@@ -855,3 +855,15 @@ A second reader who had written none of these read each.
 | Fewer tries under `-short`, and more tests side by side, in `mvcc` (`3fbddd0`) | **As strict** in `make test`, which still makes 500 tries. It is **weaker** under the race detector, which sees 50, in a test whose subject is a race between goroutines. That was done for time, not after a failure. The tests that now run side by side have their own engines and disks, and count blocks, not time. |
 | Two skips removed, and a probe before the tests on loop devices (`2e0cf4e`) | **Stricter** for the client's two tests. `TestNearlyEmptyAccountsGetOverOneBurst` now fails on a machine that cannot carry 1,000 transfers a second. The probe skips where the set-up used to fail, but it runs none of Seam's code, so it can hide no bug. |
 | `901ca3c` | It changed only the journal. |
+
+## The last changes
+
+A second reader who had written none of these read each.
+
+| change | verdict |
+| --- | --- |
+| The script `unrecorded_words` (`998a980`) | **Stricter.** It held an index that no longer occurred, and now cannot go on until it has held something. Its expected output is the same. |
+| `TestAnyFlippedBitEndsTheConnection` (`998a980`) | **Stricter.** The same bits are flipped in frames of the same sizes, and now only a checksum can refuse them. |
+| `forger` leaves the bounds of routes out of its search for leaks (`15c0698`) | **Narrower, and rightly.** The guide already said that a limited client learns where ranges begin. Only those two fields are cleared, so a label in any row, message or other field still fails. The scenario has two more faults. |
+| The replay's judge allows for unanswered writes (`b678463`) | **As strict.** It guesses only at writes that have already failed the run as `replay-undecided`, so no run that failed can pass. With none, it judges as before. A guess could explain away a real wrong answer in such a run's report. |
+| `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bug-backups-keep-serving.md#a-second-reader). |

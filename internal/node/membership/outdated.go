@@ -14,8 +14,9 @@ import (
 
 // ErrOutdated is why a node stops, and will not start again.
 var ErrOutdated = errors.New("it runs with backups that were started together, and another node has heard their originals get further. " +
-	"Nothing was moved or deleted. To rejoin the originals, start this node with an empty folder. To go on from the backups, " +
-	"and give up all later writes, stop every node that was not restored and empty its folder, and then delete the file " + fenceFile)
+	"Nothing was moved or deleted. Each side may have writes that the other lacks. To rejoin the originals, and give up all that " +
+	"this side has written since the restore, start this node with an empty folder. To go on from the backups, and give up the originals' later writes, " +
+	"stop every node that was not restored with them and empty its folder, and then delete the file " + fenceFile)
 
 // forgot returns t's note of an incarnation in which the line that r knows got further than t's disk, or nil.
 // Two lines that part at the same count show nothing: either may be the copy.
