@@ -54,6 +54,7 @@ func TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved(t *testing.T) {
 	s := newSite(t)
 	all := s.found(3)
 	damaged, away := all[0], all[2]
+	damaged.fs = halfEmptyDisk()
 	away.kill() // so that no refill ends
 	first := damaged.damage()
 	damaged.awaitNode("its peer", func(n *seampb.NodeStatus) bool { return n.Addr == all[1].addr && n.State == seampb.NodeStatus_LIVE })
@@ -80,6 +81,7 @@ func TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased(t *testing.T) {
 	s := newSite(t)
 	all := s.found(3)
 	m, backup := all[0], all[0].backUp()
+	m.fs = halfEmptyDisk()
 	s.awaitWhole(all...)
 	s.kill(all[1:]...) // so that it is not replaced
 	store := m.damage()

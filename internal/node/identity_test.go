@@ -115,8 +115,8 @@ func TestCopyIsRefusedThoughItsOriginalHasMoved(t *testing.T) {
 			cfg.Listen = "127.0.0.1:0"
 		}
 	}})
+	original, backup := c.Node(0).StoreID(), t.TempDir()
 	c.Kill(0)
-	backup := t.TempDir()
 	must(t, os.CopyFS(backup, os.DirFS(c.Dir(0))))
 	moved = true
 	c.Restart(0)
@@ -127,11 +127,16 @@ func TestCopyIsRefusedThoughItsOriginalHasMoved(t *testing.T) {
 		})
 	}
 	n, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
-	if err == nil {
-		n.Close()
+	if err == nil { // a start waits only briefly for the peers, and the node goes on looking
+		defer n.Close()
+		eventually(t, "the copy to give up", func() bool { return len(n.Failed()) > 0 })
+		err = <-n.Failed()
 	}
-	if err == nil || !strings.Contains(err.Error(), "is a copy") {
+	if !strings.Contains(err.Error(), "is a copy") {
 		t.Errorf("got %v", err)
+	}
+	if c.Node(0).StoreID() != original {
+		t.Error("the original was set aside")
 	}
 }
 

@@ -29,10 +29,17 @@ func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.free.Load()}, nil
 }
 
-func TestStoreSetAsideIsNamedAndKeptUntilItsRoomIsNeeded(t *testing.T) {
-	t.Parallel()
+// halfEmptyDisk is for a test that looks at a released folder. A node deletes that at once if
+// less than a quarter of its disk is free, as may be so of the real one.
+func halfEmptyDisk() *sizedDisk {
 	disk := &sizedDisk{FS: vfs.Default}
 	disk.free.Store(50 << 30)
+	return disk
+}
+
+func TestStoreSetAsideIsNamedAndKeptUntilItsRoomIsNeeded(t *testing.T) {
+	t.Parallel()
+	disk := halfEmptyDisk()
 	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
 		if i == 0 {
 			cfg.FS = disk

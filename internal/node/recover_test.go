@@ -48,7 +48,7 @@ func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
 	for _, damaged := range []string{"everything is lost", "store", "CLUSTER"} {
 		t.Run(damaged, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Config{})
+			c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = halfEmptyDisk() }})
 			check := write(t, c)
 			old := c.Node(0).StoreID()
 			c.Stop(0)
@@ -76,8 +76,7 @@ func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
 
 func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 	t.Parallel()
-	disk := &sizedDisk{FS: vfs.Default} // a disk that is short of room may rightly lose the first
-	disk.free.Store(50 << 30)
+	disk := halfEmptyDisk()
 	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
 	for range 2 {
 		c.WaitStatus("the store to have joined", func(s *seampb.StatusResponse) bool {

@@ -9,7 +9,8 @@ import (
 // operator. Only once every range has confirmed that it does without the store does the node declare it gone.
 //
 // The folder may be a bad backup of a store that is well, even if it has run for a while. So the peers must also know
-// the store in the folder's own incarnation and of no later start, and no other process may answer for it.
+// the store in the folder's own incarnation and of no later start, and no other process may answer for it. Silence
+// at its address shows nothing: the call must be turned down.
 //
 // A refill can outlast the process. So the folder keeps each such store's last record of itself in damagedFile, until the
 // matter is settled. That is only the question: a restart, or a copy of the file, still needs all the proof.
@@ -77,8 +78,12 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 		return true, false
 	case successors == nil:
 		return false, false
-	case m.runsElsewhere(old.Store, old.Facts.GetAddr()):
+	}
+	switch p, err := m.reach(m.ctx, old.Store, old.Facts.GetAddr()); {
+	case err == nil && m.isAnother(p):
 		return true, false
+	case unanswered(err): // whoever is there may only be slow
+		return false, false
 	}
 	news := []*Record{{Store: old.Store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
 	for _, store := range successors {

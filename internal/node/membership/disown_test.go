@@ -1,6 +1,10 @@
 package membership
 
-import "testing"
+import (
+	"io"
+	"net"
+	"testing"
+)
 
 // The ranges can do without a store that is well, too. So their word is not enough if the folder may be a copy.
 func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
@@ -40,7 +44,10 @@ func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
 		old := &Saved{records: &Records{Store: store, Records: []*Record{{Store: store, Tenure: ran, Facts: &Facts{Addr: c.addr}}}}}
 		gone := false
 		if own := old.RanAt(self.self.addr); own != nil {
-			_, gone = self.Disown(own, func(uint64) []uint64 { return successors })
+			eventually(t, name, func() (settled bool) { // as a node does, it asks again if the store's address was slow
+				settled, gone = self.Disown(own, func(uint64) []uint64 { return successors })
+				return settled || !c.gone && !c.answers
+			})
 		}
 		if gone != c.gone {
 			t.Errorf("%s: gone is %v", name, gone)
@@ -49,6 +56,17 @@ func TestNodeDisownsOnlyWhatItRanItself(t *testing.T) {
 	m.Refresh()
 	if _, known := m.View().Member(successor); !known {
 		t.Error("a survey would not ask the store's successor")
+	}
+}
+
+func TestNodeDoesNotDisownAStoreThatMayOnlyBeSlow(t *testing.T) {
+	t.Parallel()
+	m := form(newHosts(t, 1))[0]
+	paused := notANode(t, func(c net.Conn) { io.Copy(io.Discard, c); c.Close() })
+	old := &Record{Store: 100, Tenure: &Tenure{Epoch: 2, Boot: 2, Incarnation: 2}, Facts: &Facts{Addr: paused.addr}}
+	m.hear([]*Record{{Store: old.Store, Tenure: old.Tenure}})
+	if settled, gone := m.Disown(old, func(uint64) []uint64 { return []uint64{1} }); settled || gone {
+		t.Errorf("settled is %v, and gone is %v", settled, gone)
 	}
 }
 

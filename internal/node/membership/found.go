@@ -197,6 +197,9 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, fo
 			if err != nil && force {
 				break
 			} else if err != nil {
+				if sleep.For(ctx, tick/4) { // it may only be slow
+					continue
+				}
 				return fmt.Errorf("%w (%s has stopped answering)", ErrSilentSeeds, present[store])
 			}
 			if granted, err := w.Grants(force); err != nil {

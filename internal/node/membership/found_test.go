@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/net/transport"
 )
 
 // notANode returns a host whose port treats each connection in a given way, or is closed.
@@ -81,6 +84,22 @@ func TestFounderWaitsForASeedForAsLongAsItsCallerWill(t *testing.T) {
 	time.Sleep(silentTimeout + 2*time.Second)
 	hosts[1].start(hosts...)
 	if err := <-founded; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFounderClaimsAgainANodeThatMissedOneCall(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	founder, other := hosts[0], hosts[1]
+	founder.start()
+	other.start()
+	var once sync.Once
+	other.cfg.Endpoint.Handle(transport.Lane_GREETING, func(c *transport.Conn) {
+		once.Do(func() { c.Close() })
+		other.welcome(c)
+	})
+	if err := founder.claimAll(t.Context(), map[uint64]string{other.store: other.addr}, false); err != nil {
 		t.Error(err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 
@@ -60,29 +61,42 @@ func (m *Membership) checkOriginalAgain(own *Record) error {
 
 // checkAbsent fails if another process answers for the store at addr.
 func (m *Membership) checkAbsent(addr string) error {
-	if addr == "" || !m.runsElsewhere(m.self.store, addr) {
+	if addr == "" {
+		return nil
+	}
+	if p, answered := m.call(m.self.store, addr); !answered || !m.isAnother(p) {
 		return nil
 	}
 	return fmt.Errorf("%w of the folder of store %d, which is running at %s: start a new node with an empty folder", ErrCopy, m.self.store, addr)
 }
 
-// runsElsewhere reports whether another process answers for a store at addr. That may be this
-// node's own address, if it was given another machine's --advertise.
-func (m *Membership) runsElsewhere(store uint64, addr string) bool {
-	p, answered := m.call(store, addr)
-	return answered && p.Credentials.GetTenure().GetBoot() != m.cfg.Self.Boot
+// isAnother reports whether a peer is another process. One may answer at this
+// node's own address, if that was given another machine's --advertise.
+func (m *Membership) isAnother(p Peer) bool {
+	return p.Credentials.GetTenure().GetBoot() != m.cfg.Self.Boot
 }
 
 // call returns the process that answers for a store at addr, if one does so soon.
 func (m *Membership) call(store uint64, addr string) (_ Peer, answered bool) {
 	ctx, cancel := context.WithTimeout(m.ctx, briefly)
 	defer cancel()
+	p, err := m.reach(ctx, store, addr)
+	return p, err == nil
+}
+
+// reach returns the process that answers for a store at addr.
+func (m *Membership) reach(ctx context.Context, store uint64, addr string) (Peer, error) {
 	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, store, addr)
 	if err != nil {
-		return Peer{}, false
+		return Peer{}, err
 	}
 	c.Close()
-	return peerOf(c.Peer), true
+	return peerOf(c.Peer), nil
+}
+
+// unanswered reports whether a call failed only because the caller stopped waiting.
+func unanswered(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.Canceled)
 }
 
 // contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
