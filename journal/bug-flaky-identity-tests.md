@@ -29,7 +29,13 @@ This is fixed. Two failures were the product's, and two the tests'. All four sho
 ## Changed tests
 
 - `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` waited to see two released folders at once. A node rightly deletes a released folder within seconds if less than a quarter of its disk is free, as was so on that machine.
+  With a pause of seven seconds before the look, the test fails on such a disk, and passes on one with room.
   The node now has a disk that says it is half empty. So do those of `TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased` and `TestLostOrDamagedStoreIsRebuiltFromPeers`, which had the same race. No assertion changed.
 - `TestCopyIsRefusedThoughItsOriginalHasMoved` wanted the start itself to fail. But a start waits only half a second for its peers, by design. The copy goes on looking, and peers that hear the original keep it out.
   The test now takes the refusal at the start or afterwards, and also checks that the original keeps its store. That the start asks the peers is now shown by `TestCopyAsksThePeersWhereItsOriginalIs`, which has taken over the mutant.
 - `TestNodeDisownsOnlyWhatItRanItself` asks again until the matter is settled, as a node does, in the two cases that get as far as the call. So silence cannot pass for the original's answer.
+- `TestRacingFoundersMakeOneCluster` waits for each host to be in a cluster before it compares them. A founder offers its cluster for only three seconds, and a host that was in none yet counted as being in another.
+
+## What is left
+
+The membership tests use real time. With six copies under `-race` on one core, calls take longer than their three seconds, and many fail. Three copies on two cores pass.

@@ -220,7 +220,8 @@ func raceFounders(t *testing.T) {
 	if wg.Wait(); founded.Load() != 1 {
 		t.Fatalf("%d clusters were founded", founded.Load())
 	}
-	for _, h := range hosts {
+	for _, h := range hosts { // one that the founder's offer missed hears from the others
+		eventually(t, "a host to join", func() bool { return h.ClusterID() != "" })
 		if h.ClusterID() != hosts[0].ClusterID() {
 			t.Fatal("the hosts are in different clusters")
 		}
