@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system system-storms system-others test-known-bugs test-bench chaos threads sim model mutants lint generate
+.PHONY: build demo test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -37,13 +37,7 @@ SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only
 test-system:
 	.ci/install-system-packages
 	$(SYSTEMTEST) ./client/
-	$(MAKE) -k -j2 system-storms system-others
-
-system-storms:
-	SEAM_ROOM_FOR_STORMS=1 $(SYSTEMTEST) ./internal/testing/chaos/
-
-system-others:
-	$(SYSTEMTEST) $(filter-out ./client/ ./internal/testing/chaos/,$(call tagged_packages,system))
+	$(SYSTEMTEST) $(filter-out ./client/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
 test-known-bugs:

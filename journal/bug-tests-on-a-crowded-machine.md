@@ -36,7 +36,9 @@ The machine's speed was not measured then. It was in two later runs on two cores
 | the host took none, and the loop took 2.7 ms | 8,220 a second | within 20 s of the 55 allowed |
 
 In the second, the backlog drained at no more than 5,400 a second, against 4,110 offered. So the margin may be nearer a third than double, and **the test can fail if the machine slows after it has measured**.
-The test is unchanged. The client's system tests now run before those that flood a node, and beside only the storms.
+It failed so once in CI, beside compilers and other tests. It had measured 25,400 a second, got over the outage in 10 s with no failure, and from 35 s on carried only about 6,000.
+The amount written is not the cause: on cores of its own, a trial that was made to offer 12,000 a second carried them to the end. The host's speed does vary that much. That trial had itself
+measured only 8,700 while the host took over four cores, and carried 19,500 when it took none. The test is unchanged, and the client's system tests now have the machine to themselves.
 
 ## `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn`
 
@@ -61,3 +63,13 @@ In other minutes the same storm, alone, made 3,093 to 4,316 operations, and as f
 
 It now plays the storms after the other packages, and one at a time on fewer than four cores. No limit, timing, workload or seed changed. On two cores the storms' package takes under 8 minutes, where it took 4.5 beside others.
 Status does not report ranges that are merely slow, so **a cluster that something else starves can still fail that check**.
+
+## `bank` and `TestProgressWhileFaultsLast`, with six storms at once
+
+One run of CI played six storms at once, beside other work. `bank` made 648 of the 1,000 transfers that it needs, and was as slow in its first two seconds as later. With its seed it made 1,356 and 1,370 on
+five and eight busy cores, and 1,640 at `59bf68e`, so the fixes have cost it some of its margin.
+
+Under the race detector `TestProgressWhileFaultsLast` failed the check that status tells the truth, just after two more storms and a build had begun. A link was being delayed, and the median read of one key
+took over 100 ms, so the probe's count of 30 ranges did not end within its 2 s. No answer was wrong in either.
+
+Neither test is changed. CI again plays three storms at once beside the other system tests, and four where they are alone.

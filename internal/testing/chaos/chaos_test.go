@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 // unless the Makefile says that they have most of the machine. One storm keeps more than
 // a core busy, and must serve enough to be judged, so two cores play one at a time.
 var clusters = func() chan struct{} {
-	const few, leastCores, ampleCores = 3, 2, 5
+	const few, leastCores, ampleCores = 3, 2, 8
 	cores := runtime.GOMAXPROCS(0)
 	n := min(few, max(1, cores/leastCores))
 	if os.Getenv("SEAM_ROOM_FOR_STORMS") != "" {
