@@ -91,10 +91,13 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
 | [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
 | [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
+| [A disputed range acknowledged a put that two replicas had no time for](bug-disputed-entry-ended-early.md) | |
 | [A disputed leader took its own word for holds and decisions](bug-disputed-leader-took-its-own-word.md) | |
 | [With three equally slow disks, leadership kept moving](bug-equally-slow-disks.md) | |
 | [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bug-fetches-on-a-slow-disk.md) | |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
+| [Four tests of identity failed on a crowded machine](bug-flaky-identity-tests.md) | |
+| [`TestWrongAnswersAreCaught` failed now and then](bug-flaky-wrong-answers-are-caught.md) | |
 | [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
@@ -125,6 +128,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
 | [With slow syncs, a transaction's repeats each began anew](bug-repeats-began-anew.md) | |
 | [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | |
+| [A restored cluster exits when one node knows of what it gave up](bug-restored-cluster-exits.md) | `restored-cluster-exits` |
 | [A revision could miss the writes of a range that had just moved](bug-revision-behind-a-move.md) | |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
@@ -134,6 +138,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
+| [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |
 | [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | `repeat-begins-anew` |
 | [A hung disk seemed mended whenever the processor was busy](bug-stalled-disk-seemed-mended.md) | |
 | [A peer that was slow to answer was dialed twenty times over](bug-storm-of-hellos.md) | |
