@@ -35,7 +35,8 @@ This is fixed. Two failures were the product's, and two the tests'. All four sho
   The test now takes the refusal at the start or afterwards, and also checks that the original keeps its store. That the start asks the peers is now shown by `TestCopyAsksThePeersWhereItsOriginalIs`, which has taken over the mutant.
 - `TestNodeDisownsOnlyWhatItRanItself` asks again until the matter is settled, as a node does, in the two cases that get as far as the call. So silence cannot pass for the original's answer.
 - `TestRacingFoundersMakeOneCluster` waits for each host to be in a cluster before it compares them. A founder offers its cluster for only three seconds, and a host that was in none yet counted as being in another.
+  Its ten rounds also run in turn now, and not beside other tests. All at once they starved the whole package when cores were short. Each round has the same six founders racing, and the same checks.
 
 ## What is left
 
-The membership tests use real time. With six copies under `-race` on one core, calls take longer than their three seconds, and many fail. Three copies on two cores pass.
+The membership tests use real time. On a machine that is crowded enough, calls take longer than their three seconds, and some fail.

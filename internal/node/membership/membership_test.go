@@ -185,15 +185,14 @@ func TestNodeIsInformedOnlyOnceItHasAllOfItsNeighborsRoutes(t *testing.T) {
 	}
 }
 
+// The rounds run alone, and in turn. Fifty hosts that all keep greeting would starve their own calls, and other tests'.
 func TestRacingFoundersMakeOneCluster(t *testing.T) {
-	t.Parallel()
 	for range 10 {
 		t.Run("", raceFounders)
 	}
 }
 
 func raceFounders(t *testing.T) {
-	t.Parallel()
 	// A chain, so that founders at its ends share no seed.
 	hosts := newHosts(t, 5)
 	for i, h := range hosts {
