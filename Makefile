@@ -22,9 +22,10 @@ endef
 test:
 	$(call test_everything)
 
-# Also needs a C compiler. It leaves the longest runs of models to "make test".
+# Also needs a C compiler. It leaves the longest runs of models to "make test". Packages run side by side,
+# so each plays at most eight tests at once: more would starve their clusters.
 test-race:
-	$(call test_everything,-race -short)
+	$(call test_everything,-race -short -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
