@@ -40,3 +40,26 @@ This is fixed. Two failures were the product's, and two the tests'. All four sho
 ## What is left
 
 The membership tests use real time. On a machine that is crowded enough, calls take longer than their three seconds, and some fail.
+
+## A second reader
+
+Both changes to the product were probed with throwaway tests. The changed tests were judged by reading, and no mutant was run.
+
+**Disowning is safer than it was, but "it must be turned down" says too much.** Only a timeout or a cancellation is asked again, and every other error still counts as absence.
+An address that accepted the call and then closed or reset it had its store declared gone. A live node does that when it evicts a connection that has not yet said what it is, or has no store attached, and so does a proxy.
+By reading, the same goes for an unreachable host, a failed TLS handshake and another protocol version. This is not new, and the other proofs are still needed: the peers know of no later start, and every range does without the store.
+It would be sounder to list the errors that show absence.
+
+**Asking again does not let two founders outlast a promise.** The ten seconds begin before the first claim, a promise binds for twenty, and the deadline is checked after the last claim.
+While one founder kept calling a node that dropped its calls, a rival for a node that it had already claimed was refused.
+
+**But a promise is kept only in memory.** When that shared node restarted during the wait, `claimAll` succeeded for both founders. The probe gave each its list of nodes, and so left out the survey and the founders' claims on themselves.
+Two clusters would also need the rival not to find the first founder, and that one not to hear of the rival's cluster in time. That was not tried.
+The gap is older than this change, since a founder could already wait ten seconds behind a rival. Now a node that is down holds it open as well.
+
+| test | as strict as before? |
+|---|---|
+| The three that were given a half-empty disk, and the two that now share that helper | Yes. No assertion changed. |
+| `TestNodeDisownsOnlyWhatItRanItself` | Yes. A wrong "gone" is settled, so asking again cannot hide it. Where another process answers, the matter must now be settled too. |
+| `TestCopyIsRefusedThoughItsOriginalHasMoved` | Not alone: it takes a late refusal. `TestCopyAsksThePeersWhereItsOriginalIs` covers the search, but calls it directly, so neither shows that a start runs it. The check of the original's store is new. |
+| `TestRacingFoundersMakeOneCluster` | Yes for safety: one founder wins, and all end in its cluster. It no longer shows that all have joined when `Found` returns, which the offer's time limit never ensured. Rounds in turn meet less contention. |
