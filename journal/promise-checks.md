@@ -95,7 +95,7 @@ which the missing receipt would have explained. A run now reads back even if a r
 | N5 | With every clock set back, a read at an acknowledged write's timestamp was refused as in the future (P10, P18). | [The wall clocks were taken to bound the other stores' time.](bug-future-with-clocks-set-back.md) |
 | N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
 | N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
-| N8 | **Open.** In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). |
+| N8 | In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). [The fix of F52](f52-links-that-fail-in-turn.md), which showed alike, came later, and no check has seen it since. |
 | N9 | The same check failed in `copies`, at a different moment in each run. No answer was wrong. | [The collector of garbage never rested.](bug-heap-limit-of-a-small-node.md) Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
 
 ## The check after the last fixes
@@ -144,9 +144,9 @@ that put one in their first branch. The other keys were not compared, and the ca
 
 | | bug | cause |
 | --- | --- | --- |
-| N10 | **Open.** With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. |
-| N11 | **Open.** Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | Not found. Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
-| N12 | **Open.** When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | Not found. The cluster was then in the state of N10, and this was not tried on a sound one. |
+| N10 | With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. [Only the process that had set the store aside knew to declare it gone](bug-replaced-but-not-gone.md), which has since been fixed. |
+| N11 | Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | [Each repeat began anew](bug-repeats-began-anew.md), which has since been fixed, but for repeats through a new client (the known issue `repeat-begins-anew`). Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
+| N12 | When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | [News was dialed at the neighbors' old addresses](bug-moved-node-stays-apart.md), which has since been fixed. |
 | N4 | **Still open.** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
 
 ## The fourth check
@@ -194,11 +194,11 @@ A new range's followers are behind for a moment, and status reports one that is 
 
 | | bug | cause |
 | --- | --- | --- |
-| N13 | A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so could raise that alert. No answer was wrong. | [Every long wait counted, whoever had caused it.](bug-callers-falsify-status.md) |
+| N13 | A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so could raise that alert. No answer was wrong. | [Every long wait counted, whoever had caused it.](bug-callers-falsify-status.md) That has since been fixed. |
 | N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bug-large-last-value.md) |
 | N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
 | N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
-| N17 | As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | [A span delete's repeats waited for held keys, and its last piece was missing from the judge's model.](bug-span-delete-repeats-waited.md) A part is open. |
+| N17 | As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | [A span delete's repeats waited for held keys, and its last piece was missing from the judge's model.](bug-span-delete-repeats-waited.md) Both have since been fixed. What is left is the known issue `repeat-begins-anew`. |
 
 ## Why `copies` does too little on four cores
 
@@ -213,3 +213,56 @@ A new range's followers are behind for a moment, and status reports one that is 
 
 Each recovered, and every other check held. Alone, the storm kept 3.5 of the four cores busy on either commit. Puts then took about 200 ms, and the median etcd transaction 1 to 2 s of the 2 s that it is given. A transfer needs two in a row.
 So the storm is short of processors, and was before these changes. [Most of that went to the collector of garbage](bug-heap-limit-of-a-small-node.md).
+
+## The fifth check
+
+A fifth reader ran all five lanes of `scripts/promises.sh` side by side, once, on twenty cores. `wide` and `bank` had a sixth lane, so that all would end in time.
+The load average was 23 to 300. Over ten seconds at a time, the host took up to 39% of those cores' time. All 32 runs finished, and 30 passed. None showed a lost write or a wrong answer.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 5e7f540 | `every-fault` | 748501111 | 112,638 | passed |
+| 5e7f540 | `every-fault-tls` | 18539857 | 233,203 | passed |
+| 5e7f540 | `copies` | 588146333 | 114,766 | passed |
+| 5e7f540 | `tangle` | 302315809 | 61,743 | passed |
+| 5e7f540 | `mixed` | 79596282 | 15,890 + 10,875 | passed |
+| 5e7f540 | `limited` | 753813114 | 13,324 + 11,192 | passed |
+| 5e7f540 | `clocks` | 242034356 | 12,174 + 13,181 | passed |
+| 5e7f540 | `recover` | 163516480 | 14,283 + 12,204 | **failed** `recovery` and `undecided`: N18 |
+| 5e7f540 | `power` | 705592611 | 13,282 + 10,179 | passed |
+| 5e7f540 | `slow-syncs` | 869317917 | 9,617 + 6,599 | passed |
+| 5e7f540 | `fsync` | 654799601 | 429 | passed |
+| 5e7f540 | `corrupt` | 71540649 | 4,038 | passed |
+| 5e7f540 | `disk-needed` | 809920390 | 278 | passed |
+| 5e7f540 | `disk-all-full` | 78203863 | 780 | passed |
+| 5e7f540 | `space` | 905280366 | 35,732 | passed |
+| 5e7f540 | `kept` | 275516463 | 25,735 | passed |
+| 5e7f540 | `unmended` | 88331000 | 100,307 | passed |
+| 5e7f540 | `alone` | 482716357 | 9,984 | passed |
+| 5e7f540 | `bank` | 806429719 | 15,616 | passed |
+| 5e7f540 | `dated-ids` | 291154458 | 5,762 | passed |
+| 5e7f540 | `dead-callers` | 56282022 | 1,750 | passed |
+| 5e7f540 | `deposed` | 570342601 | 18,442 | passed |
+| 5e7f540 | `elastic` | 490202120 | 183,182 | passed |
+| 5e7f540 | `fold-one-down` | 396067215 | 48,478 | passed |
+| 5e7f540 | `forgetful-reboot` | 592661218 | 21,413 | passed |
+| 5e7f540 | `reboot-in-turn` | 566716721 | 41,552 | passed |
+| 5e7f540 | `undecided` | 700219821 | 1,819 | passed |
+| 5e7f540 | `access` | 289097300 | 17,774 | passed |
+| 5e7f540 | `intruder` | 321821775 | 107,995 | passed |
+| 5e7f540 | `forger` | 333461725 | 77,804 | passed |
+| 5e7f540 | `swamped` | 573845141 | 228 | passed |
+| 5e7f540 | `wide` | 278504798 | 46,570 | **failed** `sufficient`: N4 |
+| 5e7f540 | `wide`, again, to learn whether the other lanes were the cause | 278504798 | 77,985 | **failed** `sufficient`: N4 |
+
+| | bug | cause |
+| --- | --- | --- |
+| N4 | **Still open.** In `wide`, 7 current counts of about 65 succeeded through each API, and it demands 50 (P35, X16). Played again, 2 and 3 did. The rest ran out of time, and every other check held. | Not found, and the other lanes were not the cause. In the first run the load average reached 300, and the median get took 77 ms. The second had the twenty cores to itself after its first seconds. Its median get took 33 ms, and 141 of 148 snapshot scans succeeded. Its 27 nodes still left under a fifth of the cores idle, and the host took 6 to 20%, so starvation is neither shown nor ruled out. Of the Go client's 61 failures, 44 name no range, and 12 end with a replica that does not lead. |
+| N18 | **Open.** In `recover`, a transfer with a request ID was repeated as a range's second disk was lost. After the recovery, all 237 repeats over 90 s were told that the outcome was unknown (P34, P49). The cluster served everything else 0.4 s after the faults ended. | [A rebuilt span confirms its part only on proof](../docs/transactions.md), and the README's limits say so. The replay judges its own such transactions by their receipts. The storm beside it insists on an answer (`settleAdds`), so it failed `recovery`. It then never repeated another transfer, which had been cancelled as the load ended, so two balances were `undecided`. |
+
+The two balances of N18 were then judged by hand. All 24 balances that were read back equal the sums of the adds that were acknowledged or whose receipts are there.
+So neither transfer happened, in any part. The reads of those two balances during the run were not judged.
+
+The promises that the list marks "nothing yet" were not checked, nor were the scenarios that the script leaves out, such as `upgrade` and the overload drills.
+The README's known issues were left to their own tests. The seeds of earlier failures were not played again, but `copies`, `mixed`, `slow-syncs` and `forger`, which had shown N10, N11, N13 and N17, passed with new ones.
+No run moves every node to a new address, as N12 did.
