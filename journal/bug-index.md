@@ -148,5 +148,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Two stores that cannot open take the majority from their ranges](bug-two-stores-cannot-open.md) | `two-stores-cannot-open` |
 | [Sound disks that could not save their peers were taken for copies](bug-unsaved-introduction.md) | |
 | [A transaction committed on a vote that a recovery had lost](bug-vote-that-a-recovery-lost.md) | |
-| [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
+| [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | `wide-counts` |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
