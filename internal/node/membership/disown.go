@@ -3,6 +3,9 @@ package membership
 import (
 	"errors"
 	"io/fs"
+	"net"
+	"slices"
+	"syscall"
 )
 
 // A store that its node has set aside as damaged counts as a wiped one: whoever needs its answer waits for it, or for an
@@ -10,7 +13,7 @@ import (
 //
 // The folder may be a bad backup of a store that is well, even if it has run for a while. So the peers must also know
 // the store in the folder's own incarnation and of no later start, and no other process may answer for it. Silence
-// at its address shows nothing: the call must be turned down.
+// at its address shows nothing, and nor does a call that breaks off: the port must be closed, or another store must answer.
 //
 // A refill can outlast the process. So the folder keeps each such store's last record of itself in damagedFile, until the
 // matter is settled. That is only the question: a restart, or a copy of the file, still needs all the proof.
@@ -79,10 +82,10 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 	case successors == nil:
 		return false, false
 	}
-	switch p, err := m.reach(m.ctx, old.Store, old.Facts.GetAddr()); {
-	case err == nil && m.isAnother(p):
+	switch stores, err := m.storesAt(old.Facts.GetAddr()); {
+	case slices.Contains(stores, old.Store):
 		return true, false
-	case unanswered(err): // whoever is there may only be slow
+	case len(stores) == 0 && err != nil:
 		return false, false
 	}
 	news := []*Record{{Store: old.Store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
@@ -92,4 +95,22 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 	m.hear(news)
 	gone = m.save() == nil
 	return gone, gone
+}
+
+// storesAt returns the stores that answer at an address, and an error unless every host of that name
+// has answered or has refused the connection.
+func (m *Membership) storesAt(addr string) (stores []uint64, doubt error) {
+	name, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	hosts, doubt := net.DefaultResolver.LookupHost(m.ctx, name) // a dial by name would report only the first one's error
+	for _, host := range hosts {
+		if p, err := m.reach(m.ctx, 0, net.JoinHostPort(host, port)); err == nil {
+			stores = append(stores, p.Store)
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			doubt = err
+		}
+	}
+	return stores, doubt
 }

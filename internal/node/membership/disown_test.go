@@ -70,6 +70,42 @@ func TestNodeDoesNotDisownAStoreThatMayOnlyBeSlow(t *testing.T) {
 	}
 }
 
+// A running node ends a call unanswered if it is crowded or its store is reopening, and so may anything on the way to it.
+func TestOnlyAClosedPortOrAnotherStoreShowsThatAStoreIsAbsent(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 3)
+	m, successor, reopening := form(hosts[:1])[0], hosts[1], hosts[2]
+	successor.start()
+	says := func(words string) string {
+		return notANode(t, func(c net.Conn) { c.Write([]byte(words)); io.Copy(io.Discard, c); c.Close() }).addr
+	}
+	store := uint64(100)
+	for name, c := range map[string]struct {
+		addr   string
+		absent bool
+	}{
+		"a closed port":             {notANode(t, nil).addr, true},
+		"another store":             {successor.addr, true},
+		"a node between two stores": {reopening.addr, false},
+		"a reset":                   {notANode(t, func(c net.Conn) { c.(*net.TCPConn).SetLinger(0); c.Close() }).addr, false},
+		"an alert of TLS":           {says("\x15\x03\x03\x00\x02\x02\x2a"), false},
+		"another version":           {says("SEAM\xff"), false},
+		"no way to dial it":         {"127.0.0.1:65536", false},
+	} {
+		store++
+		old := &Record{Store: store, Tenure: &Tenure{Epoch: 2, Boot: 2, Incarnation: 2}, Facts: &Facts{Addr: c.addr}}
+		m.hear([]*Record{{Store: store, Tenure: old.Tenure}})
+		var settled, gone bool
+		eventually(t, name, func() bool {
+			settled, gone = m.Disown(old, func(uint64) []uint64 { return []uint64{1} })
+			return settled || !c.absent
+		})
+		if settled != c.absent || gone != c.absent {
+			t.Errorf("%s: settled is %v, and gone is %v", name, settled, gone)
+		}
+	}
+}
+
 // The process crashed between noting the damage and moving the store, and the next one has not met the damage.
 func TestNodeDoesNotDisownTheStoreThatItRuns(t *testing.T) {
 	t.Parallel()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 
@@ -84,7 +83,7 @@ func (m *Membership) call(store uint64, addr string) (_ Peer, answered bool) {
 	return p, err == nil
 }
 
-// reach returns the process that answers for a store at addr.
+// reach returns the process that answers for a store at addr, or for any if store is 0.
 func (m *Membership) reach(ctx context.Context, store uint64, addr string) (Peer, error) {
 	c, err := m.cfg.Endpoint.Dial(ctx, transport.Lane_GREETING, store, addr)
 	if err != nil {
@@ -92,11 +91,6 @@ func (m *Membership) reach(ctx context.Context, store uint64, addr string) (Peer
 	}
 	c.Close()
 	return peerOf(c.Peer), nil
-}
-
-// unanswered reports whether a call failed only because the caller stopped waiting.
-func unanswered(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.Canceled)
 }
 
 // contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
