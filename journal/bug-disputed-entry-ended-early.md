@@ -15,4 +15,18 @@ that do the same whatever their key holds, but a put that is sent again examines
 ## A second reader
 
 By reading, it holds: an entry's allowance is counted from its own start, and a round that ends early only puts entries off. The mutant is caught. No test was changed.
-Writes that were proposed together before the verdict, and are applied after it, still share an entry. They can be cut short unevenly, as any could before the check found the difference. That was not reproduced.
+It suspected the writes that are proposed together before the verdict is applied, and was right.
+
+## Resolves that shared an entry behind the verdict
+
+**How it showed.** Ten Resolves came just after the leader had logged the verdict, and shared an entry. Nine were of touches, whose keys held 512 KiB on the followers alone. The leader acknowledged all ten, and
+both followers still had the last hold. Its home would then have forgotten the decision, and an operator who trusted the two would have had that leg of an acknowledged transaction aborted.
+
+**The cause.** A leader in doubt gave up on an entry that was proposed before the verdict only if it had a write that depends on the holds or the values. A Resolve does not, but it can be cut off.
+
+**The fix.** A leader that is disputed or named as diverged reports every write of a shared entry as unknown. Their callers send them again, each to an entry of its own or to another leader.
+To apply only the first write of such an entry on every replica would have changed what an entry does, and would not have covered a diverged leader, whose range goes on sharing entries.
+
+**The test** is `TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor`, and the mutant is `doubted-leader-answers-no-shared-entry`.
+
+**What is left.** An entry before the verdict can still be cut short unevenly, and is acknowledged, as is anything that a wrong leader does before a check finds it. Replicas with the same data always end an entry at the same write.

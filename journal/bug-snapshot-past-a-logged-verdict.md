@@ -20,4 +20,4 @@ Every verdict in the leader's log now forbids what it would forbid once applied.
 ## What it cost, and what is left
 
 Nothing that is stored or sent has changed. If such a leader needs that follower for a majority, the range waits for the third voter, as it does once the verdict is applied.
-A leader that is right may still overwrite a diverged follower before it applies the verdict, and that follower then keeps no copy.
+The follower's side of this is [another bug](bug-overwritten-before-its-copy.md).

@@ -34,6 +34,19 @@ type consistencyCheck struct {
 	missed  bool
 }
 
+// contradicts reports whether a store has answered, and another has answered otherwise. The check may be nil.
+func (c *consistencyCheck) contradicts(store uint64) bool {
+	if c == nil || c.answers[store] == nil {
+		return false
+	}
+	for _, other := range c.answers {
+		if other.Sum != c.answers[store].Sum {
+			return true
+		}
+	}
+	return false
+}
+
 // checkConsistency takes a check one step on, and reports whether it proposed a change.
 func (ctl *Controller) checkConsistency() bool {
 	if c := ctl.check; c != nil && (c.missed || c.generation != ctl.desc().Generation || ctl.clock.Now() >= c.until) {
@@ -91,7 +104,7 @@ func (ctl *Controller) beginCheck() bool {
 	if !ctl.propose(&wire.Change{Check: true}) {
 		return false
 	}
-	m.checkAt, ctl.checkingSince = 0, cmp.Or(ctl.checkingSince, now)
+	m.checkAt, ctl.checkingSince, ctl.keptBy = 0, cmp.Or(ctl.checkingSince, now), nil
 	ctl.check = &consistencyCheck{
 		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + checkTimeout, answers: map[uint64]*wire.Digest{},
 	}
@@ -143,10 +156,17 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 	return true
 }
 
-// MayOverwrite reports whether the leader's data may replace a follower's.
+// MayOverwrite reports whether the leader's data may replace a member's. One that is
+// known to differ is first asked to keep a copy.
 func (ctl *Controller) MayOverwrite(replica uint64) bool {
 	s := ctl.state()
-	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (replica != s.Diverged || slices.Contains(ctl.keptBy, replica))
+	differs := replica == s.Diverged || ctl.check.contradicts(s.Range.Replica(replica).Store)
+	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!differs || ctl.HasKept(replica))
+}
+
+// HasKept asks a member to keep a copy of its data, unless it has.
+func (ctl *Controller) HasKept(replica uint64) bool {
+	return ctl.hasKept(replica, ctl.desc().Replica(replica).Store)
 }
 
 // holdsBack reports whether a step must wait, because it could destroy the right copy.

@@ -150,7 +150,7 @@ type Controller struct {
 	check       *consistencyCheck
 	// checkingSince is when the first of the checks began that have not ended, or 0.
 	checkingSince time.Duration
-	// keptBy are the replicas that have kept a copy of their data since the last verdict.
+	// keptBy are the replicas that have kept a copy of their data since the last check or verdict.
 	keptBy []uint64
 }
 
@@ -163,7 +163,7 @@ func New(c Config) *Controller {
 	}
 }
 
-// Step takes a control message for a leader that is serving.
+// Step takes a control message for a leader that is serving. Any leader may be told of a copy.
 func (ctl *Controller) Step(c *wire.Control) {
 	switch {
 	case c.MergeQuestion != nil:

@@ -70,7 +70,7 @@ type Owner interface {
 	RightFrozen(*wire.Attempt) bool
 	FreezeCommitted(*wire.Freeze)
 
-	// MaySendSnapshot reports whether the leader's data may replace a follower's, and
+	// MaySendSnapshot reports whether the leader's data may replace an applied member's, and
 	// SplitsFirst whether the snapshot had better wait for a split. After OfferSnapshot the
 	// owner must call SnapshotEnded. SnapshotSettled is called when a snapshot has been
 	// installed, or when they keep failing.

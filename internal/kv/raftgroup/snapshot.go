@@ -45,9 +45,9 @@ type catchUp struct {
 // needsSnapshotSince returns 0 for a follower that the log can serve.
 func (g *Group) needsSnapshotSince(f *follower) time.Duration {
 	switch {
-	case !g.owner.MaySendSnapshot(f.replica):
-		return 0
 	case g.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
+		return 0
+	case !g.owner.MaySendSnapshot(f.replica):
 		return 0
 	case f.neededAt != 0:
 		return f.neededAt

@@ -107,8 +107,9 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	case writes == nil:
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)
-	case r.doubted() && slices.ContainsFunc(calls, func(c Call) bool { return !r.speaksFor(c.Request.Write) }):
-		r.requests.giveUp(calls) // they were proposed before the verdict
+	case r.doubted() && (len(calls) > 1 || len(calls) == 1 && !r.speaksFor(calls[0].Request.Write)):
+		// They were proposed before the verdict. Another replica's values may end the entry at any write but the first.
+		r.requests.giveUp(calls)
 		return r.applyWrites(b, r.span, writes, nil)
 	default:
 		return r.applyWrites(b, r.span, writes, calls)

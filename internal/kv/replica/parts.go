@@ -72,7 +72,7 @@ func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 // may be long before this replica can commit or apply it.
 func (o forRaft) MaySendSnapshot(replica uint64) bool {
 	for c := range o.r.raft.LoggedChanges() {
-		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) {
+		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) || c.Diverged == replica && !o.r.leading.HasKept(replica) {
 			return false
 		}
 	}

@@ -127,7 +127,7 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.checker.takeAgreement(c.DigestAgreed)
 	case c.KeepCopy != 0:
 		r.checker.keepCopy(c.Origin, c.KeepCopy)
-	case r.raft.Serving():
+	case r.raft.Serving(), c.CopyKept != 0 && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
 		r.leading.Step(c)
 	case c.Frozen != nil && c.Origin == r.env.Store:
 		r.raft.RightFroze()

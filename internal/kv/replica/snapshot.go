@@ -59,6 +59,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment Attachment, s
 	r.snapshots++
 	attachment.holds.Arrived(r.host.Now())
 	r.checker.lineage = descendsFrom(h.Sources)
+	r.checker.keeping.done = false // any copy is of other data
 	r.beginInstall(&records, installation{
 		state: rangestate.State{RangeState: h.RangeState}, data: dataFrom(h.Progress, attachment),
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,5 +137,54 @@ func TestDisputeOverValuesAloneHoldsUpNoTransactionAndNoPut(t *testing.T) {
 	}
 	if answer := c.answerOf(c.stores[0], c.plainPut("key", "right")); answer.Error != nil {
 		t.Error(answer.Error)
+	}
+}
+
+// Nobody is answered until a transaction's writes are resolved, and its home then forgets the decision. A replica
+// that still had the hold would abort it. The Resolve of a touch examines a value, and so can end its entry.
+func TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.countRecoveries()
+	leader := c.stores[0]
+	var resolves []*seampb.Request
+	hold := func(key string, kind seampb.Step_Kind) {
+		prepare := c.prepareOf(key)
+		prepare.Write.Txn.Legs[0].Writes[0] = &seampb.LegWrite{Kind: kind}
+		resolve := prepare.CloneVT()
+		resolve.Write.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: c.served(prepare).Timestamp + 1}}
+		resolves = append(resolves, resolve)
+	}
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for i, entry := range m.Entries {
+				m.Entries[i] = bytes.ReplaceAll(entry, []byte("held"), []byte("gold"))
+			}
+		}
+		b.Messages = slices.DeleteFunc(b.Messages, func(m *wire.Message) bool { return m.Control.GetDigestAnswer() != nil })
+	}
+	for i := range 9 {
+		c.served(c.plainPut(fmt.Sprint("held", i), strings.Repeat("v", 512<<10)))
+		hold(fmt.Sprint("gold", i), seampb.Step_TOUCH)
+	}
+	hold("last", seampb.Step_PUT)
+	c.tap = func(*wire.Batch) {}
+	if !c.runUntil(3*time.Minute, func() bool { return leader.Stats().Disagreements > 0 }) {
+		t.Fatal("no difference was found")
+	}
+	acknowledged := 0
+	leader.Submit(resolves, responder(func(r *seampb.Response) {
+		if r.Error == nil {
+			acknowledged++
+		}
+	}))
+	c.run(time.Second)
+	for _, resolve := range resolves[acknowledged:] {
+		c.served(resolve)
+	}
+	for i, s := range c.stores {
+		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
+			t.Errorf("every Resolve is acknowledged, and store %d lacks the last one's put: %v", i, err)
+		}
 	}
 }

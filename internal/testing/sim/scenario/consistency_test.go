@@ -124,3 +124,59 @@ func TestLeaderPassesNothingOnOnceItsLogNamesItAsDiverged(t *testing.T) {
 		t.Errorf("the range was not repaired: %s%s", got, s.Status())
 	}
 }
+
+// startWithAVerdictDue has C give a wrong digest and then fall too far behind for the log, while B's digest is held.
+func startWithAVerdictDue(t *testing.T) *Script {
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt C a", "hold digest ^B>A r1 control.*digest_answer", "until-held digest", "run 1s")
+	do(t, s, "drop behind ^A>C r1 Msg", "fill b e 10", "run 2s")
+	return s
+}
+
+func awaitSecondSnapshotOnC(t *testing.T, s *Script) {
+	t.Helper()
+	if !s.RunUntil(10*time.Second, func() bool { return s.Nodes[2].Store().Stats().SnapshotsApplied == 2 }) {
+		t.Fatalf("C is not caught up:\n%s", s.Status())
+	}
+}
+
+// The two that agree may be wrong after all, and the copy is then the only way back.
+func TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][]string{
+		"the last digest is late": {"release behind"},
+		"the verdict is logged":   {"hold acks ^B>A r1 MsgAppResp", "release digest", "run 100ms", "release behind"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithAVerdictDue(t)
+			do(t, s, steps...)
+			if awaitSecondSnapshotOnC(t, s); len(s.Nodes[2].Kept()) == 0 {
+				t.Errorf("C was overwritten, and has no copy:\n%s", s.Status())
+			}
+		})
+	}
+}
+
+// The first check ends with no verdict, so only the snapshot shows C that its copy is of other data.
+func TestReplicaThatGoesWrongAgainKeepsAnotherCopy(t *testing.T) {
+	t.Parallel()
+	s := startWithAVerdictDue(t)
+	do(t, s, "release behind")
+	awaitSecondSnapshotOnC(t, s)
+	do(t, s, "transfer a B", "release digest", "run 10s", "corrupt C a", "run 10s")
+	if kept := s.Nodes[2].Kept(); len(kept) != 2 {
+		t.Errorf("C has been wrong twice, and keeps %v:\n%s", kept, s.Status())
+	}
+}
+
+// A new leader does not know of the copy, and can commit nothing until C has had a snapshot.
+func TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	s := startWithAVerdictDue(t)
+	do(t, s, "drop copies ^C>A r1 control.*copy_kept", "release digest", "run 2s", "crash A kill", "release behind", "run 5s")
+	if got := do(t, s, "get a"); got != "a=1\n" {
+		t.Errorf("two voters run, and a read gives %s%s", got, s.Status())
+	}
+}

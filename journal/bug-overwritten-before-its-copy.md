@@ -1,0 +1,33 @@
+# A follower that differed was overwritten before it had kept a copy
+
+The copy is the only way back if the two that agree are wrong after all.
+
+## How it showed
+
+C gave a digest that differed, and then fell too far behind for the log. Its leader sent it a snapshot while the third digest was late, or while the verdict was logged and not yet applied.
+C was then named as diverged, and what it kept was a copy of the leader's data.
+
+Two more faults lay beside that. A replica that had kept a copy and was then overwritten said that it had one when it went wrong again. And a new leader that needed a diverged voter for its
+majority never sent it a snapshot: it asked for the copy only once it served, so the range stayed down until the third voter was back.
+
+## The cause
+
+Only an applied verdict held a snapshot back, and the copy was asked for only on the way to removing the replica.
+
+## The fix
+
+Whatever would send the snapshot asks for the copy, and any leader takes the answer. That holds for a follower that an applied or a logged verdict names, and for one whose digest differs from another in hand.
+A replica forgets its copy when it installs a snapshot, and a leader forgets all of them when it begins a check.
+
+To send no snapshot at all while digests differ would have stopped a range for up to a minute when the late replica is dead.
+
+## Tests
+
+`TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy`, `TestReplicaThatGoesWrongAgainKeepsAnotherCopy` and `TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt` each fail without the fix.
+
+## What it cost, and what is left
+
+Such a snapshot waits for the copy. A replica that was overwritten before its verdict keeps a second, needless one. Nothing that is stored or sent has changed.
+
+A snapshot that set out before the difference was known is not called back. And a leader that turns out to be the wrong one may have overwritten a right follower before the last digest came.
+That follower has its copy, and the next check leaves the range disputed or names it.
