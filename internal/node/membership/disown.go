@@ -2,7 +2,6 @@ package membership
 
 import (
 	"errors"
-	"io/fs"
 	"net"
 	"slices"
 	"syscall"
@@ -42,10 +41,7 @@ func (f Folder) SaveDamaged(damaged []*Record) error {
 	if len(damaged) > 0 {
 		return writeFile(f.FS, f.Dir, damagedFile, &Records{Records: damaged})
 	}
-	if err := f.FS.Remove(f.FS.PathJoin(f.Dir, damagedFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return removeFile(f.FS, f.Dir, damagedFile)
 }
 
 // admittedIn reports whether the peers' record shows a store in the incarnation that r

@@ -238,3 +238,11 @@ func writeFile(disk vfs.FS, dir, name string, m message) error {
 	}
 	return nil
 }
+
+// removeFile deletes a file, if it is there.
+func removeFile(disk vfs.FS, dir, name string) error {
+	if err := disk.Remove(disk.PathJoin(dir, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

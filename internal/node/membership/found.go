@@ -29,6 +29,8 @@ const (
 	// and silentTimeout the least that it waits otherwise.
 	seedTimeout   = 3 * time.Second
 	silentTimeout = 8 * time.Second
+	// claimTimeout is how long it waits for the nodes' promises.
+	claimTimeout = 10 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
 	surveyWidth = 64
 	// aheadAtMost is how far a founder's clock may be ahead of every other node's.
@@ -39,7 +41,7 @@ var (
 	// ErrInCluster means that the node is in a cluster, or has just found one.
 	ErrInCluster = errors.New("the cluster is already initialized")
 	// ErrContested means that another node began founding, and has not finished.
-	ErrContested = errors.New("another init is under way")
+	ErrContested = errors.New("another init has begun, and has not finished")
 	// ErrSilentSeeds means that the node's seeds may be in a cluster.
 	ErrSilentSeeds = errors.New("some --join nodes do not answer, and may be in a cluster already")
 	// ErrClockAhead means that the founder would start the cluster's time in the future.
@@ -68,7 +70,9 @@ func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 	if err := p.checkClock(); err != nil && !force {
 		return Founding{}, err
 	}
+	giveUp := m.beginAttempt()
 	if err := m.claimAll(ctx, p.present, force); err != nil {
+		giveUp()
 		return Founding{}, err
 	}
 	id := &Identity{Cluster: rand.Text()[:16], Key: make([]byte, keySize), Founding: true}
@@ -189,39 +193,43 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 }
 
 func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, force bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, claimTerm/2, ErrContested)
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
 	for _, store := range slices.Sorted(maps.Keys(present)) {
-		for {
-			w, err := m.claim(ctx, store, present[store])
-			if err != nil && force {
-				break
-			} else if err != nil {
-				if sleep.For(ctx, tick/4) { // it may only be slow
-					continue
-				}
-				return fmt.Errorf("%w (%s has stopped answering)", ErrSilentSeeds, present[store])
-			}
-			if granted, err := w.Grants(force); err != nil {
-				return err
-			} else if granted {
-				break
-			}
-			if !sleep.For(ctx, tick/4) {
-				return context.Cause(ctx)
-			}
+		if err := m.awaitPromise(ctx, store, present[store], force); err != nil {
+			return err
 		}
 	}
-	return context.Cause(ctx)
+	return nil
+}
+
+// awaitPromise claims a node until it agrees, or there is a reason to give up.
+func (m *Membership) awaitPromise(ctx context.Context, store uint64, addr string, force bool) error {
+	refusal := fmt.Errorf("%w (%s has stopped answering)", ErrSilentSeeds, addr)
+	for ok := true; ok; ok = sleep.For(ctx, tick/4) {
+		w, err := m.claim(ctx, store, addr, force)
+		if err != nil && force && ctx.Err() == nil {
+			return nil
+		} else if err != nil { // it may only be slow
+			continue
+		}
+		if granted, err := w.Grants(force); granted || err != nil {
+			return err
+		}
+		if refusal = fmt.Errorf("%s has made no promise: it has only just started, or cannot write to its disk", addr); w.PromisedTo != "" {
+			refusal = fmt.Errorf("%w, at %s: start that node, or use --force if it is lost", ErrContested, w.PromisedTo)
+		}
+	}
+	return refusal
 }
 
 // claim returns a node's answer to the founder.
-func (m *Membership) claim(ctx context.Context, store uint64, addr string) (*Welcome, error) {
-	g := &Greeting{Claim: true}
+func (m *Membership) claim(ctx context.Context, store uint64, addr string, force bool) (*Welcome, error) {
+	m.mu.Lock()
+	self, g := m.protocol.Peer(), &Greeting{Claim: true, Attempt: m.protocol.lobby.attempt, Force: force}
+	m.mu.Unlock()
 	if store == m.self.store || m.identity.Load() != nil {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		return m.protocol.Welcome(m.protocol.Peer(), g, time.Now()), nil
+		return m.answerClaim(self, g), nil
 	}
 	_, w, err := m.greet(ctx, addr, g)
 	return w, err

@@ -47,6 +47,7 @@ func (m *Membership) adopt(id *Identity, from uint64) (bool, error) {
 		return false, err
 	}
 	m.adopted = true
+	_ = m.folder().savePromise(nil) // one that stays binds nobody who is in a cluster
 	return true, m.enter(id, from)
 }
 
@@ -155,13 +156,21 @@ func (m *Membership) welcome(c *transport.Conn) {
 		}
 	}
 
-	m.mu.Lock()
-	w := m.protocol.Welcome(peer, g, time.Now())
-	m.mu.Unlock()
+	answer := m.answer
+	if g.Claim {
+		answer = m.answerClaim
+	}
+	w := answer(peer, g)
 	w.Wall = time.Now().UnixNano()
 	if m.saveVital() == nil || !w.Identity.complete() {
 		c.Send(w)
 	}
+}
+
+func (m *Membership) answer(p Peer, g *Greeting) *Welcome {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Welcome(p, g, time.Now())
 }
 
 // mayBeHeard is false while the folder denies that a peer knows this incarnation.

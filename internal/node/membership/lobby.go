@@ -22,37 +22,33 @@ const (
 	// noticeTime is how long a node must have been up before it takes part in a
 	// founding, so that the peers it had before it was wiped can find it.
 	noticeTime = time.Second
-	// claimTerm is how long a claim binds. A founder trusts half of it.
-	claimTerm = 20 * time.Second
 )
 
 // lobby is what a node knows before it is in a cluster.
 type lobby struct {
 	opened time.Time
 	// visitors are the addresses of those in no cluster who greeted, and when they last did.
-	visitors  map[string]time.Time
-	claimant  uint64
-	claimedAt time.Time
-	// unsought is set if no cluster had come looking when the claim was made.
+	visitors map[string]time.Time
+	// promise is the founding that the node has agreed to, or nil. attempt is its own, or 0 (promise.go).
+	promise *Promise
+	attempt uint64
+	// unsought is set if no cluster had come looking when the promise was made.
 	unsought bool
-	// suitor is a cluster that knows all the node's seeds as its own, and when it last called.
-	suitor   string
-	suitedAt time.Time
+	// suitor is a cluster that has called, and knows all the node's seeds as its own. It is no less so for falling silent.
+	suitor string
 }
 
-func (l *lobby) claim(founder uint64, now time.Time) bool {
-	if now.Sub(l.opened) < noticeTime || l.boundToOther(founder, now) {
+func (l *lobby) claim(founder Peer, attempt uint64, now time.Time) bool {
+	if now.Sub(l.opened) < noticeTime || l.boundToOther(founder.Store, attempt) {
 		return false
 	}
-	l.claimant, l.claimedAt, l.unsought = founder, now, !l.sought(now)
+	l.promise, l.unsought = &Promise{Founder: founder.Store, Addr: founder.Addr, Attempt: attempt}, l.suitor == ""
 	return true
 }
 
-func (l *lobby) boundToOther(founder uint64, now time.Time) bool {
-	return l.claimant != 0 && l.claimant != founder && now.Sub(l.claimedAt) < claimTerm
+func (l *lobby) boundToOther(founder, attempt uint64) bool {
+	return l.promise != nil && (l.promise.Founder != founder || l.promise.Attempt != attempt)
 }
-
-func (l *lobby) sought(now time.Time) bool { return now.Sub(l.suitedAt) < claimTerm }
 
 // contacts returns the seeds and the recent visitors.
 func (s *Protocol) contacts(now time.Time) []string {
@@ -108,7 +104,7 @@ func (s *Protocol) Visit(p Peer, g *Greeting, now time.Time) (join bool) {
 	}
 	unknown := func(addr string) bool { return !slices.Contains(g.Seeds, addr) && !slices.Contains(g.Addrs, addr) }
 	if s.self.Cluster == "" && !slices.ContainsFunc(seeds, unknown) {
-		s.lobby.suitor, s.lobby.suitedAt = g.Identity.Cluster, now
+		s.lobby.suitor = g.Identity.Cluster
 	}
 	return g.Identity.complete() && s.terms().metBy(p.Store, g)
 }
@@ -118,13 +114,17 @@ func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 	w := new(Welcome)
 	switch {
 	case s.identity == nil && !g.Wait:
-		w.Contacts, w.SoughtBy = s.contacts(now), s.self.Cluster
+		w.Contacts, w.SoughtBy, w.Attempt = s.contacts(now), s.self.Cluster, s.lobby.attempt
+		bound := s.lobby.boundToOther(p.Store, g.Attempt)
+		if bound {
+			w.PromisedTo = s.lobby.promise.Addr
+		}
 		// A cluster that calls after a claim is likely the claimant's own. A rival founder is
 		// refused its claim anyway, and by waiting will learn which it is.
-		if s.lobby.sought(now) && !(s.lobby.unsought && s.lobby.boundToOther(p.Store, now)) {
+		if s.lobby.suitor != "" && !(s.lobby.unsought && bound) {
 			w.SoughtBy = s.lobby.suitor
 		}
-		w.ClaimGranted = g.Claim && s.lobby.claim(p.Store, now)
+		w.ClaimGranted = g.Claim && s.lobby.claim(p, g.Attempt, now)
 	case s.identity == nil:
 	case p.Cluster == "" && s.hospitable() && p.Credentials.GetTerms().allow(s.identity):
 		s.letIn(p)

@@ -2,7 +2,7 @@
 // the other stores. It has three layers, none of which costs a node more as the
 // cluster grows:
 //
-//   - Greetings find the cluster, or found it (join.go, found.go).
+//   - Greetings find the cluster, or found it (join.go, found.go, promise.go).
 //   - memberlist's SWIM says which stores answer, and nothing else (detector.go).
 //   - News spreads routes and stores' records between a few neighbors (news.go).
 //
@@ -78,7 +78,7 @@ type Membership struct {
 	unsaved chan struct{}
 
 	// These each make one job exclusive, and are taken before mu.
-	founding, adopting, refreshing, saving sync.Mutex
+	founding, promising, adopting, refreshing, saving sync.Mutex
 	// adopted is whether an identity is on disk. adopting guards it.
 	adopted bool
 
@@ -138,6 +138,7 @@ func Start(cfg Config) (*Membership, error) {
 			return nil, err
 		}
 	} else {
+		m.protocol.lobby.promise = m.folder().loadPromise()
 		m.Refresh()
 		for _, addr := range cfg.Self.Seeds {
 			m.wg.Go(func() { m.awaitCluster(addr) })

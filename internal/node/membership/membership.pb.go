@@ -1100,6 +1100,67 @@ func (x *Records) GetConnected() uint64 {
 	return 0
 }
 
+// Promise is the file that names the attempt at founding which a node has agreed to.
+type Promise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Founder       uint64                 `protobuf:"varint,1,opt,name=founder,proto3" json:"founder,omitempty"`
+	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Attempt       uint64                 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promise) Reset() {
+	*x = Promise{}
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promise) ProtoMessage() {}
+
+func (x *Promise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
+func (*Promise) Descriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Promise) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *Promise) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *Promise) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 // Greeting opens the greeting lane, and is answered by one Welcome.
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1107,8 +1168,11 @@ type Greeting struct {
 	Identity *Identity `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Delay the answer a while, unless or until the listener is in a cluster.
 	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	// Promise to take part in no other founding for a while.
-	Claim bool `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Promise to take part in no other founding while this attempt of the dialer's may yet found a cluster.
+	Claim   bool   `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// An operator says that a founder which does not answer has founded nothing.
+	Force bool `protobuf:"varint,21,opt,name=force,proto3" json:"force,omitempty"`
 	// With an identity: the dialer's --join list, every address that its cluster
 	// knows as its own, and the address that it dialed.
 	Seeds  []string `protobuf:"bytes,4,rep,name=seeds,proto3" json:"seeds,omitempty"`
@@ -1128,7 +1192,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1204,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1217,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -1173,6 +1237,20 @@ func (x *Greeting) GetWait() bool {
 func (x *Greeting) GetClaim() bool {
 	if x != nil {
 		return x.Claim
+	}
+	return false
+}
+
+func (x *Greeting) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Greeting) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -1233,6 +1311,10 @@ type Welcome struct {
 	// From a node in no cluster, to one that is not waiting: the others it knows of.
 	Contacts     []string `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	ClaimGranted bool     `protobuf:"varint,3,opt,name=claim_granted,json=claimGranted,proto3" json:"claim_granted,omitempty"`
+	// The address of the founder for whose sake a claim is refused.
+	PromisedTo string `protobuf:"bytes,20,opt,name=promised_to,json=promisedTo,proto3" json:"promised_to,omitempty"`
+	// The listener's own attempt at founding, if one is under way.
+	Attempt uint64 `protobuf:"fixed64,21,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// What the listener knows of the dialer's store, if they are in one cluster.
 	Yours *Record `protobuf:"bytes,5,opt,name=yours,proto3" json:"yours,omitempty"`
 	// From a node in no cluster: one that it may belong in.
@@ -1247,7 +1329,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1341,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1354,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -1294,6 +1376,20 @@ func (x *Welcome) GetClaimGranted() bool {
 		return x.ClaimGranted
 	}
 	return false
+}
+
+func (x *Welcome) GetPromisedTo() string {
+	if x != nil {
+		return x.PromisedTo
+	}
+	return ""
+}
+
+func (x *Welcome) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 func (x *Welcome) GetYours() *Record {
@@ -1337,7 +1433,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1445,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1458,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -1399,7 +1495,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1507,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1520,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -1561,11 +1657,17 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\tR\x04file\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12\x18\n" +
 	"\aunheard\x18\a \x01(\bR\aunheard\x12\x1c\n" +
-	"\tconnected\x18\b \x01(\x06R\tconnected\"\xa6\x02\n" +
+	"\tconnected\x18\b \x01(\x06R\tconnected\"Q\n" +
+	"\aPromise\x12\x18\n" +
+	"\afounder\x18\x01 \x01(\x04R\afounder\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\"\xd6\x02\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\bR\x05claim\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\bR\x05claim\x12\x18\n" +
+	"\aattempt\x18\x14 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05force\x18\x15 \x01(\bR\x05force\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\x12\x14\n" +
 	"\x05addrs\x18\x05 \x03(\tR\x05addrs\x12\x16\n" +
 	"\x06dialed\x18\x06 \x01(\tR\x06dialed\x120\n" +
@@ -1573,11 +1675,14 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06locate\x18\b \x01(\bR\x06locate\x12\x10\n" +
 	"\x03vet\x18\t \x01(\bR\x03vet\x12\x16\n" +
 	"\x06roster\x18\n" +
-	" \x01(\bR\x06roster\"\x9d\x02\n" +
+	" \x01(\bR\x06roster\"\xd8\x02\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
-	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x120\n" +
+	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x12\x1f\n" +
+	"\vpromised_to\x18\x14 \x01(\tR\n" +
+	"promisedTo\x12\x18\n" +
+	"\aattempt\x18\x15 \x01(\x06R\aattempt\x120\n" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
@@ -1605,7 +1710,7 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_node_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),          // 0: seam.membership.v1.Mark.Kind
 	(*Identity)(nil),        // 1: seam.membership.v1.Identity
@@ -1618,18 +1723,19 @@ var file_internal_node_membership_membership_proto_goTypes = []any{
 	(*Terms)(nil),           // 8: seam.membership.v1.Terms
 	(*Record)(nil),          // 9: seam.membership.v1.Record
 	(*Records)(nil),         // 10: seam.membership.v1.Records
-	(*Greeting)(nil),        // 11: seam.membership.v1.Greeting
-	(*Welcome)(nil),         // 12: seam.membership.v1.Welcome
-	(*Cursor)(nil),          // 13: seam.membership.v1.Cursor
-	(*News)(nil),            // 14: seam.membership.v1.News
-	(*seampb.Slowness)(nil), // 15: seam.v1.Slowness
-	(*seampb.Trouble)(nil),  // 16: seam.v1.Trouble
-	(*seampb.Route)(nil),    // 17: seam.v1.Route
+	(*Promise)(nil),         // 11: seam.membership.v1.Promise
+	(*Greeting)(nil),        // 12: seam.membership.v1.Greeting
+	(*Welcome)(nil),         // 13: seam.membership.v1.Welcome
+	(*Cursor)(nil),          // 14: seam.membership.v1.Cursor
+	(*News)(nil),            // 15: seam.membership.v1.News
+	(*seampb.Slowness)(nil), // 16: seam.v1.Slowness
+	(*seampb.Trouble)(nil),  // 17: seam.v1.Trouble
+	(*seampb.Route)(nil),    // 18: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	15, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
-	16, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	16, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
+	17, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
 	0,  // 3: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
 	6,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
 	5,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
@@ -1644,8 +1750,8 @@ var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	1,  // 14: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
 	9,  // 15: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
 	9,  // 16: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	13, // 17: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	17, // 18: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	14, // 17: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	18, // 18: seam.membership.v1.News.routes:type_name -> seam.v1.Route
 	9,  // 19: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
@@ -1665,7 +1771,7 @@ func file_internal_node_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_membership_membership_proto_rawDesc), len(file_internal_node_membership_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

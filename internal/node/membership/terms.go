@@ -14,7 +14,7 @@ func (s *Protocol) terms() *Terms {
 	if s.identity != nil {
 		return nil
 	}
-	return &Terms{Cluster: s.self.Cluster, Seeds: digestOf(s.self.Seeds), Claimant: s.lobby.claimant}
+	return &Terms{Cluster: s.self.Cluster, Seeds: digestOf(s.self.Seeds), Claimant: s.lobby.promise.GetFounder()}
 }
 
 // digestOf stands in for a --join list, which may be too long for a hello.
