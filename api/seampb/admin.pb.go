@@ -796,7 +796,9 @@ type NodeStatus struct {
 	// Set while it is avoided for being slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// It has lately refused requests as overload.
-	Overloaded    bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// How a --join list has lately led from its cluster to another, or from another to it.
+	OtherCluster  string `protobuf:"bytes,100,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +999,13 @@ func (x *NodeStatus) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *NodeStatus) GetOtherCluster() string {
+	if x != nil {
+		return x.OtherCluster
+	}
+	return ""
 }
 
 // Slowness is why a node is avoided.
@@ -2442,7 +2451,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
 	"\bDISPUTED\x10\b\x12\f\n" +
-	"\bREFUSING\x10\t\"\xdd\x05\n" +
+	"\bREFUSING\x10\t\"\x82\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2473,7 +2482,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
-	"overloaded\"1\n" +
+	"overloaded\x12#\n" +
+	"\rother_cluster\x18d \x01(\tR\fotherCluster\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +

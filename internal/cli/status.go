@@ -81,12 +81,14 @@ type nodeJSON struct {
 	Avoided string `json:"avoided,omitempty"`
 	// Overloaded is set if it has lately refused requests as overload.
 	Overloaded bool `json:"overloaded,omitempty"`
+	// OtherCluster says how a --join list has lately led from this cluster to another, or back.
+	OtherCluster string `json:"other_cluster,omitempty"`
 }
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
-		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded}
+		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -152,6 +154,10 @@ func (c statusJSON) write(w io.Writer) error {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
 	}
 	c.writeUpgrade(t)
+	if i := slices.IndexFunc(c.Nodes, func(n nodeJSON) bool { return n.OtherCluster != "" }); i >= 0 {
+		fmt.Fprintf(t, "TWO CLUSTERS: %s. If \"seam init\" was run on wiped nodes, each may have writes that the other lacks.\n"+
+			"Empty no data folder before you have read \"Two clusters meet\" in docs/operations.md.\n", c.Nodes[i].OtherCluster)
+	}
 	waiting := len(c.Missing) > 0
 	for _, store := range c.Missing {
 		fmt.Fprintf(t, "Store %s was wiped or never arrived. It holds no replica, but a recovery would wait for it.\n", store)

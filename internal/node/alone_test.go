@@ -220,3 +220,30 @@ func TestInitOnWipedSeedsIsRefusedOnlyIfTheyWereToldTheirCluster(t *testing.T) {
 		t.Errorf("init gave %v, %v", second, err)
 	}
 }
+
+func TestClusterOnWipedSeedsAndTheOldOneBothTellOfEachOtherAndKeepTheirData(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	seed := s.found(1)[0]
+	old := s.add(2, seed)
+	s.start(old...)
+	s.awaitWhole(seed, old[0], old[1])
+	s.isolate(seed)
+	seed.replaceDisk("")
+	s.start(seed)
+	_, err := s.operator(seed).Init(t.Context(), false)
+	must(t, err)
+	s.put("new", seed)
+
+	s.setCuts(nil)
+	for m, other := range map[*machine]*machine{seed: old[0], old[0]: seed} {
+		theirs := other.status().GetCluster()
+		m.awaitNode("word of the other cluster", func(n *seampb.NodeStatus) bool { return strings.Contains(n.OtherCluster, theirs) })
+		if !strings.Contains(s.warned("two clusters have met"), theirs) {
+			t.Errorf("no log tells of cluster %s", theirs)
+		}
+	}
+	s.expect("old", old...)
+	s.expect("new", seed)
+}

@@ -81,6 +81,9 @@ func (e *Endpoint) Store() uint64 { return e.store }
 // Addr returns the advertised address.
 func (e *Endpoint) Addr() string { return e.addr }
 
+// ListenAddr returns the address that the port is bound to.
+func (e *Endpoint) ListenAddr() string { return e.port.Addr().String() }
+
 // SetCluster opens the lanes to the stores of a cluster.
 func (e *Endpoint) SetCluster(id string) {
 	e.mu.Lock()

@@ -86,12 +86,27 @@ func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 	return Founding{len(p.present), p.missing()}, nil
 }
 
+// giveNotice measures the notice that old peers get by calls to the node's own port. Time in which the process
+// was paused or starved could not have brought their calls in either, and so hardly counts.
+func (m *Membership) giveNotice() {
+	for range noticeRounds {
+		if !sleep.For(m.ctx, noticeTime/noticeRounds) || m.identity.Load() != nil {
+			return
+		}
+		_, _ = m.reach(m.ctx, 0, m.cfg.Endpoint.ListenAddr()) // one that fails has had its time too
+		m.mu.Lock()
+		m.protocol.lobby.roundsLeft--
+		m.mu.Unlock()
+	}
+}
+
 // poll is what a survey has found so far.
 type poll struct {
 	self     uint64
 	seeds    []string          // sorted and distinct
 	present  map[uint64]string // each store that was reached, this one included
 	answered map[string]uint64 // the store at each address that answered
+	tooNew   map[string]bool   // the seeds that promised nothing yet, when last asked
 	leads    []time.Duration   // of this node's clock over each other's, or a little less
 	taken    bool              // some node that answered is in a cluster
 }
@@ -122,7 +137,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	p := &poll{
 		self: m.self.store, seeds: m.protocol.self.Seeds,
 		present:  map[uint64]string{m.self.store: m.self.addr},
-		answered: map[string]uint64{m.self.addr: m.self.store},
+		answered: map[string]uint64{m.self.addr: m.self.store}, tooNew: map[string]bool{},
 	}
 	patience := silentTimeout
 	if deadline, set := ctx.Deadline(); set { // they may be starting; a last round must end in time to name them
@@ -130,7 +145,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	}
 	for began := time.Now(); m.identity.Load() == nil; {
 		m.mu.Lock()
-		addrs := m.protocol.contacts(time.Now())
+		addrs, tooNew := m.protocol.contacts(time.Now()), m.protocol.lobby.tooNew(time.Now())
 		m.mu.Unlock()
 		if m.canvass(ctx, addrs, p); p.taken {
 			break
@@ -142,7 +157,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 				timeout = patience
 			}
 		}
-		waiting := len(p.missing()) > 0 && time.Since(began) < timeout
+		waiting := tooNew || len(p.tooNew) > 0 || len(p.missing()) > 0 && time.Since(began) < timeout
 		if !waiting && time.Since(m.started) >= noticeTime && m.identity.Load() == nil {
 			return p, cmp.Or(ctx.Err(), doubt)
 		}
@@ -153,7 +168,7 @@ func (m *Membership) survey(ctx context.Context, force bool) (*poll, error) {
 	return nil, ErrInCluster
 }
 
-// canvass greets those of addrs that have not answered yet, their contacts, and so on.
+// canvass greets those of addrs that have not answered yet or were too new, their contacts, and so on.
 func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 	var (
 		mu    sync.Mutex
@@ -164,7 +179,7 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 	)
 	visit = func(addrs []string) {
 		for _, addr := range addrs {
-			if tried[addr] || p.answered[addr] != 0 {
+			if tried[addr] || p.answered[addr] != 0 && !p.tooNew[addr] {
 				continue
 			}
 			tried[addr] = true
@@ -175,6 +190,9 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 				<-slots
 				mu.Lock()
 				defer mu.Unlock()
+				if delete(p.tooNew, addr); w.GetTooNew() && slices.Contains(p.seeds, addr) {
+					p.tooNew[addr] = true
+				}
 				if err == nil {
 					p.answered[addr], p.present[peer.Store] = peer.Store, addr
 					p.taken = p.taken || w.Identity != nil

@@ -108,6 +108,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	m.checkVersion(peer)
 	m.mu.Lock()
 	m.protocol.Address(g, peer, addr)
+	m.noteOtherCluster(peer, g, "%[1]s names %[2]s in --join, which is in cluster %[3]s")
 	m.mu.Unlock()
 	if err := m.saveVital(); err != nil && g.Identity != nil {
 		return Peer{}, nil, err
@@ -139,6 +140,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
 	accepted := m.protocol.Visit(peer, g, time.Now())
+	m.noteOtherCluster(peer, g, "%[2]s, which is in cluster %[3]s, names %[1]s in --join")
 	m.mu.Unlock()
 	if accepted {
 		m.adopt(g.Identity, peer.Store) // if it fails, the answer says that we are in no cluster
@@ -280,7 +282,9 @@ func (m *Membership) seekMissing() {
 	view := m.View()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.identity.Load() == nil || m.detector.Load().joining.Load() || m.ctx.Err() != nil {
+	if m.identity.Load() == nil || m.ctx.Err() != nil {
+		return
+	} else if m.detector.Load().joining.Load() && len(m.roster.alive) <= 1 { // a newcomer is about to hear of everybody
 		return
 	}
 	missing := map[string]bool{}
@@ -384,7 +388,8 @@ func (m *Membership) askSeeds() error {
 		}
 	}
 	if 2*foreign > others {
-		return fmt.Errorf("%w: it belongs to %s, and the --join nodes to %s", ErrWrongFolder, ours, theirs)
+		return fmt.Errorf(`%w: it belongs to %s, and the --join nodes to %s; if they were wiped and given "seam init", keep this folder, which has data that they lack`,
+			ErrWrongFolder, ours, theirs)
 	}
 	return nil
 }

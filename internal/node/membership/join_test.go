@@ -59,6 +59,44 @@ func TestWipedSeedsRejoinThoughInitIsRun(t *testing.T) {
 	allLive(hosts)
 }
 
+// Nothing else leads to that address, as the failure detector has yet to miss the store that was there.
+func TestWipedNeighborIsFoundThoughItIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	member, wiped := form(hosts[:1])[0], hosts[1]
+	wiped.only = member.ClusterID()
+	wiped.start()
+	wiped.cfg.Endpoint.SetGate(slowGate{gate{wiped.Membership}})
+	member.wg.Go(func() { member.stayInTouch(member.ctx, place{100, wiped.addr}) })
+	eventually(t, "the wiped node to rejoin", func() bool { return wiped.ClusterID() != "" })
+}
+
+type slowGate struct{ gate }
+
+func (g slowGate) Credentials() []byte {
+	time.Sleep(3 * tick)
+	return g.gate.Credentials()
+}
+
+func TestTimeInWhichANodeCouldNotAnswerGivesItsOldPeersNoNotice(t *testing.T) {
+	t.Parallel()
+	h := newHosts(t, 1)[0]
+	eventually(t, "a pause that begins in time", func() bool {
+		h.start()
+		h.mu.Lock()
+		if time.Since(h.started) < noticeTime/2 {
+			return true
+		}
+		h.mu.Unlock()
+		return false
+	})
+	time.Sleep(2 * noticeTime)
+	granted := h.protocol.Welcome(Peer{Store: 2}, &Greeting{Claim: true}, time.Now()).ClaimGranted
+	if h.mu.Unlock(); granted {
+		t.Error("it gave a promise as it woke")
+	}
+}
+
 func TestStoreThatIsDeclaredGoneAsItRunsIsCutOff(t *testing.T) {
 	t.Parallel()
 	hosts := form(newHosts(t, 2))

@@ -22,11 +22,15 @@ const (
 	// noticeTime is how long a node must have been up before it takes part in a
 	// founding, so that the peers it had before it was wiped can find it.
 	noticeTime = time.Second
+	// noticeRounds is how many calls it must have had the time to answer meanwhile. A peer needs about three.
+	noticeRounds = 20
 )
 
 // lobby is what a node knows before it is in a cluster.
 type lobby struct {
 	opened time.Time
+	// roundsLeft counts down the noticeRounds.
+	roundsLeft int
 	// visitors are the addresses of those in no cluster who greeted, and when they last did.
 	visitors map[string]time.Time
 	// promise is the founding that the node has agreed to, or nil. attempt is its own, or 0 (promise.go).
@@ -38,8 +42,10 @@ type lobby struct {
 	suitor string
 }
 
+func (l *lobby) tooNew(now time.Time) bool { return now.Sub(l.opened) < noticeTime || l.roundsLeft > 0 }
+
 func (l *lobby) claim(founder Peer, attempt uint64, now time.Time) bool {
-	if now.Sub(l.opened) < noticeTime || l.boundToOther(founder.Store, attempt) {
+	if l.tooNew(now) || l.boundToOther(founder.Store, attempt) {
 		return false
 	}
 	l.promise, l.unsought = &Promise{Founder: founder.Store, Addr: founder.Addr, Attempt: attempt}, l.suitor == ""
@@ -75,6 +81,8 @@ func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 				g.Addrs = append(g.Addrs, r.Facts.Addr)
 			}
 		}
+	case s.foreign(p) && slices.Contains(s.self.Seeds, dialed):
+		g.Dialed = dialed
 	}
 }
 
@@ -114,7 +122,7 @@ func (s *Protocol) Welcome(p Peer, g *Greeting, now time.Time) *Welcome {
 	w := new(Welcome)
 	switch {
 	case s.identity == nil && !g.Wait:
-		w.Contacts, w.SoughtBy, w.Attempt = s.contacts(now), s.self.Cluster, s.lobby.attempt
+		w.Contacts, w.SoughtBy, w.Attempt, w.TooNew = s.contacts(now), s.self.Cluster, s.lobby.attempt, s.lobby.tooNew(now)
 		bound := s.lobby.boundToOther(p.Store, g.Attempt)
 		if bound {
 			w.PromisedTo = s.lobby.promise.Addr

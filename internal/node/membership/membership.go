@@ -95,6 +95,7 @@ type Membership struct {
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
+	other     otherCluster
 
 	// These belong to refresh.
 	publishedAt, contestedAt, spreadAt time.Time
@@ -139,7 +140,9 @@ func Start(cfg Config) (*Membership, error) {
 		}
 	} else {
 		m.protocol.lobby.promise = m.folder().loadPromise()
+		m.protocol.lobby.roundsLeft = noticeRounds
 		m.Refresh()
+		m.wg.Go(m.giveNotice)
 		for _, addr := range cfg.Self.Seeds {
 			m.wg.Go(func() { m.awaitCluster(addr) })
 		}

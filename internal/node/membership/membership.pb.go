@@ -352,7 +352,9 @@ type Usage struct {
 	// The stores that its waiting ranges know to run on old copies of their disks.
 	OldDisks []uint64 `protobuf:"varint,64,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	// Its node has lately refused requests as overload.
-	Overloaded    bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// How a --join list has lately led from its cluster to another, or from another to it.
+	OtherCluster  string `protobuf:"bytes,100,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *Usage) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Usage) GetOtherCluster() string {
+	if x != nil {
+		return x.OtherCluster
+	}
+	return ""
 }
 
 // Mark is an operator's word about a store, or that of the node which set it aside.
@@ -1174,7 +1183,7 @@ type Greeting struct {
 	// An operator says that a founder which does not answer has founded nothing.
 	Force bool `protobuf:"varint,21,opt,name=force,proto3" json:"force,omitempty"`
 	// With an identity: the dialer's --join list, every address that its cluster
-	// knows as its own, and the address that it dialed.
+	// knows as its own, and the address that it dialed. That alone is also told to a seed that is in another cluster.
 	Seeds  []string `protobuf:"bytes,4,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	Addrs  []string `protobuf:"bytes,5,rep,name=addrs,proto3" json:"addrs,omitempty"`
 	Dialed string   `protobuf:"bytes,6,opt,name=dialed,proto3" json:"dialed,omitempty"`
@@ -1315,6 +1324,8 @@ type Welcome struct {
 	PromisedTo string `protobuf:"bytes,20,opt,name=promised_to,json=promisedTo,proto3" json:"promised_to,omitempty"`
 	// The listener's own attempt at founding, if one is under way.
 	Attempt uint64 `protobuf:"fixed64,21,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The listener promises nothing yet, since its old peers may not have had time to find it.
+	TooNew bool `protobuf:"varint,22,opt,name=too_new,json=tooNew,proto3" json:"too_new,omitempty"`
 	// What the listener knows of the dialer's store, if they are in one cluster.
 	Yours *Record `protobuf:"bytes,5,opt,name=yours,proto3" json:"yours,omitempty"`
 	// From a node in no cluster: one that it may belong in.
@@ -1390,6 +1401,13 @@ func (x *Welcome) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Welcome) GetTooNew() bool {
+	if x != nil {
+		return x.TooNew
+	}
+	return false
 }
 
 func (x *Welcome) GetYours() *Record {
@@ -1577,7 +1595,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xd8\x04\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xfd\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1606,7 +1624,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\told_disks\x18@ \x03(\x04R\boldDisks\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
-	"overloadedJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"overloaded\x12#\n" +
+	"\rother_cluster\x18d \x01(\tR\fotherClusterJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
@@ -1675,14 +1694,15 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06locate\x18\b \x01(\bR\x06locate\x12\x10\n" +
 	"\x03vet\x18\t \x01(\bR\x03vet\x12\x16\n" +
 	"\x06roster\x18\n" +
-	" \x01(\bR\x06roster\"\xd8\x02\n" +
+	" \x01(\bR\x06roster\"\xf1\x02\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
 	"\rclaim_granted\x18\x03 \x01(\bR\fclaimGranted\x12\x1f\n" +
 	"\vpromised_to\x18\x14 \x01(\tR\n" +
 	"promisedTo\x12\x18\n" +
-	"\aattempt\x18\x15 \x01(\x06R\aattempt\x120\n" +
+	"\aattempt\x18\x15 \x01(\x06R\aattempt\x12\x17\n" +
+	"\atoo_new\x18\x16 \x01(\bR\x06tooNew\x120\n" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +

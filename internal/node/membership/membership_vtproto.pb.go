@@ -104,6 +104,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.Syncs = m.Syncs
 	r.Doubt = m.Doubt
 	r.Overloaded = m.Overloaded
+	r.OtherCluster = m.OtherCluster
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -396,6 +397,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.ClaimGranted = m.ClaimGranted
 	r.PromisedTo = m.PromisedTo
 	r.Attempt = m.Attempt
+	r.TooNew = m.TooNew
 	r.Yours = m.Yours.CloneVT()
 	r.SoughtBy = m.SoughtBy
 	r.Wall = m.Wall
@@ -688,6 +690,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.Overloaded != that.Overloaded {
+		return false
+	}
+	if this.OtherCluster != that.OtherCluster {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1116,6 +1121,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.Attempt != that.Attempt {
 		return false
 	}
+	if this.TooNew != that.TooNew {
+		return false
+	}
 	if this.Wall != that.Wall {
 		return false
 	}
@@ -1451,6 +1459,15 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherCluster) > 0 {
+		i -= len(m.OtherCluster)
+		copy(dAtA[i:], m.OtherCluster)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherCluster)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Overloaded {
 		i--
@@ -2428,6 +2445,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.TooNew {
+		i--
+		if m.TooNew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Attempt != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Attempt))
@@ -2822,6 +2851,10 @@ func (m *Usage) SizeVT() (n int) {
 	if m.Overloaded {
 		n += 3
 	}
+	l = len(m.OtherCluster)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3139,6 +3172,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.Attempt != 0 {
 		n += 10
+	}
+	if m.TooNew {
+		n += 3
 	}
 	if m.Wall != 0 {
 		n += 10
@@ -4461,6 +4497,38 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overloaded = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherCluster", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherCluster = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6456,6 +6524,26 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooNew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooNew = bool(v != 0)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)
@@ -8045,6 +8133,42 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Overloaded = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherCluster", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OtherCluster = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10077,6 +10201,26 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooNew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooNew = bool(v != 0)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)

@@ -88,6 +88,7 @@ func (m *Membership) publish(now time.Time) {
 	m.mu.Lock()
 	own, rival := m.own, m.roster.rival
 	m.protocol.locate(facts)
+	facts.Usage.OtherCluster = m.other.shownAt(now)
 	pause := time.Duration(len(m.roster.entries)) * usagePause
 	if own != nil && startles(facts.Usage, own.Usage) {
 		pause /= startledSooner

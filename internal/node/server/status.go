@@ -38,7 +38,7 @@ func describe(m membership.Member) *health.Node {
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
-		node.Overloaded = u.GetOverloaded()
+		node.Overloaded, node.OtherCluster = u.GetOverloaded(), u.GetOtherCluster()
 		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
 		node.OldDisks = u.GetOldDisks()
 		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
