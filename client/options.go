@@ -187,7 +187,7 @@ func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
 // Such a write never applies twice, however late it is repeated. It fails with
 // [ErrUnknownOutcome] if the name may have been forgotten, which is after
 // request.keep, or sooner on a key with request.max-bytes of newer ones. So does
-// a transaction that "seam range recover" may have made the cluster forget.
+// a transaction or a span delete that "seam range recover" may have made the cluster forget.
 func DatedRequestID(id string, date int64) WriteOption {
 	return WriteOption{requestID: id, date: max(date, 1)}
 }

@@ -95,6 +95,15 @@ func (gaps Gaps) mayHide(home []byte, generation uint64) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool { return generation < g.Generation && g.Contains(home) })
 }
 
+// doubtPiece reports whether the lost stores can have applied a piece of a dated span delete, at another timestamp than
+// its record has if there is one. The next piece is named by that, so ranges that lost nothing would delete theirs again.
+// Any other write is lost together with its record, and so applies once.
+func (gaps Gaps) doubtPiece(w *seampb.Write, recorded bool, timestamp int64) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool {
+		return g.Contains(w.Key) && w.Born <= g.Until && (!recorded || timestamp > g.After)
+	})
+}
+
 // A Proof shows that a leg's hold on a span outlasted a recovery, and was applied.
 // That of a single key is a record under it, but a span's must be cut when its range splits.
 type Proof struct {

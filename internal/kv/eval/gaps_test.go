@@ -177,3 +177,38 @@ func TestRebuiltRangeTakesNoDatedIDFromBeforeTheRecovery(t *testing.T) {
 		}
 	}
 }
+
+func datedDelete(start, end string, date int64) *seampb.Write {
+	return &seampb.Write{Key: []byte(start), Mutation: deleteUpTo(end), RequestId: []byte("archive"), Dated: true, Born: date}
+}
+
+// The lost stores deleted up to m, and a range that lives deleted the rest, and has since taken a put.
+func TestDatedSpanDeleteWhoseRecordARecoveryLostDeletesNothingAgain(t *testing.T) {
+	const date = 1
+	r := newReplica(t)
+	r.do("n", put("written after the delete"))
+	r.bounds.End = []byte("m")
+	r.rebuild(0)
+	r.bounds.End = nil // the two have merged
+	if response := r.apply(datedDelete("a", "z", date)); response.Error.GetGoodBirth() == 0 || r.get("n") == nil {
+		t.Errorf("the repeat is answered {%v}, and leaves {%v}", response, r.get("n"))
+	}
+	for _, w := range []*seampb.Write{datedDelete("m", "z", date), datedDelete("a", "z", r.Closed)} {
+		if response := r.apply(w); response.Error != nil {
+			t.Errorf("{%v} can have lost no record, and is answered {%v}", w, response)
+		}
+	}
+}
+
+// The next piece is named by this one's timestamp, and a deposed leader's log has another than the one that was committed.
+func TestDatedSpanDeleteGoesOnOnlyFromAPieceThatTheSurvivorHadCommitted(t *testing.T) {
+	r := newReplica(t)
+	committed, logged := datedDelete("a", "z", 1), datedDelete("b", "z", 1)
+	first := r.apply(committed)
+	r.apply(logged)
+	r.rebuild(first.Timestamp)
+	same(t, r.apply(committed), first)
+	if response := r.apply(logged); response.Error.GetGoodBirth() == 0 {
+		t.Errorf("the piece from the end of the log is answered {%v}", response)
+	}
+}

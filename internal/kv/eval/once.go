@@ -81,8 +81,12 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	}
 	fingerprint := fingerprintOf(w)
 	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
-	case found || err != nil:
+	case err != nil:
 		return err
+	case w.Dated && a.deletesSpan() && s.Lost.doubtPiece(w, found, out.GetTimestamp()):
+		return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the span delete is older than a recovery of its keys", GoodBirth: s.Closed})
+	case found:
+		return nil
 	case w.Born < s.earliestCall(w.Dated) && (w.Born != 0 || w.Replay):
 		return a.refuseAsTooOld(out)
 	case proposed.NamesFull && !w.Dated:

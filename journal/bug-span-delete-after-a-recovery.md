@@ -1,0 +1,17 @@
+# A dated span delete applied twice after a recovery
+
+**How it showed.** A review asked what "a dated ID never applies twice" (P25) means for a write with several pieces. A span delete under a dated ID was acknowledged, and a range that it had crossed
+then lost its piece in `seam range recover`. The repeat deleted the later pieces again, in ranges that had lost nothing, and with them the puts that had been acknowledged there since.
+
+**The cause.** Only transactions compared their date with a recovery. A write to one key needs no such rule, since it is lost together with its record. But each piece of a span delete is
+[named by the timestamp of the one before](f06-span-delete-pieces.md). A piece that applies anew has another timestamp, so every later one passes for a new write. It can also reach further than it did, if its range has merged.
+The same follows if the survivor has the piece from a deposed leader's log, and the lost stores had committed another attempt at it.
+
+**The fix.** A rebuilt span refuses a piece that is dated before the recovery, unless it has a record from no later than the time that the command showed. The caller gets "outcome unknown", and the error speaks of a recovery.
+
+**The tests** are `TestDatedSpanDeleteWhoseRecordARecoveryLostDeletesNothingAgain` and `TestDatedSpanDeleteGoesOnOnlyFromAPieceThatTheSurvivorHadCommitted` in `eval`.
+The mutants are `piece-before-a-recovery` and `piece-of-a-deposed-leader`.
+
+**The cost.** Such a delete stays unknown for good, even if it was first sent during the outage, and must be made again under a new ID. What its entry does has changed, but nothing that is stored or sent.
+
+**What is left.** An ID with no date cannot be told from a new one, as for a transaction. The runbook now says what that means for a span delete.
