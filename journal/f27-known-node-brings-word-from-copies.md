@@ -9,3 +9,6 @@
 **The test.** `TestKnownNodeBringsNoWordFromCopies`.
 
 **What it cost.** A hello is nine bytes longer. Such a node stays with the copies until it is emptied.
+
+**A second reader** ran that test four more ways: with `PEERS` damaged and not removed, with the node restarted or rebooted after it had met the copies, and with the originals all rebooted before it came back.
+No original was set aside, and each still had the last write.

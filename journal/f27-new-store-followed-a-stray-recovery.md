@@ -20,4 +20,4 @@ Removing the exception altogether was tried. Two nodes whose damaged stores are 
 
 ## A second reader
 
-It was read, and not attacked with a new test. No other way in was found.
+It was read twice, and not attacked with a new test. No other way in was found.

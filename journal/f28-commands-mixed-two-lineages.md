@@ -21,4 +21,9 @@ A stray recovered copy at a member's address must be stopped before any node can
 
 ## A second reader
 
-It was read, and not attacked with a new test. No other way in was found.
+It was at first only read. A later review attacked it, and found two things.
+
+- **Each call took a side, and not each command.** `seam node drain` could find its node on one side, and then ask the other whether it was needed. The nodes that were left behind have never heard of one that joined since,
+  so the command said that the only replica of a range could be stopped. The first endpoint had only to be slow once. `drain` and `remove` now keep to the side on which they found the node
+  (`TestNodeIsJudgedOnlyByTheSideOnWhichItWasFound`, mutant `side-of-a-command`). A removal was already safe, since a node refuses a mark from the other side, and so was a recovery, which compares its plan's lineage.
+- **A recovery that another had overtaken never ended.** It took the refusal of its marks for answers that had aged, and sent them again for ever. It now stops, and says why (`TestRecoveryThatAnotherHasOvertakenEnds`).

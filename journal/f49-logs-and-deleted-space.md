@@ -18,4 +18,7 @@ they are compacted as eagerly.
 
 ## A second reader
 
-The fix was read, and no new case was tried. Nothing was found, and no test was changed.
+The fix was read, and no test was changed. A later review attacked both halves, and found nothing.
+
+- Values of 4 KiB were deleted one by one, every fourth, under a span delete, and by one clearing or by eighty small ones. After none, one and three restarts, and beside other writes, the space came back in all fifteen cases.
+- Fifty ranges logged entries of up to 128 KiB in bursts of up to an eighth of the setting, and the log was reopened now and then. In 2,400 rounds its files reached 97% of the setting at most.

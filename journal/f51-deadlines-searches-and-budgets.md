@@ -18,3 +18,5 @@ charged them to an account that it had already released. `DeleteSpan` now waits 
 
 The three changes were read, and nothing was found in them. But a covering read that was started with `Go` noticed its deadline only when a round of questions ended, which can
 take a second (P28). The round now looks its calls over as it waits (`TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn`).
+
+Another reading looked for a transaction that waits in the queue with no tick to come, a piece that starts or is reported after `DeleteSpan` has returned, and a search that never reaches an endpoint. It found none, and ran no new case.

@@ -200,8 +200,15 @@ func (c *Client) takeSide(ctx context.Context) (*Client, error) {
 	if c.side != nil {
 		return c, nil
 	}
+	c, _, err := c.StatusAndSide(ctx)
+	return c, err
+}
+
+// StatusAndSide is Status, with a client that hears only the side which gave it. That is for a command
+// of several calls, each of which might otherwise take another side.
+func (c *Client) StatusAndSide(ctx context.Context) (*Client, *seampb.StatusResponse, error) {
 	status, err := c.Status(ctx)
-	return &Client{c.pool, &side{status.GetCluster(), status.GetLineage()}}, err
+	return &Client{c.pool, &side{status.GetCluster(), status.GetLineage()}}, status, err
 }
 
 // Inspect describes the replicas of the node at addr.

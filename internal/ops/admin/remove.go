@@ -309,7 +309,11 @@ func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*s
 }
 
 func (c *Client) markGone(ctx context.Context, addr string, store uint64, status *seampb.StatusResponse) error {
-	return c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)})
+	err := c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)})
+	if Code(err) == codes.Aborted { // by a later recovery, so another try would get the same answer
+		return fmt.Errorf("%w: %v", inquiry.ErrPlanChanged, err)
+	}
+	return err
 }
 
 // untilMissed gives a node time to notice that a store has stopped. It also tries again, however late, if the answers were out of date.
