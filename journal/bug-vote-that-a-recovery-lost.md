@@ -76,3 +76,13 @@ An undated transaction that was first sent during the outage is answered after t
 since they may have served callers for long after the survivors last heard them. If that range lived it could be shown, but only if every hold that is dropped on a rebuilt home's word left a record. That was not built.
 
 The changed tests in `eval` ask what they did. The replay's excuse is sound, as the receipt still fixes the transaction's fate. But the error for an undated ID that was too old also spoke of a recovery, and would have been excused. It no longer does.
+
+## Another reading of what is left
+
+**An undated ID that applies again is a choice, and not an impossibility.** "What cannot be had" is true of the rebuilt range alone. The ranges that lived did apply the first call, and could have kept its ID, at the cost under "What was weighed".
+Nothing cheaper was found. A mark on the versions lasts only for `history.keep`, and a second record in one other range can be lost with the first. Where the ID's own range lived and only dropped its hold, a record of that would stop the second
+application. But that range cannot tell a decision that was lost from a Commit that never arrived, so undated transactions that were first sent during the outage would become unknown for good, and a lost ID would still apply again.
+
+**The argument for dated ones holds.** The survivors cannot know when the lost stores stopped serving. With such a record, one whose ID's range lived, and which never held the ID for a lost home, could be answered. That needs a new answer to an Inquire and a new kind of Resolve, and was not built.
+
+The reading found that the rule for dates [left out span deletes](bug-span-delete-after-a-recovery.md).

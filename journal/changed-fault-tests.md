@@ -867,3 +867,13 @@ A second reader who had written none of these read each.
 | `forger` leaves the bounds of routes out of its search for leaks (`15c0698`) | **Narrower, and rightly.** The guide already said that a limited client learns where ranges begin. Only those two fields are cleared, so a label in any row, message or other field still fails. The scenario has two more faults. |
 | The replay's judge allows for unanswered writes (`b678463`) | **As strict.** It guesses only at writes that have already failed the run as `replay-undecided`, so no run that failed can pass. With none, it judges as before. A guess could explain away a real wrong answer in such a run's report. |
 | `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bug-backups-keep-serving.md#a-second-reader). |
+
+## Three files that had lost lines
+
+A second reader who had written none of these read every commit to them from `59bf68e` to `b48ec34`.
+
+| file | verdict |
+| --- | --- |
+| `eval/txn_test.go` | **As strict.** It has lost nothing that it had at `59bf68e`. Two tests of gaps were added to it and then moved to `gaps_test.go`. The one of merged gaps was looser for a time (`37de9da`), and now demands that none of 48 is forgotten. The one of a hold that outlasts a recovery asks about the same three timestamps and two keys, and now for a late commit too. |
+| `membership/protocol_test.go` | **As strict about the outcome.** `TestNodeDisownsOnlyWhatItRanItself` moved to `disown_test.go` with the design of `d3921ee`. It keeps the cases of this address and of another, and adds four refusals. Its third case, that an ousted store is not disowned, is not there, since the function no longer takes a cause. That check is now in `node/recover.go`, where no mutant covers it. But an ousted store has a successor, and the case "the store has started since" refuses it for that. Five tests of reboots were added and then moved to `descent_test.go`, with the same demands and no fewer reboots. |
+| `node/restore_test.go` | **As strict.** It is new since `59bf68e`. Its two tests of old disks moved to `old_disks_test.go`, and still demand the last write or no answer from every node. They now wait for the news that they need, where they slept. The operator of one gives up the write by accepting the old disk, where it used to declare that store gone. `b8a65d8` added a test, and moved a loop into a helper. |

@@ -205,3 +205,30 @@ func TestSTMGoesOnWhileTheFirstRangeIsLost(t *testing.T) {
 	}, concurrency.WithAbortContext(ctx))
 	check(t, err)
 }
+
+// etcd's STM compares with its revision plus one. Other programs read at one less, or ask what has changed since.
+func TestRevisionsNextToAProvisionalOneMeanTheSame(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCutOff(t, "", "b"), t.Context()
+	before, err := c.Put(ctx, "k", "old")
+	check(t, err)
+	got, err := c.Get(ctx, "a", clientv3.WithFromKey())
+	check(t, err)
+	revision := got.Header.Revision
+	unchanged := clientv3.Compare(clientv3.ModRevision("k"), "<", revision+1)
+	for _, want := range []bool{true, false} {
+		put, err := c.Txn(ctx).If(unchanged).Then(clientv3.OpPut("k", "new"), clientv3.OpPut("a", "")).Commit()
+		if check(t, err); put.Succeeded != want || !client.Provisional(revision) {
+			t.Fatalf("at %d, the compare gave %v", revision, put.Succeeded)
+		}
+	}
+	for _, beside := range []int64{revision - 1, revision + 1} {
+		got, err := c.Get(ctx, "a", clientv3.WithFromKey(), clientv3.WithRev(beside))
+		if check(t, err); len(got.Kvs) != 1 || got.Kvs[0].ModRevision != before.Header.Revision {
+			t.Errorf("at %d, beside %d, there was %v", beside, revision, got.Kvs)
+		}
+	}
+	if since, err := c.Get(ctx, "a", clientv3.WithFromKey(), clientv3.WithMinModRev(revision+1)); err != nil || len(since.Kvs) != 2 {
+		t.Errorf("two keys have changed since, and not %v: %v", since, err)
+	}
+}

@@ -1,0 +1,27 @@
+# An STM on healthy ranges is refused while another range is lost
+
+**This is open.** It costs a retry, and no answer is wrong.
+
+**How it shows.** While some range has no majority within reach, an STM's first read has a [provisional revision](f04-revisions-for-other-keys.md). A later read at that revision is refused if its key has changed since.
+etcd's client then gives up, where the conflict would else have had it begin again. On busy keys that was 2 to 12% of the STMs, all on healthy ranges (P40). `TestSTMGetsOverAConflictWhileAnotherRangeIsCutOff` shows it, and is expected to fail.
+
+**The cause.** The read could be answered if every round that gave out that revision had heard from the key's range. But a revision is only a number, and two sides of a partition can give out the same one at different times.
+
+## What was weighed
+
+| | why not |
+| --- | --- |
+| answer, and leave it to the compare | A function that ends in an error commits nothing, so it would act on a state without an acknowledged write. That was F4. |
+| answer with the key's latest value | It is not the state at the revision. |
+| have the node remember what its round covered, or which connection it told | A client that has endpoints on both sides can get the same revision from each. |
+| put the node, or the silent stores, into the revision's low bits | Stores have no small numbers. A filter that is wide enough to tell them apart makes so many revisions provisional that reads at a time from a program's clock would be refused. |
+| go by how long after the revision the key was written | That trusts the clocks, which is what F4 did. |
+
+One design seems sound, and was not built. A node that can reach most of the cluster's stores first has them note the revision and the stores that were silent, and uses other low bits for it. A later read asks most stores again, and is
+answered if no note leaves out its range's majority. That is a new protocol. It needs notes that outlast a restart, agreement on which stores there are, and the voters that the range had at the time. A mistake in any of those gives a wrong answer, to save a retry.
+
+## Arithmetic on such a revision
+
+No write commits at a provisional timestamp or next to one, and the first read has raised its keys past it. So a compare with the revision plus one, which `SerializableSnapshot` makes for each key that it writes, fails for any later write to those keys.
+It also fails for an earlier write that a faster clock put above the revision, and the STM then begins again. A read at one more or one less is exact at that timestamp, but is not held to acknowledged writes.
+It cannot be, since Seam gives out the next timestamp to reads that have proof. `TestRevisionsNextToAProvisionalOneMeanTheSame` has these cases, but for the faster clock.
