@@ -6,40 +6,31 @@ served the new one, and neither side stopped (P3, P12, P51). If the later three 
 **The cause.** Until they meet another node, three such disks [look like a power cut](undecidable-disks.md#x1-two-restored-disks), so their ranges record the restart. Evidence that a disk is old was weighed only until then.
 The later side kept them out and logged a warning, and nothing told them to stop.
 
-**A first attempt failed.** It looked for proof only in a vetting. But a peer is not vetted if it is known already, or if its copy runs on this side. And each of the three heard of its own store in a greeting, and passed that on, so no
-later meeting brought three that were new. Counting disks that were known to be old would have stopped a sound cluster, whose nodes were restored one at a time while another was away.
+**Two attempts fell short.** The first looked for proof only in a vetting, but a peer is not vetted if it is known already, or if its copy runs on this side. The second weighed one peer's proof whole, before any of it was heard, and had the node exit.
+It missed proof that came in parts, or as gossip: once news had been heard, nothing said whether it came before or after the ranges went on. It also [stopped clusters that had lost nothing](bug-restored-cluster-exits.md).
 
-**The fix.** The proof is weighed whole, and before any of it is heard (`membership/outdated.go`). A node that is told that its own disk is old first asks that peer for all its endings. If those show three old disks, of which this side knew at most one
-and accepted none, the node writes `FENCED` and exits, as after a recovery that left it behind. So does a node that joined among the backups. It passes nothing on, so the others judge as it did.
+**The fix.** Record the step, and not the order of the news. When a quorum would not stand without unrecorded disks, whoever counts it notes in each such store's record where that disk ended (`raftgroup/count.go`, `membership/outdated.go`).
+A trust is mistaken if the store was heard to get further. Two mistaken stores, or one that was counted beside a voter that was gone or known to be old, are just what would have made the range wait had the news come first.
+Every node that knows of them refuses all requests, until `seam init --force` on any one marks those trusts as forgiven.
 
-The proof is a higher count of syncs in an incarnation that both lines share, which no reboot or power cut can give. A node whose own disk is sound, and known to the peer, never stops. A recovered cluster has another lineage, and is not judged.
+Trusts, counts and words only grow, so every order of news gives one verdict. A node keeps the counts of a peer that it keeps out. A single restore is recorded by the other two voters and is never trusted, so restores in turn add up to nothing.
+No reboot or power cut leaves a disk below a count that was heard. The exit, its use of `FENCED` and the weighing of what a side already knew are gone.
 
-**The tests** are `TestBackupsStopServingOnceTheyAreShownToBeOld` and `TestOnlyBackupsThatPassedForSoundAreOutdated`. The mutant is `outdated-backups-stop`.
+**The tests** are in `internal/node/outdated_test.go` and `membership/outdated_test.go`. The mutants are `outdated-backups-stop`, `trust-is-noted` and `sole-trust`.
 
-**What it cost.** A copy of a cluster that is run on purpose exits if it can reach its originals. So does a cluster that was put back across a reboot, and so was never asked for a word, when a node that was not put back returns.
-The node has no status then: its log, and its refusal to start, say what to do. A restored node believes what a peer knows of it only once it can dial that peer. `FENCED` may now hold an empty lineage. Nothing that is sent has changed.
+**What it cost.** Two old disks are now enough, where three were needed, and the whole cluster refuses, not only their ranges. The two need not have been trusted by one range, or at one time: to keep that would cost a note for each pair of stores.
+A store's record, in `PEERS` and in gossip, grows by some 15 bytes for each power cut. A copy of a cluster that is run on purpose needs a word if it can reach its originals.
 
 **What is left.**
 
-- The backups serve until they meet such a peer, each for itself. Until then they look like a power cut.
+- The backups serve until the proof reaches them. Until then they look like a power cut.
 - If the originals were copied while they were off, and rebooted too, the two lines part at the same count. A copy that is run on purpose then has the same disks and messages as its originals, so neither side may stop.
-- A peer that has heard only two of them get further admits them, as [two restored disks](undecidable-disks.md#x1-two-restored-disks) whose news came late. They then count as known, and no later proof stops them.
-  Nor does proof that comes as gossip, through a node that both sides admit.
+- The note of a trust is saved and spread at once, but the range does not wait for that. A leader that dies within those few milliseconds, having committed the record, takes the note with it.
 
 ## Changed tests
 
-`TestCopyOfAWholeClusterStaysApart` required the copies to go on serving after they had met their originals, which is this bug. It now requires each to exit, at both meetings, and to serve its own data again once it is unfenced and kept apart.
-It first waits until the originals have heard each other go on. What it requires of the originals is the same.
-
-The expected failure is now an ordinary test. It waits for each backup to exit where it slept, and has a second case, in which the backups know the fourth node.
-
-## A second reader
-
-**Wrong answers remain.** Both cases of the last item under "What is left" were reproduced, and are expected failures under the old name: `TestBackupsStopServingThoughAPeerThatHeardOnlyTwoCameFirst` and
-`TestBackupsStopServingThoughTheProofComesAsGossip`. No fix was tried. Once the news has been heard, nothing records whether it came before or after the ranges went on, and that is what would tell them from restores that were made in turn.
-
-**The fix can stop the only cluster that serves.** That is [a new known issue](bug-restored-cluster-exits.md). Kills, power cuts and reboots alone cannot, by reading: they leave no disk below a count that was heard.
-A cluster that was put back without a reboot is spared by its sync counters. A stray copy at a new address refuses to start while its original answers.
-
-**The changed test** is as strict about the originals, and stricter about the copies, whose old expectation was the bug. It no longer has the originals face copies that stay up after they have met.
-Its new wait gives the originals the proof, so it also leaves out copies that nobody has heard to be old. No mutant rested on it.
+- `TestCopyOfAWholeClusterStaysApart` first required the copies to go on serving after they had met their originals, which is this bug, and then required them to exit. Each must now report that it is outdated, and they must serve their own data after a word.
+  They stay up and connected throughout, so the originals face them for longer than before.
+- `TestBackupsStopServingOnceTheyAreShownToBeOld` required an exit, and a folder that would not start. It requires a refusal, also after a power cut with the witness away, and the old data after a word.
+- The two expected failures wait for the refusal where they slept. The first required the partial witness and the backups to become whole, which was the wrong answer's first half; all four must now refuse.
+- `TestOnlyBackupsThatPassedForSoundAreOutdated` follows the new rule, and tries twenty orders of news. Two backups are now outdated, and so is a sound disk that runs with them.

@@ -12,7 +12,7 @@ A, B and C are a range's voters.
 **Impossible** otherwise, across a reboot. C is cut off. In one history A and B then lose power. In the other they are imaged, acknowledge a write, and have the images put back. To refuse both would
 need an operator after every power cut, against P11.
 
-The same holds if only a fourth node D heard them get further, and its news has not come. A, B and C see the same as in a power cut that D did not survive, and to wait for D would stop a range that has all its voters, against P11.
+The same holds if only a fourth node D heard them get further, and its news has not come. A, B and C see the same as in a power cut that D did not survive, and to wait for D would stop a range that has all its voters, against P11. Once the news does come, [the cluster refuses requests](bug-backups-keep-serving.md).
 
 ## X2: copies that arrive while their originals are silent
 

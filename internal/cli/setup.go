@@ -43,7 +43,7 @@ node's disk has lost.`,
 		}
 		text := fmt.Sprintf("Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
 		if r.Accepted {
-			text = `The writes that this node's old disk has lost are given up. "seam status" says whether its ranges wait for anything else.`
+			text = `The writes that the old disks have lost are given up. "seam status" says whether any ranges wait for anything else.`
 		}
 		if len(r.Missing) > 0 {
 			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))

@@ -127,20 +127,17 @@ func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
 	}
 	_, err := connect(t, b.oldAddrs, nil).Put(t.Context(), []byte("k"), []byte("copy"))
 	must(t, err)
+	b.openDoors()
+	b.expectOriginals()
+	for _, copied := range copies {
+		awaitOutdated(t, copied)
+	}
+	operator := admin.New(b.oldAddrs, nil)
+	defer operator.Close()
+	_, err = operator.Init(t.Context(), true) // they have lost nothing of their own, and serve on an operator's word
+	must(t, err)
 	meet := func() {
-		b.openDoors()
 		b.expectOriginals()
-		for i, copied := range copies {
-			awaitOutdated(t, copied)
-			copied.Close()
-			must(t, os.Remove(filepath.Join(b.backups[i], "FENCED")))
-		}
-		for _, door := range b.doors {
-			door.Cut()
-		}
-		for i, addr := range b.oldAddrs { // they have lost nothing, and serve while they are kept apart
-			copies[i] = b.startCopy(i, addr)
-		}
 		if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
 			t.Fatalf("the copies: got %q, %v", got.Value, err)
 		}

@@ -70,6 +70,12 @@ func (d disks) Witness(store, incarnation, syncs uint64) {
 	}
 }
 
+func (d disks) Trust(store, incarnation, recorded uint64, sole bool) {
+	if l := d.in.links.Load(); l != nil {
+		l.members.Trust(store, incarnation, recorded, sole)
+	}
+}
+
 // explainDoubt turns a store's wait for itself, or for old disks, into words, for the log and for gossip.
 func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
 	l := in.links.Load()

@@ -1,30 +1,68 @@
 package node_test
 
 import (
-	"errors"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
-// awaitOutdated waits for a node to stop because it runs among backups.
+// stoppedWithWitnesses returns a cluster that is off: three voters, with a backup of each, and some nodes that joined them.
+func stoppedWithWitnesses(t *testing.T, count int) (s *site, voters, witnesses []*machine, backups []string) {
+	s = newSite(t)
+	s.gated = true
+	voters = s.found(3)
+	witnesses = s.add(count, voters...)
+	all := slices.Concat(voters, witnesses)
+	s.start(witnesses...)
+	s.awaitWhole(all...)
+	s.kill(all...)
+	for _, m := range voters {
+		backups = append(backups, m.copyFolder())
+	}
+	return s, voters, witnesses, backups
+}
+
+// copyFolder copies the folder of a machine that is off.
+func (m *machine) copyFolder() string {
+	copied := m.site.t.TempDir()
+	must(m.site.t, os.CopyFS(copied, os.DirFS(m.dir)))
+	return copied
+}
+
+// restoreTogether puts the backups back across a reboot, and starts them.
+func (s *site) restoreTogether(machines []*machine, backups []string) {
+	for i, m := range machines {
+		m.replaceDisk(backups[i])
+	}
+	s.start(machines...)
+	s.awaitWhole(machines...)
+}
+
+// awaitOutdated waits until a node says that it refuses all requests.
 func awaitOutdated(t *testing.T, n *node.Node) {
 	t.Helper()
-	select {
-	case err := <-n.Failed():
-		if !errors.Is(err, membership.ErrOutdated) {
-			t.Fatalf("%s ended with %v", n.Addr(), err)
-		}
-	case <-time.After(40 * time.Second):
-		t.Fatalf("%s goes on", n.Addr())
+	operator := admin.New([]string{n.Addr()}, nil)
+	defer operator.Close()
+	eventually(t, n.Addr()+" to know that it is outdated", func() bool {
+		status, _ := operator.Status(t.Context())
+		return slices.ContainsFunc(status.GetFindings(), func(f *seampb.Finding) bool { return strings.Contains(f.Reason, "taken for sound") })
+	})
+}
+
+// expectRefusal waits until some machines are outdated, and fails the test if they then answer a read.
+func (s *site) expectRefusal(machines ...*machine) {
+	s.t.Helper()
+	for _, m := range machines {
+		awaitOutdated(s.t, m.node)
 	}
+	s.expectOnly("no answer", time.Second, machines...)
 }
 
 // Nothing tells the three from a power cut until they meet the fourth, which has heard them all get further.
@@ -33,51 +71,140 @@ func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
 	for name, known := range map[string]bool{"by a stranger": false, "by a node that they know": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSite(t)
-			s.gated = true
-			voters := s.found(3)
-			witness := s.add(1, voters...)[0]
-			all := append(slices.Clone(voters), witness)
+			count := 0
 			if known {
-				s.start(witness)
-				s.awaitWhole(all...)
+				count = 1
 			}
-			s.kill(all...)
-			var backups []string
-			for _, m := range voters {
-				backups = append(backups, t.TempDir())
-				must(t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
-			}
+			s, voters, witnesses, backups := stoppedWithWitnesses(t, count)
+			witness := append(witnesses, s.add(1-count, voters...)...)[0]
+			all := append(slices.Clone(voters), witness)
 			s.start(all...)
 			s.awaitWhole(all...)
 			s.put("new", all...)
 			witness.hearGoOn(voters...)
 
 			s.isolate(witness)
-			s.kill(voters...)
-			for i, m := range voters {
-				m.replaceDisk(backups[i])
-			}
-			s.start(voters...)
-			s.awaitWhole(voters...)
+			s.restoreTogether(voters, backups)
 			s.isolate()
-			for _, m := range voters {
-				awaitOutdated(t, m.node)
-			}
-			s.expectOnly("new", time.Second, voters...)
+			s.expectRefusal(voters...)
 			if len(witness.node.Failed()) > 0 {
 				t.Error("the witness has stopped")
 			}
 
-			s.kill(all...)
-			for _, m := range voters {
-				if _, err := membership.Load(vfs.Default, m.dir); !errors.Is(err, membership.ErrOutdated) {
-					t.Errorf("the folder may start again: %v", err)
-				}
-				must(t, os.Remove(filepath.Join(m.dir, "FENCED")))
-			}
+			s.powerOff(all...)
 			s.start(voters...)
+			s.expectRefusal(voters...)
+			voters[0].accept()
 			s.expect("old", voters...)
+			s.awaitWhole(voters...)
 		})
 	}
+}
+
+func TestBackupsStopServingThoughAPeerThatHeardOnlyTwoCameFirst(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 2)
+	partial, full := witnesses[0], witnesses[1]
+	s.start(voters[0], voters[1], partial, full)
+	partial.hearGoOn(voters[:2]...)
+	s.isolate(partial)
+	s.start(voters[2])
+	s.put("new", voters...)
+	full.hearGoOn(voters...)
+
+	s.setCuts(func(a, _ *machine, _ transport.Lane) bool { return slices.Contains(witnesses, a) })
+	s.restoreTogether(voters, backups)
+	s.isolate(full)
+	s.expectRefusal(append(voters, partial)...)
+	s.isolate()
+	s.expectOnly("new", electionsWait, voters...)
+}
+
+// The go-between was off from before the backups were made, so both sides admit it.
+func TestBackupsStopServingThoughTheProofComesAsGossip(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 2)
+	between, witness := witnesses[0], witnesses[1]
+	s.start(append(voters, witness)...)
+	s.put("new", voters...)
+	witness.hearGoOn(voters...)
+
+	s.isolate(witness)
+	s.restoreTogether(voters, backups)
+	s.start(between)
+	s.awaitWhole(append(voters, between)...)
+	s.setCuts(func(a, b *machine, _ transport.Lane) bool { return a == witness && b != between })
+	s.expectRefusal(voters...)
+	s.isolate()
+	s.expectOnly("new", electionsWait, voters...)
+}
+
+// Only the witness hears each voter get past its backup. No write is lost, but the first two came back
+// together, and look just like two that had committed by themselves.
+func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
+	witness := witnesses[0]
+	s.setCuts(func(_, _ *machine, lane transport.Lane) bool { return !onlyGossip(lane) })
+	s.start(witness)
+	for _, m := range slices.Backward(voters) {
+		s.start(m)
+		witness.hearGoOn(m)
+		m.kill()
+	}
+	s.isolate(witness)
+	s.start(voters[2])
+	for i, m := range voters {
+		m.replaceDisk(backups[i])
+		if s.start(m); i > 0 {
+			s.awaitWhole(voters...)
+			s.put("new", voters...)
+		}
+	}
+	s.isolate()
+	s.expectRefusal(voters...)
+	voters[2].accept()
+	s.expect("new", voters...)
+}
+
+// The cluster was put back whole, on purpose, and has taken writes since. One node is then restored from the line that was given up.
+func TestOneLaterBackupDoesNotStopARestoredCluster(t *testing.T) {
+	t.Parallel()
+	s, voters, _, backups := stoppedWithWitnesses(t, 0)
+	s.start(voters...)
+	s.put("given up", voters...)
+	voters[0].hearGoOn(voters...)
+	s.powerOff(voters[1]) // which has the others save what they have heard
+	s.start(voters[1])
+	s.awaitWhole(voters...)
+	s.kill(voters...)
+	later := voters[0].copyFolder()
+
+	s.restoreTogether(voters, backups)
+	s.put("new", voters...)
+	voters[0].replaceDisk(later)
+	s.start(voters[0])
+	s.expectRefusal(voters[1:]...)
+	voters[1].accept()
+	s.expect("new", voters[1:]...)
+}
+
+// The third voter knows one disk to be old, and takes the other for sound. Only the witness knows better.
+func TestDiskThatWasTrustedBesideAnOldOneStopsTheClusterOnceItIsShownToBeOld(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
+	witness := witnesses[0]
+	s.setCuts(func(_, _ *machine, lane transport.Lane) bool { return !onlyGossip(lane) })
+	s.start(voters[1], witness)
+	witness.hearGoOn(voters[1])
+	s.isolate(witness)
+	voters[1].replaceDisk(backups[1])
+	s.start(voters[0], voters[2])
+	s.put("later", voters[0], voters[2])
+	voters[2].hearGoOn(voters[0])
+	voters[0].replaceDisk(backups[0])
+	s.start(voters[:2]...)
+	s.awaitWhole(voters...)
+	s.isolate()
+	s.expectRefusal(voters...)
 }

@@ -47,11 +47,6 @@ func (n *Node) condemn(err error) *quarantine.Verdict {
 	return n.folder().Diagnose(err)
 }
 
-// fencesFolder reports whether an error keeps the folder from starting until an operator has acted.
-func fencesFolder(err error) bool {
-	return errors.Is(err, membership.ErrLeftBehind) || errors.Is(err, membership.ErrOutdated)
-}
-
 // refused reports whether the disk turned down what it may accept later.
 func refused(err error) bool {
 	return !errors.Is(err, errNoPeers) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO))
@@ -203,7 +198,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
-	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || fencesFolder(cause) {
+	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
 	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
@@ -224,7 +219,7 @@ func (n *Node) replace(old *instance, cause error) error {
 			n.client.ForgetRoutes() // those of an old copy of a store would pass for newer than the cluster's
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
-		case errors.Is(err, errNoPeers), errors.Is(err, errLeft), fencesFolder(err):
+		case errors.Is(err, errNoPeers), errors.Is(err, errLeft), errors.Is(err, membership.ErrLeftBehind):
 			return err
 		}
 		n.cfg.Logger.Warn("cannot open the store yet", "err", err)

@@ -155,6 +155,9 @@ type Disks interface {
 	Reached(store, incarnation uint64) uint64
 	// Witness takes in another node's Reached. It is kept only if it shows the store's present disk to be old.
 	Witness(store, incarnation, syncs uint64)
+	// Trust notes that a quorum has rested on an incarnation whose descent from a recorded one is Unproven.
+	// sole is set if another voter is known to have forgotten, so that nothing would make up for this one.
+	Trust(store, incarnation, recorded uint64, sole bool)
 }
 
 // Verdict is what some words amount to.

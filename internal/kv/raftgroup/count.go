@@ -10,11 +10,34 @@ import (
 // enough reports whether words (votes or acknowledgements) that cover an index are a quorum (R19).
 func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	var gone quorum.Set
-	if slices.ContainsFunc(words, func(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }) {
+	doubtful := slices.ContainsFunc(words, g.unrecorded)
+	if doubtful {
 		gone, words = g.goneMembers(), g.credible(words) // neither makes a difference to words that count in full
 	}
 	verdict := g.members.Count(words, index, gone)
-	return verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
+	enough := verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
+	if enough && doubtful {
+		g.trust(words, index)
+	}
+	return enough
+}
+
+func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }
+
+// trust reports the disks that a quorum takes for sound, unless it would stand without them. Proof against them may yet come.
+func (g *Group) trust(words []quorum.Word, index uint64) {
+	if g.env.Disks == nil || g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough {
+		return
+	}
+	forgetful, _ := g.suspects(words)
+	sole := forgetful|g.goneMembers()&g.members.Voters() != 0
+	for _, w := range words {
+		if g.isVoter(w.Replica) && g.unrecorded(w) && !forgetful.Has(g.members.Position(w.Replica)) {
+			for _, recorded := range g.recordsOf(w.Replica) {
+				g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, sole)
+			}
+		}
+	}
 }
 
 // credible leaves out the words for which even a wide quorum cannot make up: a rival's, and those of disks

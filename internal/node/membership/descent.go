@@ -38,11 +38,15 @@ func (s *Protocol) Witness(store, incarnation, syncs uint64) {
 	}
 }
 
-// overhear keeps the counts of syncs that a new process brings to its vetting. It may be an old copy that knows
-// another disk to be older, and a leader may count the words of both before the news of either has come.
-func (s *Protocol) overhear(endings []*Record) {
+// overhear keeps the counts of syncs in a peer's endings, even if the peer is then kept out: a count is true on either
+// side of a fork. Or the peer may be an old copy that knows another disk to be older, and a leader may count the words
+// of both before the news of either has come.
+func (s *Protocol) overhear(p Peer, endings []*Record) {
+	if !s.kin(p) || s.record(p.Store).gone() {
+		return
+	}
 	for _, r := range endings {
-		for _, e := range slices.Concat(r.Lost, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}}) {
+		for _, e := range slices.Concat(r.Tenure.GetEnded(), r.Lost, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}}) {
 			if kept := noteOf(e.Incarnation, s.overheard[r.Store]); kept != nil {
 				kept.Syncs = max(kept.Syncs, e.Syncs)
 			} else {
@@ -92,17 +96,22 @@ func (m *Membership) Witness(store, incarnation, syncs uint64) {
 	m.followUp(before)
 }
 
-// Accept is the Protocol's. It does nothing, and reports false, unless some range waits and knows this disk to be old.
+// Accept takes an operator's word to go on with old disks. It does nothing, and reports false, unless the node
+// is outdated, or some range waits and knows this disk to be old.
 func (m *Membership) Accept() bool {
-	if !m.View().ReportsOld(m.self.store) {
+	view := m.View()
+	awaited := view.ReportsOld(m.self.store)
+	if !awaited && view.Outdated == nil {
 		return false
 	}
 	m.mu.Lock()
 	before := m.roster.position
-	m.protocol.Accept()
+	if m.protocol.Forgive(); awaited {
+		m.protocol.Accept()
+	}
 	m.followUp(before)
 	m.mu.Unlock()
-	m.cfg.Logger.Warn("going on with an old copy of this node's disk, on an operator's word")
+	m.cfg.Logger.Warn("going on without what old copies of disks have lost, on an operator's word")
 	_ = m.save() // or the word is needed again after a restart
 	return true
 }

@@ -77,9 +77,6 @@ func (m *Membership) examine(p Peer, implied ...*Record) error {
 	if err != nil {
 		return fmt.Errorf("cannot vet the new process of store %d: %w", p.Store, err)
 	}
-	if err := m.checkOutdated(p, endings); err != nil {
-		return err
-	}
 	m.mu.Lock()
 	before := m.roster.position
 	claims, err := m.protocol.Vet(p, append(implied, endings...))

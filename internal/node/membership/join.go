@@ -201,7 +201,7 @@ func (m *Membership) tell(p Peer, g *Greeting) *Welcome {
 
 // hearOfSelf takes in what a peer knows of this store.
 func (m *Membership) hearOfSelf(p Peer, own *Record) {
-	if own.GetTenure() == nil && own.GetMark() == nil || m.checkOwnRecord(p, own) != nil || m.vet(p) != nil {
+	if own.GetTenure() == nil && own.GetMark() == nil || m.askForProof(p, own) != nil || m.vet(p) != nil {
 		return
 	}
 	m.mu.Lock()

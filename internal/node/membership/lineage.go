@@ -114,28 +114,20 @@ func (m *Membership) checkLineage(p Peer) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.fenceFolder(p.Credentials.Lineage, fmt.Errorf("%w (the recovered node is %s)", ErrLeftBehind, p.Addr))
-}
-
-// fenceFolder stops the node until an operator lets it start. later is the lineage that left it behind, if one did. The caller holds mu.
-func (m *Membership) fenceFolder(later []uint64, why error) {
 	if m.protocol.fenced != nil || m.ctx.Err() != nil {
 		return
 	}
-	if err := writeFile(m.cfg.FS, m.cfg.Dir, fenceFile, &Identity{Lineage: later}); err != nil {
+	if err := writeFile(m.cfg.FS, m.cfg.Dir, fenceFile, &Identity{Lineage: p.Credentials.Lineage}); err != nil {
 		m.cfg.Logger.Error("cannot fence the data folder: do not start it again", "err", err)
 	}
-	m.protocol.fenced = why
+	m.protocol.fenced = fmt.Errorf("%w (the recovered node is %s)", ErrLeftBehind, p.Addr)
 	m.noteMembership()
 }
 
-// checkFence fails if a folder was left behind by a recovery, or shown to be outdated.
+// checkFence fails if a folder was left behind by a recovery.
 func checkFence(disk vfs.FS, dir string) error {
 	_, err := disk.Stat(disk.PathJoin(dir, fenceFile))
 	if err == nil {
-		if later := new(Identity); readFile(disk, dir, fenceFile, later) == nil && len(later.Lineage) == 0 {
-			return ErrOutdated
-		}
 		return ErrLeftBehind
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil

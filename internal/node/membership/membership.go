@@ -189,7 +189,7 @@ func (m *Membership) Process() *seampb.Process {
 
 // Fenced delivers the reason if this store turns out to be gone, ousted or an old copy. Its
 // ranges may have gone on without it, so it must never take part again. It also delivers ErrCopy, ErrVersion,
-// ErrWrongFolder, ErrLeftBehind, ErrOutdated and ErrNewLineage, for which nothing is set aside.
+// ErrWrongFolder, ErrLeftBehind and ErrNewLineage, for which nothing is set aside.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.

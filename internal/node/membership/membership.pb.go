@@ -79,6 +79,59 @@ func (Mark_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// The higher wins.
+type Trust_Kind int32
+
+const (
+	// The other voters could have made up for this one disk.
+	Trust_SHARED Trust_Kind = 0
+	// They could not, since one was known to be old, or was gone.
+	Trust_SOLE Trust_Kind = 1
+	// It was mistaken, and an operator has given up what was lost.
+	Trust_FORGIVEN Trust_Kind = 2
+)
+
+// Enum value maps for Trust_Kind.
+var (
+	Trust_Kind_name = map[int32]string{
+		0: "SHARED",
+		1: "SOLE",
+		2: "FORGIVEN",
+	}
+	Trust_Kind_value = map[string]int32{
+		"SHARED":   0,
+		"SOLE":     1,
+		"FORGIVEN": 2,
+	}
+)
+
+func (x Trust_Kind) Enum() *Trust_Kind {
+	p := new(Trust_Kind)
+	*p = x
+	return p
+}
+
+func (x Trust_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trust_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_node_membership_membership_proto_enumTypes[1].Descriptor()
+}
+
+func (Trust_Kind) Type() protoreflect.EnumType {
+	return &file_internal_node_membership_membership_proto_enumTypes[1]
+}
+
+func (x Trust_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trust_Kind.Descriptor instead.
+func (Trust_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // Identity is what makes a node part of one cluster.
 type Identity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +985,9 @@ type Record struct {
 	Mark   *Mark                  `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	Tenure *Tenure                `protobuf:"bytes,4,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// The incarnations that were heard to get further than the tenure's disk holds, and how far.
-	Lost          []*Ended `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*Ended `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
+	// In order. None is ever dropped.
+	Trusts        []*Trust `protobuf:"bytes,6,rep,name=trusts,proto3" json:"trusts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1057,75 @@ func (x *Record) GetLost() []*Ended {
 	return nil
 }
 
+func (x *Record) GetTrusts() []*Trust {
+	if x != nil {
+		return x.Trusts
+	}
+	return nil
+}
+
+// Trust says that a range took a store's disk, with no proof, to hold all of an incarnation.
+type Trust struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// How many of its log's syncs the disk held.
+	Syncs         uint64     `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Kind          Trust_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=seam.membership.v1.Trust_Kind" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trust) Reset() {
+	*x = Trust{}
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trust) ProtoMessage() {}
+
+func (x *Trust) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trust.ProtoReflect.Descriptor instead.
+func (*Trust) Descriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Trust) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Trust) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
+func (x *Trust) GetKind() Trust_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Trust_SHARED
+}
+
 // Records is the file of known stores.
 type Records struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1025,7 +1149,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1161,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1174,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Records) GetRecords() []*Record {
@@ -1121,7 +1245,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1257,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1270,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Promise) GetFounder() uint64 {
@@ -1201,7 +1325,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1337,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1350,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -1340,7 +1464,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1476,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1489,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -1451,7 +1575,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1587,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1600,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -1513,7 +1637,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1649,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1662,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{14}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -1661,13 +1785,23 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\fR\x05seeds\x12\x1a\n" +
-	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\xe0\x01\n" +
+	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\x93\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
 	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
 	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12-\n" +
-	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\"\xed\x01\n" +
+	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\x121\n" +
+	"\x06trusts\x18\x06 \x03(\v2\x19.seam.membership.v1.TrustR\x06trusts\"\x9f\x01\n" +
+	"\x05Trust\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x122\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.seam.membership.v1.Trust.KindR\x04kind\"*\n" +
+	"\x04Kind\x12\n" +
+	"\n" +
+	"\x06SHARED\x10\x00\x12\b\n" +
+	"\x04SOLE\x10\x01\x12\f\n" +
+	"\bFORGIVEN\x10\x02\"\xed\x01\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
@@ -1729,55 +1863,59 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 	return file_internal_node_membership_membership_proto_rawDescData
 }
 
-var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_node_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),          // 0: seam.membership.v1.Mark.Kind
-	(*Identity)(nil),        // 1: seam.membership.v1.Identity
-	(*Facts)(nil),           // 2: seam.membership.v1.Facts
-	(*Usage)(nil),           // 3: seam.membership.v1.Usage
-	(*Mark)(nil),            // 4: seam.membership.v1.Mark
-	(*Tenure)(nil),          // 5: seam.membership.v1.Tenure
-	(*Ended)(nil),           // 6: seam.membership.v1.Ended
-	(*Credentials)(nil),     // 7: seam.membership.v1.Credentials
-	(*Terms)(nil),           // 8: seam.membership.v1.Terms
-	(*Record)(nil),          // 9: seam.membership.v1.Record
-	(*Records)(nil),         // 10: seam.membership.v1.Records
-	(*Promise)(nil),         // 11: seam.membership.v1.Promise
-	(*Greeting)(nil),        // 12: seam.membership.v1.Greeting
-	(*Welcome)(nil),         // 13: seam.membership.v1.Welcome
-	(*Cursor)(nil),          // 14: seam.membership.v1.Cursor
-	(*News)(nil),            // 15: seam.membership.v1.News
-	(*seampb.Slowness)(nil), // 16: seam.v1.Slowness
-	(*seampb.Trouble)(nil),  // 17: seam.v1.Trouble
-	(*seampb.Route)(nil),    // 18: seam.v1.Route
+	(Trust_Kind)(0),         // 1: seam.membership.v1.Trust.Kind
+	(*Identity)(nil),        // 2: seam.membership.v1.Identity
+	(*Facts)(nil),           // 3: seam.membership.v1.Facts
+	(*Usage)(nil),           // 4: seam.membership.v1.Usage
+	(*Mark)(nil),            // 5: seam.membership.v1.Mark
+	(*Tenure)(nil),          // 6: seam.membership.v1.Tenure
+	(*Ended)(nil),           // 7: seam.membership.v1.Ended
+	(*Credentials)(nil),     // 8: seam.membership.v1.Credentials
+	(*Terms)(nil),           // 9: seam.membership.v1.Terms
+	(*Record)(nil),          // 10: seam.membership.v1.Record
+	(*Trust)(nil),           // 11: seam.membership.v1.Trust
+	(*Records)(nil),         // 12: seam.membership.v1.Records
+	(*Promise)(nil),         // 13: seam.membership.v1.Promise
+	(*Greeting)(nil),        // 14: seam.membership.v1.Greeting
+	(*Welcome)(nil),         // 15: seam.membership.v1.Welcome
+	(*Cursor)(nil),          // 16: seam.membership.v1.Cursor
+	(*News)(nil),            // 17: seam.membership.v1.News
+	(*seampb.Slowness)(nil), // 18: seam.v1.Slowness
+	(*seampb.Trouble)(nil),  // 19: seam.v1.Trouble
+	(*seampb.Route)(nil),    // 20: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
-	3,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	16, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
-	17, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	4,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
+	18, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
+	19, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
 	0,  // 3: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	6,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
-	5,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	8,  // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
-	2,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	4,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	5,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	6,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
-	9,  // 11: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	1,  // 12: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	9,  // 13: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	1,  // 14: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	9,  // 15: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	9,  // 16: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	14, // 17: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	18, // 18: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	9,  // 19: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
+	6,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	9,  // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	3,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	5,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	6,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	7,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
+	11, // 11: seam.membership.v1.Record.trusts:type_name -> seam.membership.v1.Trust
+	1,  // 12: seam.membership.v1.Trust.kind:type_name -> seam.membership.v1.Trust.Kind
+	10, // 13: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	2,  // 14: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	10, // 15: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	2,  // 16: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	10, // 17: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	10, // 18: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
+	16, // 19: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	20, // 20: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	10, // 21: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }
@@ -1790,8 +1928,8 @@ func file_internal_node_membership_membership_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_membership_membership_proto_rawDesc), len(file_internal_node_membership_membership_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,84 +1,127 @@
 package membership
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
-// Backups that are started together after a reboot look like a power cut, so their ranges go on. A node that
-// heard the originals get further keeps them out, and its endings are the proof that they answer with old data.
+// Backups that are started together after a reboot look like a power cut, so their ranges take them for sound,
+// and go on. Proof that they are old may come at any time after that, in parts, and through anybody.
 //
-// Disks that were restored one at a time, and caught up, look the same to a node that was away meanwhile. But their own
-// side knew them to be old, as it did those that an operator accepted. So the proof is weighed before any of it is heard.
+// So a store's record says where its disk ended each time that a quorum rested on it unproved. That only grows, as
+// do the counts of syncs that refute it, and the verdict is worked out afresh from the two. No order of news changes it.
+// A disk that was known to be old, or whose range had a majority without it, was never trusted, and never counts.
 
-// ErrOutdated is why a node stops, and will not start again.
-var ErrOutdated = errors.New("it runs with backups that were started together, and another node has heard their originals get further. " +
-	"Nothing was moved or deleted. Each side may have writes that the other lacks. To rejoin the originals, and give up all that " +
-	"this side has written since the restore, start this node with an empty folder. To go on from the backups, and give up the originals' later writes, " +
-	"stop every node that was not restored with them and empty its folder, and then delete the file " + fenceFile)
+// Trust notes that a range has taken an incarnation to hold all that its store did since a recorded one.
+func (s *Protocol) Trust(store, incarnation, recorded uint64, sole bool) {
+	t := s.record(store).Tenure
+	since := t.ended(recorded)
+	if t.GetIncarnation() != incarnation || since == nil || t.Accepted || s.Descent(store, incarnation, recorded) != quorum.Unproven {
+		return
+	}
+	r, kind := &Record{Store: store}, Trust_SHARED
+	if sole {
+		kind = Trust_SOLE
+	}
+	for _, e := range t.Ended {
+		if e.Syncs >= since.Syncs {
+			r.Trusts = append(r.Trusts, &Trust{Incarnation: e.Incarnation, Syncs: e.Syncs, Kind: kind})
+		}
+	}
+	s.hear(r)
+}
 
-// forgot returns t's note of an incarnation in which the line that r knows got further than t's disk, or nil.
-// Two lines that part at the same count show nothing: either may be the copy.
-func (r *Record) forgot(t *Tenure) *Ended {
-	if r.GetTenure() == nil || r.Tenure.accountsFor(t) {
+// mistaken returns the trusts in a store that its counts of syncs refute, and that no operator has forgiven.
+func (r *Record) mistaken() (trusts []*Trust) {
+	for _, t := range r.Trusts {
+		if t.Kind != Trust_FORGIVEN && t.Syncs < r.reached(t.Incarnation) {
+			trusts = append(trusts, t)
+		}
+	}
+	return trusts
+}
+
+// outdated returns the stores that were mistaken for sound, unless there is only one and the others made up for it (R19).
+func (r *roster) outdated() (stores []uint64) {
+	sole := false
+	for store, e := range r.entries {
+		if trusts := e.mistaken(); trusts != nil {
+			stores = append(stores, store)
+			sole = sole || slices.ContainsFunc(trusts, func(t *Trust) bool { return t.Kind == Trust_SOLE })
+		}
+	}
+	if len(stores) == 1 && !sole {
 		return nil
 	}
-	line := syncsOf(r.Tenure.Ended, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}})
-	if i := slices.IndexFunc(t.GetEnded(), func(left *Ended) bool { return 0 < left.Syncs && left.Syncs < line[left.Incarnation] }); i >= 0 {
-		return t.Ended[i]
-	}
-	return nil
+	slices.Sort(stores)
+	return stores
 }
 
-// outdated reports whether a peer's endings show that this process's side began on enough old copies to commit,
-// and took them for sound. A range goes on unaided with one disk that is known to be old, and never with two.
-func (s *Protocol) outdated(p Peer, endings []*Record) bool {
-	if !s.kin(p) || s.record(p.Store).gone() {
-		return false
-	}
-	copies, known := 0, 0
-	for _, r := range endings {
-		ours := s.record(r.Store)
-		left := r.forgot(ours.Tenure)
-		switch {
-		case left == nil && r.Store == s.self.Store && r.Tenure != nil:
-			return false // this disk is not shown to be old, and did not begin among the copies
-		case left == nil:
-			continue
-		case ours.Tenure.Accepted:
-			return false
-		case noteOf(left.Incarnation, ours.Lost) != nil, left.Syncs <= ours.Tenure.RewoundAt:
-			known++
+// Forgive takes an operator's word that the cluster may go on without what the outdated stores are known to have lost.
+func (s *Protocol) Forgive() {
+	for _, store := range s.roster.outdated() {
+		for _, t := range s.record(store).mistaken() {
+			s.hear(&Record{Store: store, Trusts: []*Trust{{Incarnation: t.Incarnation, Syncs: t.Syncs, Kind: Trust_FORGIVEN}}})
 		}
-		copies++
 	}
-	return copies >= forkCopies && known <= 1
 }
 
-// checkOutdated stops the node, and fails, if a peer's endings show it to be outdated.
-func (m *Membership) checkOutdated(p Peer, endings []*Record) error {
+// Refusal says why the node answers no client, and what ends that, or returns "".
+func (v *View) Refusal() string {
+	if v.Outdated == nil {
+		return ""
+	}
+	var names []string
+	for _, store := range v.Outdated {
+		m, _ := v.Member(store)
+		names = append(names, fmt.Sprintf("store %d (%s)", store, m.Facts.GetAddr()))
+	}
+	return fmt.Sprintf("old copies of disks were taken for sound, for %s, so acknowledged writes may be missing; "+
+		`"seam init --force" on this node gives those up, and goes on`, strings.Join(names, " and "))
+}
+
+// mergeTrusts keeps the highest kind of each.
+func mergeTrusts(a, b []*Trust) []*Trust {
+	order := func(x, y *Trust) int {
+		return cmp.Or(cmp.Compare(x.Syncs, y.Syncs), cmp.Compare(x.Incarnation, y.Incarnation))
+	}
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y *Trust) int { return cmp.Or(order(x, y), cmp.Compare(y.Kind, x.Kind)) })
+	return slices.CompactFunc(all, func(x, y *Trust) bool { return order(x, y) == 0 })
+}
+
+// Trust is the Protocol's. The range is about to go on, so the note is saved with no pause.
+func (m *Membership) Trust(store, incarnation, recorded uint64, sole bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.protocol.outdated(p, endings) {
-		return nil
+	before := m.roster.position
+	m.protocol.Trust(store, incarnation, recorded, sole)
+	if m.followUp(before) && m.ctx.Err() == nil {
+		m.wg.Go(func() { m.saveIf(func() bool { return m.roster.saved <= before }) }) // if it fails, keepSaved tries again
 	}
-	m.fenceFolder(nil, fmt.Errorf("%w (the node that heard is %s)", ErrOutdated, p.Addr))
-	return ErrOutdated
 }
 
-// checkOwnRecord is checkOutdated for a peer that has told only what it knows of this store.
-// One that is known already, or whose copy runs on this side, is never vetted, so it is asked for the rest here.
-func (m *Membership) checkOwnRecord(p Peer, own *Record) error {
+// askForProof overhears all that a peer knows, if what it has told of this store shows the disk to be older than was known.
+// A peer that is known already, or whose copy runs on this side, is never vetted, and so would not be asked.
+func (m *Membership) askForProof(p Peer, own *Record) error {
 	m.mu.Lock()
-	old := m.protocol.kin(p) && own.forgot(m.protocol.tenure) != nil
+	known := m.protocol.record(m.self.store)
+	news := m.protocol.kin(p) && slices.ContainsFunc(m.protocol.tenure.Ended, func(e *Ended) bool {
+		return e.Syncs > 0 && own.reached(e.Incarnation) > known.reached(e.Incarnation)
+	})
 	m.mu.Unlock()
-	if !old {
+	if !news {
 		return nil
 	}
 	endings, err := m.askForRecords(p, &Greeting{Vet: true})
-	if err != nil {
-		return err
-	}
-	return m.checkOutdated(p, endings)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.roster.position
+	m.protocol.overhear(p, endings)
+	m.followUp(before)
+	return err
 }

@@ -1,64 +1,87 @@
 package membership
 
-import "testing"
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
 
-// Stores 1 to 3 were heard to make 100 syncs, and then began new incarnations.
+// Stores 1 to 3 made 100 syncs, and then began new incarnations. The proof of that comes last, in parts.
 func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
-	further := func(store uint64) *Record {
-		return &Record{Store: store, Facts: &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}}
-	}
-	type sides struct {
-		ours    []*Protocol
-		witness *Protocol
-	}
-	knownOld := func(stores ...uint64) func(sides) {
-		return func(s sides) {
-			for _, store := range stores {
-				s.ours[0].Witness(store, store, 100)
-			}
-		}
-	}
-	old := [4]uint64{99, 99, 99, 100}
+	old, all := [3]uint64{99, 99, 99}, []uint64{1, 2, 3}
 	for name, c := range map[string]struct {
-		// syncs is what the disks of stores 1 to 4 hold. Store 1 judges.
-		syncs  [4]uint64
-		change func(sides)
-		want   bool
+		// syncs is what the disks hold. A range trusts those of some stores, after it knows others to be old.
+		syncs                [3]uint64
+		known, trusted, want []uint64
+		sole, accepted       bool
 	}{
-		"three backups":                   {syncs: old, want: true},
-		"one of them known to be old":     {syncs: old, change: knownOld(2), want: true},
-		"a power cut":                     {syncs: [4]uint64{100, 100, 101, 100}},
-		"two backups":                     {syncs: [4]uint64{99, 99, 100, 100}},
-		"a sound disk beside three":       {syncs: [4]uint64{100, 99, 99, 99}},
-		"restores that were known of":     {syncs: old, change: knownOld(2, 3)},
-		"a witness that has been removed": {syncs: old, change: func(s sides) { s.ours[0].Hear(&Record{Store: 9, Mark: &Mark{Kind: Mark_GONE}}) }},
-		"an operator's word":              {syncs: old, change: func(s sides) { s.ours[0].Accept() }},
-		"disks that their machines knew to be old": {syncs: old, change: func(s sides) {
-			for _, p := range s.ours[1:3] {
-				p.tenure.RewoundAt = 99
-				p.succeed(p.tenure)
-				s.ours[0].Hear(p.record(p.self.Store))
-			}
-		}},
-		"a witness that has admitted them": {syncs: old, change: func(s sides) { s.witness.Hear(s.ours[0].Records()...) }},
+		"three backups":                  {syncs: old, trusted: all, want: all},
+		"one of them known to be old":    {syncs: old, known: all[:1], trusted: all, want: all[1:]},
+		"two backups":                    {syncs: [3]uint64{99, 99, 100}, trusted: all, want: all[:2]},
+		"a power cut":                    {syncs: [3]uint64{100, 100, 101}, trusted: all, sole: true},
+		"one backup in a power cut":      {syncs: [3]uint64{99, 100, 100}, trusted: all},
+		"one beside a voter that's gone": {syncs: [3]uint64{99, 100, 100}, trusted: all[:2], sole: true, want: all[:1]},
+		"restores in turn":               {syncs: old},
+		"restores that were known of":    {syncs: old, known: all, trusted: all},
+		"disks that were accepted":       {syncs: old, trusted: all, accepted: true},
 	} {
-		s := sides{witness: started(9, 9)}
+		leader := started(9, 9)
+		var news []*Record
 		for i, syncs := range c.syncs {
 			store := uint64(i + 1)
 			original := started(store, store)
-			call(original, s.witness)
-			s.witness.Hear(further(store))
-			s.ours = append(s.ours, rebooted(original, syncs))
-			s.ours[0].Hear(s.ours[i].record(store))
+			call(original, leader)
+			restored := rebooted(original, syncs)
+			if c.accepted {
+				restored.Accept()
+			}
+			if call(restored, leader); slices.Contains(c.known, store) {
+				leader.Witness(store, store, 100)
+			}
+			if slices.Contains(c.trusted, store) {
+				leader.Trust(store, restored.self.Incarnation, store, c.sole)
+			}
+			further := &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}
+			news = append(news, leader.record(store), &Record{Store: store, Tenure: original.tenure, Facts: further})
 		}
-		if c.change != nil {
-			c.change(s)
+		if got := leader.View(time.Time{}).Outdated; got != nil {
+			t.Errorf("%s: %v are outdated with no proof", name, got)
 		}
-		if got := s.ours[0].outdated(s.witness.Peer(), s.witness.Endings()); got != c.want {
-			t.Errorf("%s: outdated is %v", name, got)
+		order := rand.New(rand.NewPCG(1, 1))
+		for range 20 {
+			s := started(8, 8)
+			order.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
+			s.Hear(news...)
+			if got := rebooted(s, 1).View(time.Time{}).Outdated; !slices.Equal(got, c.want) {
+				t.Fatalf("%s: %v are outdated, after %v", name, got, news)
+			}
+			s.Forgive()
+			if s.Hear(news...); s.View(time.Time{}).Outdated != nil {
+				t.Fatalf("%s: old news undoes an operator's word", name)
+			}
 		}
-		if s.witness.outdated(s.ours[0].Peer(), s.ours[0].Endings()) {
-			t.Errorf("%s: the witness is outdated", name)
+	}
+}
+
+func TestPeerThatIsKeptOutIsStillHeardToKnowOfOldDisks(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		s, witness := started(8, 8), started(9, 9)
+		for store := uint64(1); store <= forkCopies; store++ {
+			original := started(store, store)
+			restored := rebooted(original, 99)
+			s.Hear(restored.record(store))
+			s.Trust(store, restored.self.Incarnation, store, false)
+			witness.Hear(rebooted(original, 100).record(store))
+		}
+		if gone {
+			s.Hear(&Record{Store: 9, Mark: &Mark{Kind: Mark_GONE}})
+		}
+		if _, err := s.Vet(witness.Peer(), witness.Endings()); err == nil {
+			t.Error("the other side of a fork is let in")
+		}
+		if got := s.View(time.Time{}).Outdated; (got == nil) != gone {
+			t.Errorf("with the witness gone (%v), %v are outdated", gone, got)
 		}
 	}
 }

@@ -65,7 +65,7 @@ type Protocol struct {
 	fenced   error
 	// found is the store of this cluster that last answered at each of self.Company.
 	found map[string]uint64
-	// overheard is how far vetted peers had heard each store get (descent.go).
+	// overheard is how far peers had heard each store get (descent.go).
 	overheard map[uint64][]*Ended
 	// copied is Records.Copied, and vouched an operator's word (alone.go).
 	copied, vouched bool
@@ -103,7 +103,7 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		last := s.inherit(own.GetTenure())
 		for _, r := range s.saved.recordsFor(s.self.Store) {
 			if r == own {
-				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost}
+				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost, Trusts: r.Trusts}
 			}
 			s.hear(r)
 		}

@@ -58,7 +58,7 @@ func (m *Membership) Refresh() {
 		signal(m.unsaved)
 	}
 	old := m.View()
-	expired := old != nil && !old.expires.IsZero() && now.After(old.expires)
+	expired := !old.expires.IsZero() && now.After(old.expires)
 	due := m.pending == atLeisure && now.Sub(m.spreadAt) >= time.Duration(len(m.roster.entries))*leisurePause
 	if m.pending != urgent && !expired && !due || m.ctx.Err() != nil {
 		return
@@ -72,9 +72,7 @@ func (m *Membership) Refresh() {
 	m.pending, m.spreadAt = unchanged, now
 	m.spreadRecords()
 	m.keepNeighbors()
-	if old != nil {
-		m.logChanges(old, view)
-	}
+	m.logChanges(old, view)
 }
 
 // publish gives this store's facts a new version, if they have changed enough or
@@ -139,8 +137,11 @@ func differs(now, was *Usage) bool {
 	return !now.EqualVT(was)
 }
 
-// logChanges reports stores that fall silent and what becomes of them.
+// logChanges reports stores that fall silent and what becomes of them, and those that turn out to be outdated.
 func (m *Membership) logChanges(old, view *View) {
+	if view.Outdated != nil && !slices.Equal(view.Outdated, old.Outdated) {
+		m.cfg.Logger.Error("refusing all requests", "why", view.Refusal())
+	}
 	words := map[placement.Status]string{placement.Live: "live", placement.Silent: "silent", placement.Dead: "dead", placement.Gone: "gone"}
 	for _, member := range view.Members {
 		if was, known := old.Member(member.Store); known && was.Status != member.Status {

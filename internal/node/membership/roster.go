@@ -96,7 +96,10 @@ func (r *roster) merge(heard *Record) urgency {
 		change = urgent
 	}
 	e := r.entries[heard.Store]
-	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure}
+	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure, Trusts: mergeTrusts(e.Trusts, heard.Trusts)}
+	if !slices.EqualFunc(merged.Trusts, e.Trusts, (*Trust).EqualVT) {
+		change = urgent
+	}
 	if heard.Facts.GetVersion() > e.Facts.GetVersion() {
 		merged.Facts, change = heard.Facts, max(change, atLeisure)
 		if !sameButForUsage(heard.Facts, e.Facts) {
@@ -182,6 +185,9 @@ type View struct {
 	Cluster *placement.Cluster
 	// Version says which formats this node may use.
 	Version version.Version
+	// Outdated are the stores that ranges took for sound, and that ran on old copies of their disks. The node
+	// answers no client while there are any.
+	Outdated []uint64
 	// expires is when time alone will next change it, or zero.
 	expires time.Time
 }
@@ -253,7 +259,7 @@ func (r *roster) view(now time.Time) *View {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
-	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version}
+	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version, Outdated: r.outdated()}
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}

@@ -78,6 +78,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	if s.blank() {
 		return nil, nil
 	}
+	s.overhear(p, endings)
 	if s.kin(p) && s.shownOld(endings) {
 		s.defect(endings)
 		return nil, nil
@@ -119,7 +120,6 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	if !heir && (copies+rivals >= forkCopies || (copies > 0 || stray) && gone > 0 || s.markedApart(endings)) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
 	}
-	s.overhear(endings)
 	return claims, nil
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,15 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 	for i, m := range view.Members {
 		nodes[i] = describe(m)
 	}
-	return health.Judge(nodes, s.cfg.Directory, view.Cluster)
+	status := health.Judge(nodes, s.cfg.Directory, view.Cluster)
+	if why := view.Refusal(); why != "" {
+		status.Unavailable = max(status.Unavailable, status.Ranges)
+		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})
+		for _, n := range status.Nodes {
+			n.Stranded = n.Replicas
+		}
+	}
+	return status
 }
 
 func describe(m membership.Member) *health.Node {

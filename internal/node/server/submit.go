@@ -126,16 +126,27 @@ func (t *ticket) submit(reqs []*seampb.Request) {
 }
 
 func (t *ticket) submitGroup(reqs []*seampb.Request) {
-	if !t.s.withStore(func(st Store) { st.Submit(reqs, t) }) {
-		t.s.refuse(reqs, t, seampb.Error_UNAVAILABLE, "the node's store is not running")
+	if why := t.s.submit(reqs, t); why != "" {
+		t.s.refuse(reqs, t, seampb.Error_UNAVAILABLE, why)
 	}
+}
+
+// submit hands requests to the store, or says why it will not.
+func (s *Server) submit(reqs []*seampb.Request, to Responder) (why string) {
+	if members := s.members.Load(); members != nil {
+		why = members.View().Refusal()
+	}
+	if why == "" && !s.withStore(func(st Store) { st.Submit(reqs, to) }) {
+		why = "the node's store is not running"
+	}
+	return why
 }
 
 // submitRelayed keeps the ticket until the other ranges have answered too.
 func (t *ticket) submitRelayed(req *seampb.Request) {
 	reqs := []*seampb.Request{req}
 	to := relayed{t, req.Read.CloneVT()}
-	if !t.s.withStore(func(st Store) { st.Submit(reqs, to) }) {
+	if t.s.submit(reqs, to) != "" {
 		t.submitGroup(reqs)
 	}
 }
