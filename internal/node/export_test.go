@@ -5,3 +5,6 @@ func (n *Node) HasHeardGoOn(other *Node) bool {
 	st := other.instance.Load().store
 	return disks{n.instance.Load()}.Reached(st.ID(), st.Incarnation()) > st.SyncsAtOpen()
 }
+
+// Ready is what /readyz says.
+func (n *Node) Ready() error { return n.server.Ready() }

@@ -53,3 +53,28 @@ func TestRebootingInTurnStopsNoRange(t *testing.T) {
 		}
 	}
 }
+
+// The node has since become a voter, and its range cannot record its restart while another voter is down.
+func TestNodeRestoredToBeforeItHadAReplicaIsNotReadyUntilItIsRecorded(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.settings.NodeDeadAfter = 2 * time.Second
+	all := s.found(3)
+	spare := s.add(1, all...)[0]
+	s.start(spare)
+	s.awaitWhole(append(all, spare)...)
+	backup := spare.backUp()
+	all[0].kill()
+	eventually(t, "the spare to become a voter", spare.holds)
+	s.awaitWhole(all[1], all[2], spare)
+	spare.replaceDisk(backup)
+	all[1].kill()
+	s.start(spare)
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if spare.node.Ready() == nil {
+			t.Fatal("it is ready, though its range cannot have recorded its restart")
+		}
+	}
+	s.start(all[1])
+	eventually(t, "the node to be ready", func() bool { return spare.node.Ready() == nil })
+}

@@ -205,7 +205,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	if len(replicas) > 0 {
 		s.env.Peers.NoteLag()
 	}
-	s.unrecorded.remain = s.syncsAtOpen > 0 // a store that has logged nothing has no vote anywhere
+	s.unrecorded.remain = s.syncsAtOpen > 0 || s.Restarted() // only a store that is proved to have logged nothing has no vote anywhere
 	for _, r := range replicas {
 		if err := r.RecallHighWater(); err != nil {
 			return err
