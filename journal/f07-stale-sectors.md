@@ -38,4 +38,4 @@ log of the same number only by the receipts. A small file that is replaced by it
 ## A second reader
 
 The seals and both readers were read, and each page of three tables was spoilt in turn (`TestBadPageFailsAReadOrLeavesItRight`). No wrong byte came out. An earlier `CLUSTER` or `PEERS` in its own place
-was not tried. Of the changed tests, `starve` is weaker by the seals' memory, which is a fifth of its budget. That is the cost which is recorded above, and no answer depends on it. The others are as strict.
+was not tried then; an earlier `CLUSTER` [was a bug](bug-founded-again.md). Of the changed tests, `starve` is weaker by the seals' memory, which is a fifth of its budget. That is the cost which is recorded above, and no answer depends on it. The others are as strict.

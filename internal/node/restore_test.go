@@ -266,3 +266,42 @@ func TestKnownNodeBringsNoWordFromCopies(t *testing.T) {
 	}
 	s.expect("new", all...)
 }
+
+// The founder writes CLUSTER more than once, and the earlier versions say that the first range has yet to be made.
+func TestFounderWhoseClusterFileGoesBackFoundsNothingAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated, s.settings.NodeDeadAfter = true, 2*time.Second
+	all := s.add(3)
+	founder, spare := all[0], s.add(1, all...)[0]
+	file, versions := filepath.Join(founder.dir, "CLUSTER"), make(chan []byte, 10)
+	founder.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && op.Path == file+".new" {
+			version, _ := os.ReadFile(op.Path)
+			versions <- version
+		}
+		return nil
+	}))
+	s.start(all...)
+	_, err := s.operator(founder).Init(t.Context(), false)
+	must(t, err)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	founder.kill()
+	founder.fs = nil
+	s.start(spare)
+	eventually(t, "the spare to replace the founder", spare.holds)
+	s.start(founder)
+	eventually(t, "the founder's replica to be cleared", func() bool {
+		answer, err := s.operator(founder).Inspect(t.Context(), founder.addr, new(seampb.InspectRequest))
+		return err == nil && len(answer.Replicas) == 0
+	})
+
+	founder.kill()
+	must(t, os.WriteFile(file, <-versions, 0o600))
+	s.isolate(founder)
+	s.start(founder)
+	s.expectOnly("new", 2*time.Second, founder)
+	s.isolate()
+	s.awaitWhole(append(all, spare)...)
+}

@@ -63,7 +63,8 @@ func Load(disk vfs.FS, dir string) (*Saved, error) {
 			return nil, err
 		}
 	}
-	if !id.complete() {
+	// Nobody is let in until a founding is over, so a file that says otherwise is an earlier version. It would found the cluster again.
+	if stale := id.Founding && records.Cluster == id.Cluster && len(records.Records) > 1; stale || !id.complete() {
 		id = nil
 	} else if records.Cluster != id.Cluster {
 		records = &Records{Copied: !id.Founding}

@@ -1,0 +1,13 @@
+# An earlier `CLUSTER` file founded the cluster again
+
+**How it showed.** The founder's replicas had moved to other nodes. Its `CLUSTER` file alone was put back to its first version, as a disk that returns stale sectors might. It then answered a current read of an acknowledged key with "not found" (P3).
+
+**The cause.** A founder first writes the file with a mark that the first range may not exist yet, so that a crash can be finished. With that mark and no replica, it made the first range again, empty, in a history of its own.
+
+**The fix.** No node is let in before the mark is cleared. So beside a `PEERS` of that cluster which names another store, the file is known to be an earlier version, and counts as damaged: the store is set aside, and the node joins as a new one.
+
+The file's other earlier versions were read through. One of an earlier history or lineage does not match the store, which is set aside. One that lacks an invitation leaves the node behind, and it stops. Neither answers.
+
+**The test** is `TestFounderWhoseClusterFileGoesBackFoundsNothingAgain`, and the mutant is `founded-once`. **It cost** nothing.
+
+**What is left.** If `PEERS` is lost at the same time, the folder looks like that of an interrupted founding.
