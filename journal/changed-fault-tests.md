@@ -866,7 +866,7 @@ A second reader who had written none of these read each.
 | `TestAnyFlippedBitEndsTheConnection` (`998a980`) | **Stricter.** The same bits are flipped in frames of the same sizes, and now only a checksum can refuse them. |
 | `forger` leaves the bounds of routes out of its search for leaks (`15c0698`) | **Narrower, and rightly.** The guide already said that a limited client learns where ranges begin. Only those two fields are cleared, so a label in any row, message or other field still fails. The scenario has two more faults. |
 | The replay's judge allows for unanswered writes (`b678463`) | **As strict.** It guesses only at writes that have already failed the run as `replay-undecided`, so no run that failed can pass. With none, it judges as before. A guess could explain away a real wrong answer in such a run's report. |
-| `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bug-backups-keep-serving.md#a-second-reader). |
+| `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bug-backups-keep-serving.md#changed-tests). |
 
 ## Three files that had lost lines
 
