@@ -24,7 +24,7 @@ A gap that only ever grows would end the wrong answers. But whole transactions w
 ## The fix
 
 A range now keeps a list of gaps, each with its span, and none ever shrinks. A Resolve that applies a hold in a gap leaves a record of that timestamp under the key, and only such a record confirms a transaction there.
-Beyond 16 gaps the oldest are covered by one, which refuses more repeats. `Progress` has the list in place of two timestamps.
+Beyond 16 gaps the oldest are covered by one, which refuses more repeats ([that bound has since changed](bug-gaps-covered-across-recoveries.md)). `Progress` has the list in place of two timestamps.
 
 ## The tests
 

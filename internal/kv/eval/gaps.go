@@ -2,6 +2,7 @@ package eval
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -21,8 +22,8 @@ import (
 //
 // A gap never shrinks, and is never forgotten.
 
-// maxGaps and maxProofs bound what a range saves with every entry.
-const maxGaps, maxProofs = 16, 16
+// These bound what a range saves with every entry. It keeps more than maxGaps only while they fit in roomForGaps.
+const maxGaps, roomForGaps, maxProofs = 16, 16 << 10, 16
 
 // A Gap is what a span remembers of a recovery.
 type Gap struct {
@@ -45,7 +46,8 @@ func (g Gap) includes(o Gap) bool {
 // Gaps are never changed in place.
 type Gaps []Gap
 
-// Join returns the gaps of both. If they are too many, the first come to be covered by one.
+// Join returns the gaps of both. If they are too many, those of the oldest recoveries come to be covered by one.
+// That also doubts the transactions between them, which are the least likely to be repeated.
 func (gaps Gaps) Join(others ...Gap) Gaps {
 	all := slices.Clone(gaps)
 	for _, o := range others {
@@ -53,7 +55,8 @@ func (gaps Gaps) Join(others ...Gap) Gaps {
 			all = append(all, o)
 		}
 	}
-	for ; len(all) > maxGaps; all = all[1:] {
+	slices.SortStableFunc(all, func(a, b Gap) int { return cmp.Compare(a.Generation, b.Generation) })
+	for ; len(all) > maxGaps && all.size() > roomForGaps; all = all[1:] {
 		first, second := all[0], &all[1]
 		second.After, second.Until = min(first.After, second.After), max(first.Until, second.Until)
 		second.Generation = max(first.Generation, second.Generation)
@@ -65,6 +68,15 @@ func (gaps Gaps) Join(others ...Gap) Gaps {
 		}
 	}
 	return all
+}
+
+// size is about what the gaps take when they are saved.
+func (gaps Gaps) size() (size int) {
+	const numbers = 32
+	for _, g := range gaps {
+		size += len(g.Start) + len(g.End) + numbers
+	}
+	return size
 }
 
 // Within returns the gaps that have a key in a span.

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -36,18 +37,50 @@ func (r *replica) confirms(l *seampb.Leg, decided *seampb.Outcome) bool {
 
 func at(key string) *seampb.Leg { return &seampb.Leg{Key: []byte(key)} }
 
+// longKey is so long that there is no room for more than maxGaps of their gaps.
+func longKey(i int64) []byte { return bytes.Repeat([]byte{byte(1 + i)}, roomForGaps/maxGaps) }
+
 func TestMergedRangeLacksWhatAnyOfItsPartsLost(t *testing.T) {
 	r := newReplica(t)
 	for i := range int64(3 * maxGaps) {
-		r.Join(&State{Lost: Gaps{{Span: keys.Only([]byte{byte(1 + i)}), Generation: uint64(100 - i), After: 10 * i, Until: 10*i + 5}}})
+		r.Join(&State{Lost: Gaps{{Span: keys.Only(longKey(i)), Generation: uint64(100 - i), After: 10 * i, Until: 10*i + 5}}})
 	}
 	for i := range int64(3 * maxGaps) {
-		if r.confirms(at(string([]byte{byte(1 + i)})), &seampb.Outcome{Timestamp: 10*i + 5, Generation: uint64(99 - i)}) {
+		if r.confirms(at(string(longKey(i))), &seampb.Outcome{Timestamp: 10*i + 5, Generation: uint64(99 - i)}) {
 			t.Errorf("gap %d is forgotten", i)
 		}
 	}
 	if len(r.Lost) > maxGaps || !r.confirms(at("z"), &seampb.Outcome{Timestamp: 5}) {
 		t.Errorf("the gaps are %v", r.Lost)
+	}
+}
+
+// Each recovery rebuilds ranges that then merge. A transaction that came between two of them was touched by neither.
+func TestTransactionBetweenRecoveriesIsConfirmedAfterMerges(t *testing.T) {
+	for name, c := range map[string]struct {
+		key               func(int64) []byte
+		spans, firstExact int64
+	}{
+		"the gaps fit":             {func(i int64) []byte { return []byte{byte(1 + i)} }, 20, 1},
+		"the oldest must give way": {longKey, maxGaps / 4, 4},
+	} {
+		const recoveries = 6
+		r := newReplica(t)
+		for i := range c.spans {
+			var part Gaps
+			for n := int64(1); n <= recoveries; n++ {
+				part = part.Join(Gap{Span: keys.Only(c.key(i)), Generation: uint64(n), After: 100 * n, Until: 100*n + 10})
+			}
+			r.Join(&State{Lost: part})
+		}
+		for n := c.firstExact; n <= recoveries; n++ {
+			for i := range c.spans {
+				l, before := at(string(c.key(i))), uint64(n-1)
+				if !r.confirms(l, &seampb.Outcome{Timestamp: 100 * n, Generation: before}) || r.confirms(l, &seampb.Outcome{Timestamp: 100*n + 1, Generation: before}) {
+					t.Errorf("%s: span %d must confirm up to the time that recovery %d showed, and no further", name, i, n)
+				}
+			}
+		}
 	}
 }
 

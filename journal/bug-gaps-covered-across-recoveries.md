@@ -1,0 +1,30 @@
+# A transaction that no recovery had touched was left unknown
+
+## How it showed
+
+A replay with nine recoveries in 90 s (seed 319788491), once it [held each unknown outcome to what the recoveries had shown](changed-fault-tests.md#the-replays-recoveries).
+Ten transactions had been acknowledged, and had committed before the time that the next recovery showed for any of their keys. Their repeats were told that a recovery may have undone them (P34, P49).
+No answer was wrong.
+
+## The cause
+
+A range kept 16 gaps, and covered any more by widening one. It took the first two of its list. After a merge, that is the order of keys and not of recoveries,
+so one gap got the time of an early recovery and the generation of the latest, and doubted every transaction in between. Two recoveries and a few merges were enough.
+
+## The fix
+
+A range keeps as many gaps as fit in 16 KiB, which is about 250 with short keys, and never fewer than 16. Beyond that, those of the oldest recoveries are covered first.
+
+## The test
+
+`TestTransactionBetweenRecoveriesIsConfirmedAfterMerges` fails without the fix, in both its cases. The replay passes with that seed.
+
+## What it cost, and what is left
+
+A range saves its gaps with every entry, so one that was merged from hundreds of rebuilt ones writes up to 16 KiB each time. No other range pays. A merge and a rebuild order the gaps differently, so this changes what they do when applied.
+
+A range that has more than fit still doubts transactions that it need not, as [the guide](../docs/transactions.md#what-is-stored) says. Any bound has that price, since a gap is never forgotten.
+
+## Changed tests
+
+`TestMergedRangeLacksWhatAnyOfItsPartsLost` has keys of 1 KiB in place of one byte, so that its gaps still do not fit. It asks what it did.
