@@ -877,3 +877,18 @@ A second reader who had written none of these read every commit to them from `59
 | `eval/txn_test.go` | **As strict.** It has lost nothing that it had at `59bf68e`. Two tests of gaps were added to it and then moved to `gaps_test.go`. The one of merged gaps was looser for a time (`37de9da`), and now demands that none of 48 is forgotten. The one of a hold that outlasts a recovery asks about the same three timestamps and two keys, and now for a late commit too. |
 | `membership/protocol_test.go` | **As strict about the outcome.** `TestNodeDisownsOnlyWhatItRanItself` moved to `disown_test.go` with the design of `d3921ee`. It keeps the cases of this address and of another, and adds four refusals. Its third case, that an ousted store is not disowned, is not there, since the function no longer takes a cause. That check is now in `node/recover.go`, where no mutant covers it. But an ousted store has a successor, and the case "the store has started since" refuses it for that. Five tests of reboots were added and then moved to `descent_test.go`, with the same demands and no fewer reboots. |
 | `node/restore_test.go` | **As strict.** It is new since `59bf68e`. Its two tests of old disks moved to `old_disks_test.go`, and still demand the last write or no answer from every node. They now wait for the news that they need, where they slept. The operator of one gives up the write by accepting the old disk, where it used to declare that store gone. `b8a65d8` added a test, and moved a loop into a helper. |
+
+## The replay's recoveries
+
+**The test was wrong.** The storm beside a replay insisted on an answer for every transaction with a request ID, and so failed N18 of [the checks](promise-checks.md#the-fifth-check). The system cannot give one.
+The survivor of a rebuilt span has the same disk whether the lost stores did nothing after its time, or committed a part of that transaction. The fault knows that they did nothing, but Seam does not.
+The replay's own callers erred the other way: they excused any transaction that began before the latest recovery ended, whatever its keys, and never judged a repeat of one that had been answered.
+
+Both now have one rule, `checker.MayStayUnknown`. An error that blames a recovery fails the run unless one span that a recovery showed as rebuilt meets all three conditions:
+
+- The transaction names one of its keys, or has a request ID that is spelled like one.
+- It was first sent before that command ended.
+- It did not commit by the time that was shown for that span.
+
+Its outcome is still judged. In a run with recoveries every transfer puts a receipt, by which it must be whole or absent, and the balances are checked with it. Every other request must be answered, as before.
+`TestOnlyWhatARecoveryShowedMayStayUnknown` shows each condition failing. The rule found [a bug](bug-gaps-covered-across-recoveries.md) in its first run.

@@ -258,7 +258,7 @@ The load average was 23 to 300. Over ten seconds at a time, the host took up to 
 | | bug | cause |
 | --- | --- | --- |
 | N4 | **Still open.** In `wide`, 7 current counts of about 65 succeeded through each API, and it demands 50 (P35, X16). Played again, 2 and 3 did. The rest ran out of time, and every other check held. | Not found, and the other lanes were not the cause. In the first run the load average reached 300, and the median get took 77 ms. The second had the twenty cores to itself after its first seconds. Its median get took 33 ms, and 141 of 148 snapshot scans succeeded. Its 27 nodes still left under a fifth of the cores idle, and the host took 6 to 20%, so starvation is neither shown nor ruled out. Of the Go client's 61 failures, 44 name no range, and 12 end with a replica that does not lead. |
-| N18 | **Open.** In `recover`, a transfer with a request ID was repeated as a range's second disk was lost. After the recovery, all 237 repeats over 90 s were told that the outcome was unknown (P34, P49). The cluster served everything else 0.4 s after the faults ended. | [A rebuilt span confirms its part only on proof](../docs/transactions.md), and the README's limits say so. The replay judges its own such transactions by their receipts. The storm beside it insists on an answer (`settleAdds`), so it failed `recovery`. It then never repeated another transfer, which had been cancelled as the load ended, so two balances were `undecided`. |
+| N18 | **[The test was wrong](changed-fault-tests.md#the-replays-recoveries), and has been replaced.** In `recover`, a transfer with a request ID was repeated as a range's second disk was lost. After the recovery, all 237 repeats over 90 s were told that the outcome was unknown (P34, P49). The cluster served everything else 0.4 s after the faults ended. | [A rebuilt span confirms its part only on proof](../docs/transactions.md), and the README's limits say so. The replay judges its own such transactions by their receipts. The storm beside it insists on an answer (`settleAdds`), so it failed `recovery`. It then never repeated another transfer, which had been cancelled as the load ended, so two balances were `undecided`. |
 
 The two balances of N18 were then judged by hand. All 24 balances that were read back equal the sums of the adds that were acknowledged or whose receipts are there.
 So neither transfer happened, in any part. The reads of those two balances during the run were not judged.

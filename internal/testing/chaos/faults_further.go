@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 // furtherFaults are dealt only by a replay, and only if they are named.
@@ -151,16 +152,45 @@ func (s strike) loseTwoAndRecover() error {
 	s.kill(a)
 	sleep(s.ctx, 3*time.Second)
 	s.kill(b)
-	var shown struct{ Spans []struct{ Warning string } }
-	s.recovered.Store(math.MaxInt64)
-	err := await(s.ctx, settleLimit, func(ctx context.Context) error {
-		return s.seam(ctx, &shown, append([]string{"range", "recover", "--yes", first, second}, status.Missing...)...)
-	})
-	if s.recovered.Store(int64(time.Since(s.began))); err != nil {
+	shown, err := s.recoverRanges(append([]string{first, second}, status.Missing...)...)
+	if err != nil {
 		return err // with both disks intact, so that everything can still be read back
 	}
-	s.note("recovered %d spans: %v", len(shown.Spans), shown.Spans)
-	return errors.Join(a.Wipe(), b.Wipe(), s.start(a, b), s.awaitWhole())
+	return errors.Join(s.noteRebuilt(shown), a.Wipe(), b.Wipe(), s.start(a, b), s.awaitWhole())
+}
+
+// A shownSpan is a row of what "seam range recover" shows. Its keys are escaped.
+type shownSpan struct {
+	Start, End string
+	Rebuilt    bool
+	Until      int64 `json:"until,string"`
+}
+
+// recoverRanges runs "seam range recover" until it succeeds, and returns all that it showed.
+func (r *run) recoverRanges(lost ...string) (shown []shownSpan, err error) {
+	err = await(r.ctx, settleLimit, func(ctx context.Context) error {
+		var report struct{ Spans []shownSpan } // if the command stops halfway, its next run shows only what is left
+		err := r.seam(ctx, &report, append([]string{"range", "recover", "--yes"}, lost...)...)
+		shown = append(shown, report.Spans...)
+		r.note("the recovery showed %d spans: %v", len(report.Spans), err)
+		return err
+	})
+	return shown, err
+}
+
+// noteRebuilt tells the judges of a recovery that has just ended.
+func (r *run) noteRebuilt(shown []shownSpan) error {
+	for _, span := range shown {
+		start, errStart := keys.Unescape(span.Start)
+		end, errEnd := keys.Unescape(span.End)
+		if err := errors.Join(errStart, errEnd); err != nil {
+			return err
+		}
+		if span.Rebuilt {
+			r.recovered = append(r.recovered, checker.Rebuilt{Range: checker.Range{Start: string(start), End: string(end)}, Until: span.Until, Ended: r.now()})
+		}
+	}
+	return nil
 }
 
 // cutPower makes nodes lose whatever they have not synced. It needs root, since each node's

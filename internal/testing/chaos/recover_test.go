@@ -30,12 +30,6 @@ func succeed(t *testing.T, errs ...error) {
 	}
 }
 
-type shownSpan struct {
-	Start, End string
-	Rebuilt    bool
-	Until      int64 `json:"until,string"`
-}
-
 // mayLose reports whether a write is in a span that was rebuilt, and later than the time that was shown.
 func mayLose(shown []shownSpan, key string, at int64) bool {
 	return slices.ContainsFunc(shown, func(s shownSpan) bool {
@@ -78,15 +72,9 @@ func recoverUnder(t *testing.T, load func(r *run, victims []*local.Node) (killed
 	r.network.sever()
 	r.network.set(nil)
 
-	var shown []shownSpan
 	time.Sleep(3 * time.Second)
-	succeed(t, await(r.ctx, settleLimit, func(ctx context.Context) error {
-		var report struct{ Spans []shownSpan } // if the command stops halfway, its next run shows only what is left
-		err := r.seam(ctx, &report, "range", "recover", "--yes", victims[0].Addr, victims[1].Addr)
-		shown = append(shown, report.Spans...)
-		r.note("the recovery showed %d spans: %v", len(report.Spans), err)
-		return err
-	}))
+	shown, err := r.recoverRanges(victims[0].Addr, victims[1].Addr)
+	succeed(t, err)
 	return r, shown
 }
 

@@ -19,7 +19,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/net/certs"
@@ -97,8 +96,9 @@ type run struct {
 	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
 	lost []string
-	// recovered is when the latest "seam range recover" ended, in nanoseconds since began. While one runs it is the greatest time.
-	recovered atomic.Int64
+	// recovers is set if the script may run "seam range recover", and recovered is what that has shown.
+	recovers  bool
+	recovered []checker.Rebuilt
 	// findings, if the script sets it, gives those of a judge of its own, once the cluster has been examined.
 	findings func() []checker.Finding
 

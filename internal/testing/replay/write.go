@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 // surelyKept is how long after its first call an undated request ID is used again.
@@ -44,7 +44,7 @@ func (c caller) transact() {
 	defer c.readAfter(o)
 	o.txn = c.transaction(true)
 	if c.IntN(4) > 0 {
-		if c.giveName(o); c.cfg.BeforeARecovery != nil {
+		if c.giveName(o); c.cfg.Recovers {
 			c.giveReceipt(o)
 		}
 		c.insist(o)
@@ -106,7 +106,7 @@ func (c caller) insist(o *op) {
 		case !doubt && c.IntN(2) == 0:
 			c.tally("given up, as nothing changed")
 			return
-		case c.isUnknownForGood(o, answers[0].err):
+		case c.blamesRecovery(o, answers[0].err):
 			c.tally("left to its receipt by a recovery")
 			c.conclude(o, answer{}, true)
 			return
@@ -117,9 +117,16 @@ func (c caller) insist(o *op) {
 	}
 }
 
-// isUnknownForGood reports whether a transaction's error blames a recovery, and there has been one to blame.
-func (c caller) isUnknownForGood(o *op, err error) bool {
-	return o.receipt != "" && errors.Is(err, client.ErrUnknownOutcome) && strings.Contains(err.Error(), "a recovery") && c.cfg.BeforeARecovery(o.call)
+// blamesRecovery reports whether a transaction was told that a recovery has left it unknown for good.
+// The command may still be running, so it is the judge that holds this to what was shown.
+func (c caller) blamesRecovery(o *op, err error) bool {
+	if o.receipt == "" || !errors.Is(err, client.ErrUnknownOutcome) || !checker.BlamesRecovery(err.Error()) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unconfirmed[o] = err
+	return true
 }
 
 // sendOnceOrTwice now and then sends a write from two callers at once.
@@ -162,6 +169,8 @@ func (c caller) repeatOld() {
 		c.fail(checkError, "%v\nrepeated after %v: %v", o, age, a.err)
 	case age > RequestKeep:
 		c.tally("repeat of a dated ID that has expired")
+	case age < surelyKept && c.blamesRecovery(o, a.err):
+		c.tally("repeat that a recovery left unconfirmed")
 	}
 }
 
