@@ -20,10 +20,9 @@ The counter is raised only after a sync that succeeded, so a write that failed s
 
 ## What it cost, and what is left
 
-A node with peers is refilled in this case, where it used to catch up. After a reboot there is no counter, and one disk cannot tell such frames from a write that failed. That is also how an operator
-can give them up: by deleting the counter.
+A node with peers is refilled in this case, where it used to catch up. After a reboot there is no counter, so a lone node now [keeps a mark on its disk](bug-lone-node-gave-up-its-tail.md) too.
 
 ## A second reader
 
 By reading, a kill, a full disk or a failed write shuts nobody out by this. The counter is asked only once a sector has proved unreadable, and never counts a sync that failed.
-But the log writes its last page again with each sync. On a device where a failed write makes a page unreadable that was sound before, acknowledged frames are really lost, and the store is set aside. That was not tried.
+But the log writes its last page again with each sync. On a device where a failed write makes a page unreadable that was sound before, acknowledged frames are really lost, and the store is set aside. A lone node no longer does that.

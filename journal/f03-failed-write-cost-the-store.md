@@ -26,7 +26,7 @@ simulator found that. Such a sector is now judged like any other, and `TestUnrea
 
 **What is left.** From inside one disk, the last frames of the Raft log, after the engine's last batch, look the same whether their write failed or they were lost
 later. Unless the sync counter shows that they were synced, they are given up, as they are if a bit flips there, and the rule for returning disks (R19) keeps the store from voting on what it forgot. A lone node has nobody
-to ask.
+to ask, and [keeps a mark](bug-lone-node-gave-up-its-tail.md) instead.
 
 ## A second reader
 

@@ -190,9 +190,19 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 	}
 }
 
-// The engine is as a kill leaves it, with no note of the log's last syncs. Only the sync counter knows of those.
 func TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver(t *testing.T) {
 	t.Parallel()
+	checkUnreadableEndIsKept(t, func(cfg *node.Config) { must(t, os.Remove(filepath.Join(cfg.Dir, "store", "SYNCED"))) })
+}
+
+func TestLoneNodeGivesUpNoAcknowledgedFrameAfterAReboot(t *testing.T) {
+	t.Parallel()
+	checkUnreadableEndIsKept(t, func(cfg *node.Config) { must(t, os.RemoveAll(cfg.SyncCounterDir)) })
+}
+
+// The engine is as a kill leaves it, with no note of the log's last syncs. Only the sync
+// counter and the mark know of those, and forget takes one of them away.
+func checkUnreadableEndIsKept(t *testing.T, forget func(*node.Config)) {
 	disk := &scarredDisk{FS: vfs.Default}
 	var cfg node.Config
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, first *node.Config) { cfg = *first }})
@@ -222,6 +232,7 @@ func TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver(t *testing.T) {
 	}
 	path, at := findValue()
 	disk.addScar(path, int64(at+1024), math.MaxInt64)
+	forget(&cfg)
 
 	n, err := node.Start(node.Config{FS: disk, Dir: cfg.Dir, Listen: c.Endpoints()[0], SyncCounterDir: cfg.SyncCounterDir, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
 	if err == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -96,6 +97,7 @@ func (r *Replica) publish() {
 		r.env.Directory.Learn(v.Route())
 	}
 	r.countOutrun(v)
+	r.countAlone(v)
 }
 
 // restrict is publish for a view that allows less. When it returns, no reader
@@ -123,6 +125,7 @@ func (r *Replica) restrictIn(epoch uint64) {
 		r.env.Directory.Learn(v.Route())
 	}
 	r.countOutrun(v)
+	r.countAlone(v)
 }
 
 func (r *Replica) newView() *View {
@@ -176,3 +179,24 @@ func (g *gate) whileUnchanged(epoch uint64, write func() error) (bool, error) {
 
 // Span returns the keys that the replica owns, if it is initialized.
 func (v *View) Span() keys.Span { return v.span }
+
+// countAlone counts the replica from the joint configuration on, so before it can commit anything by itself.
+func (r *Replica) countAlone(v *View) {
+	alone := v.State < Destroyed && v.RangeState.Initialized() &&
+		!slices.ContainsFunc(v.RangeState.Range.Members, func(m *seampb.Member) bool { return m.VotesAfter() && m.Store != r.env.Store })
+	recount(&r.env.alone, &r.alone, alone)
+}
+
+// VotesAlone reports whether some range has no other voter to tell this store what its log has lost (R21).
+func (e *Env) VotesAlone() bool { return e.alone.Load() > 0 }
+
+// recount keeps a replica in a store's count while something holds of it.
+func recount(count *atomic.Int64, counted *bool, holds bool) {
+	switch {
+	case holds && !*counted:
+		count.Add(1)
+	case !holds && *counted:
+		count.Add(-1)
+	}
+	*counted = holds
+}

@@ -37,14 +37,7 @@ func (r *Replica) RecallHighWater() error {
 // countOutrun follows the directory's learning of a view. A range gets new voters by two changes, which a majority of
 // the old ones must log, but need not apply (R20). So a replica that has fewer to apply knows who can commit a write.
 func (r *Replica) countOutrun(v *View) {
-	switch outrun := v.State < Destroyed && v.LoggedMemberChanges > 1; {
-	case outrun && !r.outrun:
-		r.outrun = true
-		r.env.outrun.Add(1)
-	case !outrun && r.outrun:
-		r.outrun = false
-		r.env.outrun.Add(-1)
-	}
+	recount(&r.env.outrun, &r.outrun, v.State < Destroyed && v.LoggedMemberChanges > 1)
 }
 
 // KnowsVoters reports whether no range has moved on without the directory by what its replica here has logged.

@@ -23,6 +23,8 @@ type Env struct {
 	holdBytes atomic.Int64
 	// outrun counts the replicas whose ranges may have voters that the directory does not show.
 	outrun atomic.Int64
+	// alone counts the replicas that are, or are about to be, their ranges' only voters.
+	alone atomic.Int64
 }
 
 // Host is a replica's worker, through which it and its parts act on the world. Every

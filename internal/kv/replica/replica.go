@@ -39,8 +39,8 @@ type Replica struct {
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
 	remnant     remnant
-	// outrun is set while it counts in Env.outrun.
-	outrun bool
+	// These are set while it counts in Env.outrun and Env.alone.
+	outrun, alone bool
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.

@@ -139,6 +139,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, logFolder), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
+		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile),
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
 	if err == nil || errors.Is(err, syscall.ENOSPC) {

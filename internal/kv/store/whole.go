@@ -22,6 +22,8 @@ const (
 	stagingFolder = "staging"
 	logFolder     = "log"
 	stateFolder   = "state"
+	// markFile says how far the log was synced while some range had no other voter.
+	markFile = "SYNCED"
 )
 
 // The log and the engine can each find a hole in themselves, but neither can tell a lost
@@ -63,7 +65,7 @@ func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) e
 }
 
 func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
-	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder))
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder), disk.PathJoin(dir, markFile))
 	if err != nil {
 		return classify(err)
 	}
@@ -74,22 +76,24 @@ func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
 	return checkLogEnd(sequence, max(synced, counted(stamp.Store)))
 }
 
-// Replayed returns the paths of the files that Open reads from end to end: the logs and
-// the manifests. Only these can end in a write that failed.
+// Replayed returns the paths of the files that Open reads from end to end: the logs, the
+// mark and the manifests. Only these can end in a write that failed.
 func Replayed(disk vfs.FS, dir string) (paths []string, err error) {
-	for _, folder := range []string{logFolder, stateFolder} {
+	for _, folder := range []string{"", logFolder, stateFolder} {
 		names, err := disk.List(disk.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, &ReadError{Path: disk.PathJoin(dir, folder), Err: err}
 		}
 		for _, name := range names {
-			if enginefs.IsReplayed(name) {
+			if isReplayed(name) {
 				paths = append(paths, disk.PathJoin(dir, folder, name))
 			}
 		}
 	}
 	return paths, nil
 }
+
+func isReplayed(name string) bool { return name == markFile || enginefs.IsReplayed(name) }
 
 // ReadError is a disk's failure to read. It may pass, or the place may be lost for good.
 type ReadError struct {
@@ -186,7 +190,7 @@ func (f *watchedFile) check(offset int64, length int, replaying bool, err error)
 	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrClosed) {
 		return err
 	}
-	read := &ReadError{Path: f.path, Offset: offset, Length: int64(length), Replaying: replaying && enginefs.IsReplayed(filepath.Base(f.path)), Err: err}
+	read := &ReadError{Path: f.path, Offset: offset, Length: int64(length), Replaying: replaying && isReplayed(filepath.Base(f.path)), Err: err}
 	if f.disk.scarred && read.InTable() {
 		return read.asDamage()
 	}

@@ -103,12 +103,15 @@ func (l *Log) flushOnce() error {
 		stamp, buf := l.opts.Stamp(), [32]byte{}
 		l.enqueueLocked(appendUvarints(buf[:0], kindStamp, stamp.Store, stamp.Step))
 	}
+	var s *segment
+	alone := l.opts.Alone != nil && l.opts.Alone()
+	if len(l.queued.bytes) > 0 {
+		if s = l.segmentFor(l.queued); alone {
+			l.fillPageLocked(s)
+		}
+	}
 	l.queued, l.flushing = l.flushing, l.queued
 	f := l.flushing
-	var s *segment
-	if len(f.bytes) > 0 {
-		s = l.segmentFor(f)
-	}
 	l.mu.Unlock()
 
 	if s != nil {
@@ -116,7 +119,11 @@ func (l *Log) flushOnce() error {
 		seal(f.bytes, s.number, f.position, sequence)
 		offset := int64(f.position - s.start)
 		f.bytes = padToPage(f.bytes, offset)
-		if err := s.write(f.bytes, offset); err != nil {
+		err := s.write(f.bytes, offset)
+		if err == nil && alone {
+			err = l.writeMark(sequence)
+		}
+		if err != nil {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
@@ -152,11 +159,13 @@ func (l *Log) segmentFor(f frame) *segment {
 	full := used+n > s.size && used >= s.size/4*3
 	if len(l.spares) > 0 && (full || l.retire) {
 		s, used = l.spares[0], 0
-		s.start = f.position
+		s.start, s.grown = f.position, false
 		l.segments = append(l.segments, s)
 		l.spares = slices.Delete(l.spares, 0, 1)
 		l.retire = false
 	}
-	s.size = max(s.size, pageEnd(used+n))
+	if end := pageEnd(used + n); end > s.size {
+		s.size, s.grown = end, true
+	}
 	return s
 }

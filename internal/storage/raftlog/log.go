@@ -53,8 +53,12 @@ type Options struct {
 	Synced func(seq uint64)
 	// Stamp is called as each frame is closed, after all its records were written. It
 	// must be quick, and not use the log.
-	Stamp  func() Stamp
-	Logger *slog.Logger
+	Stamp func() Stamp
+	// Alone is called like Stamp, and reports whether this log may be the only one that an
+	// acknowledgement waits for. The frame is then marked in the file at MarkPath (mark.go).
+	Alone    func() bool
+	MarkPath string
+	Logger   *slog.Logger
 	// Uncached lets a simulation say, in place of the kernel, that a read would wait for the disk.
 	Uncached func() bool
 }
@@ -101,6 +105,7 @@ type Log struct {
 
 	flushMu sync.Mutex
 	failure error
+	mark    mark
 
 	maintainMu sync.Mutex
 	nextNumber uint64
@@ -134,7 +139,13 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 
 // Close closes the files, and abandons whatever has not been flushed. Nothing
 // else may be using the log.
-func (l *Log) Close() error { return errors.Join(l.dir.Close(), l.closeSegments()) }
+func (l *Log) Close() error {
+	err := errors.Join(l.dir.Close(), l.closeSegments())
+	if l.mark.file != nil {
+		err = errors.Join(err, l.mark.file.Close())
+	}
+	return err
+}
 
 func (l *Log) closeSegments() (err error) {
 	for _, s := range slices.Concat(l.segments, l.spares) {

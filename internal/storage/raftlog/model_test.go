@@ -102,16 +102,22 @@ type model struct {
 	background, busy bool
 	crashes          int
 	sawReuse         bool
+	// alone has most frames marked.
+	alone bool
 }
 
 const (
 	modelDir    = "data/log"
+	modelMark   = modelDir + "/mark"
 	lendingDir  = "lent"
 	modelRanges = 8
 )
 
 func (m *model) open() {
 	options := Options{SegmentBytes: 16 << 10, Seed: m.rnd.Uint64(), Synced: func(seq uint64) { m.sequence = seq }}
+	if options.MarkPath = modelMark; m.alone {
+		options.Alone = func() bool { return m.rnd.IntN(4) > 0 }
+	}
 	var err error
 	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), modelDir, options); err != nil {
 		m.t.Fatal(err)
@@ -197,7 +203,7 @@ func (m *model) syncDir(disk *vfs.MemFS, path string) {
 
 // recovered opens a crashed disk, which must hold one of the possible worlds.
 func (m *model) recovered(disk *vfs.MemFS) world {
-	l, err := Open(disk, modelDir, Options{SegmentBytes: 4 << 10})
+	l, err := Open(disk, modelDir, Options{SegmentBytes: 4 << 10, MarkPath: modelMark})
 	if err != nil {
 		m.t.Fatalf("crash %d: %v", m.crashes, err)
 	}
@@ -343,13 +349,13 @@ func (m *model) crashInFlush() {
 	m.restart(disk, m.recovered(disk.CrashClone(vfs.CrashCloneCfg{})))
 }
 
-var seeds = flag.Uint64("seeds", 6, "how many random histories to test")
+var seeds = flag.Uint64("seeds", 8, "how many random histories to test")
 
 func TestCrashAtEveryFileOperation(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1}
+			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1, alone: seed%8 >= 6}
 			disk := vfs.NewCrashableMem()
 			must(t, disk.MkdirAll(lendingDir, 0o755))
 			m.syncDir(disk, "")

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 )
 
-// A record is a kind and then unsigned varints. All but the last two begin with a
+// A record is a kind and then unsigned varints. All but the last three begin with a
 // range's ID.
 const (
 	// kindState has the index and term before the first entry, and the Meta.
@@ -24,8 +24,10 @@ const (
 	kindDrop
 	// kindStart has the position before which nothing is needed any more.
 	kindStart
-	// kindStamp has a Stamp, and ends a frame.
+	// kindStamp has a Stamp, and follows all of a frame's other records but a filler.
 	kindStamp
+	// kindFiller takes up the rest of a frame.
+	kindFiller
 )
 
 func appendUvarints(b []byte, values ...uint64) []byte {

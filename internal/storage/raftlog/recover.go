@@ -45,8 +45,8 @@ func (l *Log) recover() error {
 
 // Prove returns ErrCorrupt unless the log in dir is whole, and otherwise what Sequence and
 // RecoveredStamp would. It writes nothing.
-func Prove(fs vfs.FS, dir string) (sequence uint64, stamp Stamp, err error) {
-	l := newLog(fs, dir, Options{})
+func Prove(fs vfs.FS, dir, markPath string) (sequence uint64, stamp Stamp, err error) {
+	l := newLog(fs, dir, Options{MarkPath: markPath})
 	numbers, err := l.listSegments()
 	if err == nil {
 		_, err = l.readSegments(numbers)
@@ -68,6 +68,9 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 			return nil, fmt.Errorf("segment %016x: %w", number, err)
 		}
 	}
+	if err := l.readMark(); err != nil {
+		return nil, err
+	}
 	switch {
 	case rec.damaged != nil:
 		return nil, corrupt("segment %016x is damaged before its tail", rec.damaged.number)
@@ -75,6 +78,8 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 		return nil, corrupt("no segment has a sound frame")
 	case rec.chain[0].start > rec.replay.start:
 		return nil, corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
+	case rec.sequence < l.mark.sequence:
+		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.sequence)
 	}
 	l.sequence.Store(rec.sequence)
 	return rec, rec.replay.install(l)
@@ -171,6 +176,9 @@ func (l *Log) settle(rec *recovery) (err error) {
 	// a sync that failed leaves pages in the cache that look clean. A torn frame
 	// after it loses its header, or the next torn write could complete it.
 	s := rec.chain[len(rec.chain)-1]
+	if l.mark.sequence > 0 && rec.sequence == l.mark.sequence { // it is known to be synced, so is not put at risk
+		rec.last = nil
+	}
 	offset := int64(rec.end-s.start) - int64(len(rec.last))
 	if err := s.write(append(rec.last, make([]byte, headerBytes)...), offset); err != nil {
 		return err

@@ -57,6 +57,8 @@ func (p *replay) apply(records []byte, position uint64) error {
 			p.start = d.uvarint()
 		case kindStamp:
 			p.stamp = Stamp{d.uvarint(), d.uvarint()}
+		case kindFiller:
+			d.rest = nil
 		default:
 			d.bad = true
 		}

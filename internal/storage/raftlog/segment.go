@@ -24,9 +24,10 @@ const (
 type segment struct {
 	number uint64
 	file   vfs.File
-	// start and size change under Log.mu.
+	// start, size and grown change under Log.mu.
 	start uint64
 	size  int64
+	grown bool
 }
 
 func totalSize(segments []*segment) (size int64) {
@@ -92,15 +93,19 @@ func openDir(fs vfs.FS, path string) (vfs.File, error) {
 		return nil, err
 	}
 	for _, p := range parents {
-		dir, err := fs.OpenDir(p)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := syncDir(fs, p); err != nil {
 			return nil, err
 		}
 	}
 	return fs.OpenDir(path)
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // readSlots appends the encoded entries to buf, and verifies them. Entries that

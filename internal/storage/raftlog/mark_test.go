@@ -1,0 +1,105 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var markEveryFrame = Options{Alone: func() bool { return true }, MarkPath: "mark", SegmentBytes: 64 << 10}
+
+func openAlone(t *testing.T, disk vfs.FS, frames int) *Log {
+	t.Helper()
+	l, err := Open(disk, "log", markEveryFrame)
+	must(t, err)
+	for range frames {
+		add(t, l, 1, 100)
+	}
+	must(t, l.Close())
+	return l
+}
+
+func TestDamageToAMarkedTailIsCorruption(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := openAlone(t, disk, 3)
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	file := content(t, l, disk, 0)
+	for offset := 2 * pageBytes; offset < 3*pageBytes; offset += 37 {
+		file[offset] ^= 0x10
+		if _, err := Open(disk, "log", markEveryFrame); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("byte %d: Open returned %v", offset, err)
+		}
+		file[offset] ^= 0x10
+	}
+	if l = openAlone(t, disk, 0); l.Range(1).LastIndex() != 3 {
+		t.Errorf("once repaired, it ends at %d", l.Range(1).LastIndex())
+	}
+}
+
+func TestEitherPageOfTheMarkMayBeSpoilt(t *testing.T) {
+	for page := range markPages {
+		disk := vfs.NewMem()
+		l := openAlone(t, disk, 4)
+		marks, err := disk.UnsafeGetFileDataBuffer("mark")
+		must(t, err)
+		marks[page*pageBytes+1]++
+		openAlone(t, disk, 0)
+		clear(content(t, l, disk, 0)[2*pageBytes:])
+		if _, err := Open(disk, "log", markEveryFrame); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("without page %d and two frames, Open returned %v", page, err)
+		}
+	}
+}
+
+// A device may destroy the whole of any page that it fails to write, be it for a frame or for Open.
+func TestFailedWriteSpoilsNoMarkedFrame(t *testing.T) {
+	for failing := 1; failing <= 3; failing++ {
+		disk := vfs.NewMem()
+		l, writes := openAlone(t, disk, 2), 0
+		file, acknowledged := content(t, l, disk, 0), uint64(2)
+		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileWriteAt || op.Path == "mark" {
+				return nil
+			} else if writes++; writes < failing {
+				return nil
+			}
+			copy(file[op.Offset/pageBytes*pageBytes:], bytes.Repeat([]byte{0xff}, pageBytes))
+			return errorfs.ErrInjected
+		})), "log", markEveryFrame)
+		for err == nil {
+			b := l.NewBatch()
+			b.Append(l.Range(1), acknowledged+1, 1, entry(1, acknowledged+1, 100))
+			l.Write(b, func() { acknowledged++ })
+			err = l.Flush()
+		}
+		if last := openAlone(t, disk, 0).Range(1).LastIndex(); last != acknowledged {
+			t.Errorf("after write %d failed, it has %d entries of %d", failing, last, acknowledged)
+		}
+	}
+}
+
+func TestFailedMarkAcknowledgesNothing(t *testing.T) {
+	l, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && op.Path == "mark" {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), "log", markEveryFrame)
+	must(t, err)
+	defer l.Close()
+	b := l.NewBatch()
+	b.SetMeta(l.Range(1), Meta{Term: 1})
+	l.Write(b, func() { t.Error("a write was acknowledged") })
+	if l.Flush() == nil {
+		t.Error("Flush did not fail")
+	}
+}
+
+func TestFileThatMustGrowIsNotFilledOut(t *testing.T) {
+	if l := openAlone(t, vfs.NewMem(), 200); l.Bytes() > 2*markEveryFrame.SegmentBytes {
+		t.Errorf("200 small frames take %d bytes", l.Bytes())
+	}
+}
