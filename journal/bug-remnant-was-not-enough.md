@@ -34,7 +34,7 @@ A voter whose disk has stalled counts for nothing. Any other counts only if it l
 
 The file has a line for each record, and the state in its last line. Remnants are saved in two more cases, and on a nearly full disk the snapshot then waits.
 
-A voter still counts whose replica is damaged, if its store runs on. Only a leader is proof against that, and waiting for one each time would have a returning node save far more. The plan of a recovery does not list a remnant's holds.
+A voter still counted whose replica was damaged. [It is now asked](bug-clearing-on-old-news.md). The plan of a recovery does not list a remnant's holds.
 
 ## A second reader
 
@@ -54,4 +54,4 @@ Scripts also tried to clear the last copy with only one disk lost, by having the
 ## A fourth reader
 
 Scripts let C hear from the right half's leader, killed both other voters, and restored one of them. If the left half's snapshot came within about half a second of the kill, C sometimes saved no remnant, and the span started empty.
-After a second it always saved one. What C knows of its peers is always that old, so this is no worse than losing both disks just after the keys are cleared, and it was left. A damaged voter was not tried.
+After a second it always saved one. What C knows of its peers is always that old, so this is no worse than losing both disks just after the keys are cleared, and it was left, until [the voters came to be asked](bug-clearing-on-old-news.md).

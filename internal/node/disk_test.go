@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
@@ -43,5 +44,12 @@ func TestSpaceLeftDoesNotFlap(t *testing.T) {
 				t.Errorf("%s: step %d gave %v, want %v", name, i, verdict.Space, s.want)
 			}
 		}
+	}
+}
+
+func TestDamagedStoreIsNoReasonToDeleteWhatWasKept(t *testing.T) {
+	sound := soundIn(placement.NewCluster([]placement.Store{{ID: 1}, {ID: 2, Draining: true}}))
+	if !sound(1) || sound(2) || sound(3) {
+		t.Errorf("a well, a damaged and an unknown store count as %v, %v and %v", sound(1), sound(2), sound(3))
 	}
 }

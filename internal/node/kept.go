@@ -51,7 +51,7 @@ func (in *instance) reviewKept() {
 			if tiling == nil {
 				tiling = in.confirmRanges()
 			}
-			if err = n.folder().Delete(k, tiling, in.isLive); err == nil {
+			if err = n.folder().Delete(k, tiling, soundIn(in.cluster())); err == nil {
 				n.cfg.Logger.Info("deleted what was kept, as its ranges are fully replicated", "path", k.Path)
 				continue
 			}
@@ -77,7 +77,10 @@ func (in *instance) confirmRanges() *inquiry.Tiling {
 	return inquiry.NewTiling()
 }
 
-func (in *instance) isLive(store uint64) bool {
-	s, known := in.cluster().Store(store)
-	return known && s.Status == placement.Live
+// soundIn tells which stores count as having a copy. One that has met a bad page runs on, but says that it is draining.
+func soundIn(cluster *placement.Cluster) func(store uint64) bool {
+	return func(store uint64) bool {
+		s, known := cluster.Store(store)
+		return known && s.Status == placement.Live && !s.Draining
+	}
 }

@@ -87,7 +87,7 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 		if inquiry.Rebuilt(d) {
 			return errHeld
 		}
-		if r.Disputed || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
+		if r.Disputed || r.Diverged || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}
 	}

@@ -108,6 +108,7 @@ func TestKeptDataGoesOnlyOnTheRangesWord(t *testing.T) {
 		"nothing":             {inquiry.NewTiling(), 2},
 		"a voter behind":      {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Behind = []uint64{2} }), 2},
 		"a voter that's gone": {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Route.Range.Members[0].Store = 9 }), 2},
+		"a leader that's off": {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Diverged = true }), 2},
 		"a dispute":           {confirmed("", "", func(r *seampb.ReplicaInfo) { r.Disputed = true }), 2},
 	} {
 		f := Folder{FS: vfs.NewMem(), Store: "data/store"}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -72,7 +73,9 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
 		return false, nil
 	}
-	if by := proof.by; by == nil && !r.MayClear(nil) || len(by.GetEnd()) > 0 && !r.MayClear(by.End) {
+	since := cmp.Or(r.remnant.dismissedAt, r.host.Now())
+	r.remnant.dismissedAt = since
+	if by := proof.by; by == nil && !r.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.MayClear(by.End, since) {
 		return false, nil
 	}
 	r.destroy(b, proof.by)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,10 +18,10 @@ import (
 // A replica that has missed a split holds keys of the right half, which counts this store among its
 // voters though it has nothing here yet. A snapshot or a dismissal from the left half clears those keys
 // too, and says nothing of them. If the right half's other voters are lost, they are its last copy.
-// So unless those are seen to keep it, the keys are first saved as a remnant, for a recovery to use (R16).
+// So unless one of those says that it keeps them, the keys are first saved as a remnant, for a recovery to use (R16).
 
-// remnantPatience lets gossip and heartbeats arrive, which usually show that no remnant is needed.
-const remnantPatience = time.Second
+// RemnantPatience lets gossip and answers arrive, which usually show that no remnant is needed. Call it exclusively, or on the worker.
+func (r *Replica) RemnantPatience() time.Duration { return time.Second + r.remnant.slack }
 
 // Remnants keeps them, in files.
 type Remnants interface {
@@ -38,69 +40,127 @@ type Restoration struct {
 	State []byte
 }
 
-// remnant is how far a replica has got with saving one.
+// remnant is how far a replica has got with saving one, or with learning that it need not.
 type remnant struct {
 	busy, complained bool
-	// neededSince is when the replica was first kept from being cleared, or 0.
-	neededSince time.Duration
+	// dismissedAt is when the replica was first to be removed, or 0.
+	dismissedAt time.Duration
+	// askedAt is when it last asked who keeps its keys, and firstAskedAt when it first did.
+	askedAt, firstAskedAt time.Duration
+	// slack is how much longer than usual the slowest of those asked may take.
+	slack time.Duration
+	// answers has the latest for each span, by its first key.
+	answers map[string]custody
 	// The keys from savedFrom on were saved as of an applied index, unless that is 0.
 	savedAt   uint64
 	savedFrom string
 }
 
-// MayClear reports whether the replica's keys from one on can go, though nothing takes their place.
-// If not, it sets about saving them, and a later call will succeed. Call it exclusively.
-func (r *Replica) MayClear(from []byte) bool {
+// custody is a voter's word that it has the keys up to an end, and when it was asked.
+type custody struct {
+	end     []byte
+	askedAt time.Duration
+}
+
+const spansInAQuestion = 64
+
+// MayClear reports whether the replica's keys from one on can go, though nothing takes their place. since is when
+// the clearing became due: nothing that was asked earlier counts. If they cannot, it asks who keeps them, and
+// after RemnantPatience sets about saving them, so a later call will succeed. Call it exclusively.
+func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 	k := &r.remnant
 	if !r.state.HasData() {
 		return true
 	}
 	span := r.desc().Span().Intersect(keys.Span{Start: from})
-	if span.Empty() || k.savedAt == r.raft.Applied().Index && k.savedFrom <= string(span.Start) || r.heldElsewhere(span) {
-		k.neededSince = 0
+	if span.Empty() || k.savedAt == r.raft.Applied().Index && k.savedFrom <= string(span.Start) {
+		return true
+	}
+	doubts, known := r.doubts(span, since)
+	if known && len(doubts) == 0 {
 		return true
 	}
 	r.host.Post(func() {
-		if k.neededSince == 0 {
-			k.neededSince = r.host.Now()
+		if !r.state.HasData() {
+			return
 		}
-		if r.state.HasData() && !k.busy && r.clock.Due(k.neededSince+remnantPatience) {
+		if len(doubts) > 0 && (k.askedAt < since || r.host.Now() >= k.askedAt+peers.Interval) {
+			r.askForCustody(doubts)
+		}
+		if !k.busy && r.host.Now() >= max(since, k.firstAskedAt)+r.RemnantPatience() {
 			r.saveRemnant(span)
 		}
 	})
 	return false
 }
 
-// heldElsewhere reports whether each key of a span is known to be in a newer range, which either does
-// not count on this store or is kept by its other voters.
-func (r *Replica) heldElsewhere(span keys.Span) bool {
+// A doubt is the part of a replica's keys that is in a newer range, which counts this store among its voters.
+type doubt struct {
+	span   keys.Span
+	voters []uint64
+}
+
+// doubts returns the parts of a span that no other voter has been found to keep, since a time.
+// It also reports whether the newer range of every key is known.
+func (r *Replica) doubts(span keys.Span, since time.Duration) (doubts []doubt, known bool) {
 	for key := span.Start; ; {
 		owner := r.env.Superseded(key, r.desc().Generation)
 		if owner == nil {
-			return false
+			return doubts, false
 		}
-		if slices.Contains(owner.Voters(), r.env.Store) && !r.keptByOthers(owner) {
-			return false
+		part := owner.Span().Intersect(keys.Span{Start: key, End: span.End})
+		answer, answered := r.remnant.answers[string(key)]
+		kept := answered && answer.askedAt >= since && keys.CompareEnds(answer.end, part.End) >= 0
+		if voters := owner.Voters(); !kept && slices.Contains(voters, r.env.Store) {
+			doubts = append(doubts, doubt{part, voters})
 		}
 		if key = owner.End; keys.CompareEnds(key, span.End) >= 0 {
-			return true
+			return doubts, true
 		}
 	}
 }
 
-// keptByOthers reports whether another voter of a newer range answers, and its disk too, and has the range. It has if it
-// leads it. It also has if it is in the incarnation that this replica has on record, since a majority holds each split and
-// this store is not of it. Any other might be back on a disk from before the split, and count on this store in turn.
-func (r *Replica) keptByOthers(owner *seampb.Descriptor) bool {
-	local := r.host.Local(owner.Id)
-	return slices.ContainsFunc(owner.Voters(), func(store uint64) bool {
-		if store == r.env.Store || r.env.Peers.Health(store) <= peers.Sick {
-			return false
+func (r *Replica) askForCustody(doubts []doubt) {
+	k := &r.remnant
+	k.askedAt, k.slack = r.host.Now(), 0
+	k.firstAskedAt = cmp.Or(k.firstAskedAt, k.askedAt)
+	spansFor := map[uint64][]*wire.Custody_Span{}
+	for _, d := range doubts {
+		for _, store := range d.voters {
+			spansFor[store] = append(spansFor[store], &wire.Custody_Span{Start: d.span.Start, End: d.span.End})
 		}
-		m := r.desc().OnStore(store)
-		return local != nil && local.View().Leader == store ||
-			m != nil && r.rangeState.IncarnationOf(m.Replica) == r.env.Peers.Incarnation(store)
-	})
+	}
+	delete(spansFor, r.env.Store)
+	for _, store := range slices.Sorted(maps.Keys(spansFor)) {
+		k.slack = max(k.slack, r.env.Peers.Slack(store))
+		for spans := range slices.Chunk(spansFor[store], spansInAQuestion) {
+			r.host.AskForCustody(store, &wire.Custody{Range: r.rangeID, Generation: r.desc().Generation, AskedAt: int64(k.askedAt), Spans: spans})
+		}
+	}
+}
+
+// TakeCustody takes another voter's answer. Call it on the worker.
+func (r *Replica) TakeCustody(answer *wire.Custody) {
+	k, askedAt := &r.remnant, time.Duration(answer.AskedAt)
+	if !r.state.HasData() || answer.Generation != r.desc().Generation {
+		return
+	}
+	if k.answers == nil {
+		k.answers = map[string]custody{}
+	}
+	for _, span := range answer.Spans {
+		if start := string(span.Start); k.answers[start].askedAt < askedAt {
+			k.answers[start] = custody{span.End, askedAt}
+		}
+	}
+	r.collectIfObsolete()
+}
+
+// Supersedes reports whether a view of the replica has its range's keys as of a higher generation, and nothing is known to be
+// wrong with them. Since it must be higher, no two replicas can each stand in for the other. It may be called from anywhere.
+func (r *Replica) Supersedes(v *View, generation uint64) bool {
+	return v.State.HasData() && v.RangeState.Range.Generation > generation &&
+		v.Halted == "" && v.RangeState.Diverged != r.ID() && !v.RangeState.Disputed
 }
 
 func (r *Replica) saveRemnant(span keys.Span) {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -31,6 +33,8 @@ type installPlan struct {
 	subsumed   []*replica.Replica
 	clear      keys.Span
 	attachment replica.Attachment
+	// retryUntil is set in a plan that has failed only for want of an answer.
+	retryUntil time.Duration
 }
 
 func (s installer) Check(h *wire.SnapshotHeader, done func(error)) {
@@ -53,21 +57,30 @@ func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, don
 }
 
 // withPlan calls act exclusively if the snapshot can be installed, and refused if not.
+// It waits a little for word of the keys that it would clear beyond the snapshot.
 func (s installer) withPlan(h *wire.SnapshotHeader, refused func(error), act func(installPlan)) {
-	w := s.workerOf(h.RangeState.Range.Id)
-	w.Post(func() {
-		w.exclusively(func() error {
-			if plan, err := s.plan(h); err != nil {
-				s.control.Post(func() { refused(err) })
-			} else {
-				act(plan)
-			}
-			return nil
+	c, w, since := s.control, s.workerOf(h.RangeState.Range.Id), s.runtime.Mono()
+	var try func()
+	try = func() {
+		w.Post(func() {
+			w.exclusively(func() error {
+				switch plan, err := s.plan(h, since); {
+				case err == nil:
+					act(plan)
+				case w.now < plan.retryUntil:
+					pause := min(max(w.now-since, time.Millisecond), peers.Interval)
+					c.Post(func() { c.resting = append(c.resting, resting{c.now + pause, try}) })
+				default:
+					c.Post(func() { refused(err) })
+				}
+				return nil
+			})
 		})
-	})
+	}
+	try()
 }
 
-func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
+func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan installPlan, err error) {
 	desc := h.RangeState.Range
 	plan.target, plan.clear = s.index.get(desc.Id), desc.Span()
 	if plan.target == nil || desc.OnStore(s.env.Store).GetReplica() != h.To || !bytes.Equal(plan.target.View().Start, desc.Start) {
@@ -93,7 +106,8 @@ func (s installer) plan(h *wire.SnapshotHeader) (plan installPlan, err error) {
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)
 	}
-	if widest != nil && !widest.MayClear(desc.End) {
+	if widest != nil && !widest.MayClear(desc.End, since) {
+		plan.retryUntil = since + widest.RemnantPatience() + 2*peers.Interval // by then it has begun to save them
 		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
 	plan.attachment, err = replica.DecodeAttachment(h.Attachment)

@@ -70,6 +70,12 @@ func (s *Store) dispatch(b *wire.Batch) {
 	if b.ReadIndexResponse != nil {
 		s.confirmer.TakeAnswer(senderOf(b), b.ReadIndexResponse)
 	}
+	if b.CustodyQuestion != nil {
+		s.answerCustody(senderOf(b), b.CustodyQuestion)
+	}
+	if b.CustodyAnswer != nil {
+		s.takeCustody(b.CustodyAnswer)
+	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
 	}

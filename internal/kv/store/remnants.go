@@ -10,9 +10,55 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
+
+func (w *worker) AskForCustody(store uint64, question *wire.Custody) {
+	w.store.send(&wire.Batch{To: store, CustodyQuestion: question})
+}
+
+// answerCustody says of which spans this store's copy makes the asker's remnant needless.
+func (s *Store) answerCustody(from raftgroup.Sender, q *wire.Custody) {
+	if s.Damaged() || s.Stalled() {
+		return
+	}
+	answer := &wire.Custody{Range: q.Range, Generation: q.Generation, AskedAt: q.AskedAt}
+	for _, span := range q.Spans {
+		if s.supersedes(keys.Span{Start: span.Start, End: span.End}, q.Generation) {
+			answer.Spans = append(answer.Spans, span)
+		}
+	}
+	if len(answer.Spans) > 0 {
+		s.send(&wire.Batch{To: from.Store, ToBoot: from.Boot, CustodyAnswer: answer})
+	}
+}
+
+func (s *Store) supersedes(span keys.Span, generation uint64) bool {
+	for !span.Empty() {
+		r := s.index.holder(span.Start)
+		if r == nil {
+			return false
+		}
+		v := r.View()
+		if !r.Supersedes(v, generation) || !v.Span().Contains(span.Start) {
+			return false
+		}
+		if v.Span().Covers(span) {
+			return true
+		}
+		span.Start = v.Span().End
+	}
+	return false
+}
+
+func (s *Store) takeCustody(answer *wire.Custody) {
+	if r := s.index.get(answer.Range); r != nil {
+		s.workerOf(answer.Range).Post(func() { r.TakeCustody(answer) })
+	}
+}
 
 // remnants is the keeper as replica.Remnants.
 type remnants struct{ keeper }

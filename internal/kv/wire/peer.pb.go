@@ -111,7 +111,7 @@ func (x Message_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Message_Kind.Descriptor instead.
 func (Message_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Transfer_Kind int32
@@ -173,7 +173,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -239,6 +239,8 @@ type Batch struct {
 	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
 	Transfer          *Transfer          `protobuf:"bytes,15,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	IdGrant           *IDGrant           `protobuf:"bytes,16,opt,name=id_grant,json=idGrant,proto3" json:"id_grant,omitempty"`
+	CustodyQuestion   *Custody           `protobuf:"bytes,120,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
+	CustodyAnswer     *Custody           `protobuf:"bytes,121,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -525,6 +527,91 @@ func (x *Batch) GetIdGrant() *IDGrant {
 	return nil
 }
 
+func (x *Batch) GetCustodyQuestion() *Custody {
+	if x != nil {
+		return x.CustodyQuestion
+	}
+	return nil
+}
+
+func (x *Batch) GetCustodyAnswer() *Custody {
+	if x != nil {
+		return x.CustodyAnswer
+	}
+	return nil
+}
+
+// Custody asks, for a replica that is about to clear some keys, of which of them the receiver has a sound
+// copy from a higher generation (R16). The answer is the same, less the spans of which it has none.
+type Custody struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are the asker's. The time is a reading of its monotonic clock.
+	Range         uint64          `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Generation    uint64          `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	AskedAt       int64           `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Spans         []*Custody_Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody) Reset() {
+	*x = Custody{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody) ProtoMessage() {}
+
+func (x *Custody) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
+func (*Custody) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Custody) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Custody) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Custody) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Custody) GetSpans() []*Custody_Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Pace is a store's report on its speed, as package peers describes it. Times are in nanoseconds.
 type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +628,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +640,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +653,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pace) GetRoundTrip() int64 {
@@ -646,7 +733,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +745,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +758,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Message) GetKind() Message_Kind {
@@ -834,7 +921,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +933,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +946,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Introduction) GetStart() []byte {
@@ -921,7 +1008,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1020,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1033,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Control) GetOrigin() uint64 {
@@ -1092,7 +1179,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1191,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1204,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1175,7 +1262,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1274,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1287,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1274,7 +1361,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1373,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1386,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1342,7 +1429,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1441,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1454,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadIndexRequest) GetRound() uint64 {
@@ -1395,7 +1482,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1494,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1507,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadIndexResponse) GetRound() uint64 {
@@ -1459,7 +1546,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1558,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1571,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1574,7 +1661,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1673,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1686,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1684,7 +1771,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1783,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1796,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1733,11 +1820,64 @@ func (x *IDGrant) GetLimit() uint64 {
 	return 0
 }
 
+type Custody_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody_Span) Reset() {
+	*x = Custody_Span{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody_Span) ProtoMessage() {}
+
+func (x *Custody_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody_Span.ProtoReflect.Descriptor instead.
+func (*Custody_Span) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Custody_Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Custody_Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\t\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\n" +
+	"\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1782,7 +1922,19 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"y\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\x12@\n" +
+	"\x10custody_question\x18x \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
+	"\x0ecustody_answer\x18y \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\"\xbc\x01\n" +
+	"\aCustody\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x120\n" +
+	"\x05spans\x18\x04 \x03(\v2\x1a.seam.wire.v1.Custody.SpanR\x05spans\x1a.\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"y\n" +
 	"\x04Pace\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x01 \x01(\x03R\troundTrip\x12\x18\n" +
@@ -1938,65 +2090,70 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
 	(*Batch)(nil),             // 2: seam.wire.v1.Batch
-	(*Pace)(nil),              // 3: seam.wire.v1.Pace
-	(*Message)(nil),           // 4: seam.wire.v1.Message
-	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
-	(*Control)(nil),           // 6: seam.wire.v1.Control
-	(*Digest)(nil),            // 7: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 9: seam.wire.v1.Survey
-	(*ReadIndexRequest)(nil),  // 10: seam.wire.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 11: seam.wire.v1.ReadIndexResponse
-	(*Transfer)(nil),          // 12: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 13: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 14: seam.wire.v1.IDGrant
-	(*Reach)(nil),             // 15: seam.wire.v1.Reach
-	(*seampb.Route)(nil),      // 16: seam.v1.Route
-	(*Attempt)(nil),           // 17: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 18: seam.v1.Descriptor
-	(*RangeState)(nil),        // 19: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 20: seam.wire.v1.Progress
+	(*Custody)(nil),           // 3: seam.wire.v1.Custody
+	(*Pace)(nil),              // 4: seam.wire.v1.Pace
+	(*Message)(nil),           // 5: seam.wire.v1.Message
+	(*Introduction)(nil),      // 6: seam.wire.v1.Introduction
+	(*Control)(nil),           // 7: seam.wire.v1.Control
+	(*Digest)(nil),            // 8: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 9: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 10: seam.wire.v1.Survey
+	(*ReadIndexRequest)(nil),  // 11: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 12: seam.wire.v1.ReadIndexResponse
+	(*Transfer)(nil),          // 13: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 14: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 15: seam.wire.v1.IDGrant
+	(*Custody_Span)(nil),      // 16: seam.wire.v1.Custody.Span
+	(*Reach)(nil),             // 17: seam.wire.v1.Reach
+	(*seampb.Route)(nil),      // 18: seam.v1.Route
+	(*Attempt)(nil),           // 19: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 20: seam.v1.Descriptor
+	(*RangeState)(nil),        // 21: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 22: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
-	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
-	4,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	10, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
-	11, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
-	12, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	14, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
-	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
-	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
-	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	15, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
-	16, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	9,  // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	9,  // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	8,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	8,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	17, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	17, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	17, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	17, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	17, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	7,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	7,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	7,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	16, // 23: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	18, // 24: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 25: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	13, // 26: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	19, // 27: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	20, // 28: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
+	5,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
+	11, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	12, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
+	13, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	15, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	3,  // 6: seam.wire.v1.Batch.custody_question:type_name -> seam.wire.v1.Custody
+	3,  // 7: seam.wire.v1.Batch.custody_answer:type_name -> seam.wire.v1.Custody
+	16, // 8: seam.wire.v1.Custody.spans:type_name -> seam.wire.v1.Custody.Span
+	0,  // 9: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
+	6,  // 10: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
+	7,  // 11: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
+	17, // 12: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
+	18, // 13: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	10, // 14: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	10, // 15: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	9,  // 16: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	9,  // 17: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	19, // 18: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	19, // 19: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	19, // 20: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	19, // 21: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	19, // 22: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	8,  // 23: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	8,  // 24: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	8,  // 25: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	18, // 26: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	20, // 27: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 28: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	14, // 29: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	21, // 30: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	22, // 31: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -2011,7 +2168,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -133,3 +133,16 @@ func TestNoRemnantIsKeptOfARangeThatHasALeader(t *testing.T) {
 		t.Errorf("C is left with:\n%s", got)
 	}
 }
+
+// The left half's snapshot is on its way as they die, so all that C has heard of them is that they are well.
+func TestVotersThatHaveJustDiedDoNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	missSplit(t, s)
+	do(t, s, "transfer h D", "drop theirs [AB]>C snapshot", "hold chunks D>C snapshot.*CHUNK", "release away", "until-held chunks", "run 500ms")
+	do(t, s, "crash A,B kill", "release chunks theirs right", "run 20s")
+	recoverFromARemnant(t, s)
+	if got := do(t, s, "get x"); got != "x=10\n" {
+		t.Errorf("after the recovery, %s", got)
+	}
+}
